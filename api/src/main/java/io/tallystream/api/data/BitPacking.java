@@ -1,0 +1,110 @@
+package io.tallystream.api.data;
+
+import java.util.Arrays;
+
+/**
+ * Frame-of-reference bit packing of a long column.
+ *
+ * <p>Layout: {@code width} (1 byte: 0 to 56, or 64), {@code base} (unsigned LEB128), then {@code
+ * value - base} in {@code width} bits per value, least significant bit first, padded to a byte. The
+ * value count is stored by the caller.
+ */
+public final class BitPacking {
+  /** The widest value that one unaligned 8-byte load covers at every bit offset. */
+  private static final int MAX_PACKED_WIDTH = 56;
+
+  private BitPacking() {}
+
+  /** Writes {@code count} values from index {@code start}. */
+  public static void writeColumn(long[] values, int start, int count, ByteWriter output) {
+    int end = start + count;
+    long base = count == 0 ? 0 : values[start];
+    long differingBits = 0;
+    for (int index = start; index < end; index++) {
+      base = Math.min(base, values[index]);
+    }
+    for (int index = start; index < end; index++) {
+      differingBits |= values[index] - base;
+    }
+    int width = Long.SIZE - Long.numberOfLeadingZeros(differingBits);
+    width = width > MAX_PACKED_WIDTH ? Long.SIZE : width;
+    output.writeByte(width);
+    output.writeVarLong(base);
+    if (width == 0) {
+      return;
+    }
+    int byteCount = Math.toIntExact(getByteCount(count, width));
+    byte[] target = output.ensureSpace(byteCount + Long.BYTES);
+    int position = output.getLength();
+    if (width == Long.SIZE) {
+      for (int index = start; index < end; index++, position += Long.BYTES) {
+        ByteWriter.LONG_VIEW.set(target, position, values[index] - base);
+      }
+    } else {
+      long pendingBits = 0;
+      int pendingCount = 0;
+      for (int index = start; index < end; index++) {
+        pendingBits |= (values[index] - base) << pendingCount;
+        ByteWriter.LONG_VIEW.set(target, position, pendingBits);
+        pendingCount += width;
+        position += pendingCount >>> 3;
+        pendingBits >>>= pendingCount & ~7;
+        pendingCount &= 7;
+      }
+    }
+    output.advance(byteCount);
+  }
+
+  /** Reads {@code count} values into {@code values} from index {@code start}. */
+  public static void readColumn(ByteReader input, long[] values, int start, int count) {
+    int width = readWidth(input);
+    long base = input.readVarLong();
+    if (width == 0) {
+      Arrays.fill(values, start, start + count, base);
+      return;
+    }
+    byte[] source = input.getArray();
+    int position = input.skip(getByteCount(count, width));
+    long mask = -1L >>> (Long.SIZE - width);
+    // An 8-byte load of the last values may pass the end of the array; those are read bytewise.
+    long loadableBits = 8L * (source.length - position - (Long.BYTES - 1));
+    int loadableCount =
+        loadableBits >= (long) count * width ? count : (int) Math.max(0, loadableBits / width);
+    long bitIndex = 8L * position;
+    for (int index = 0; index < loadableCount; index++, bitIndex += width) {
+      long word = (long) ByteWriter.LONG_VIEW.get(source, (int) (bitIndex >>> 3));
+      values[start + index] = base + ((word >>> (bitIndex & 7)) & mask);
+    }
+    for (int index = loadableCount; index < count; index++, bitIndex += width) {
+      long word = readPartialWord(source, (int) (bitIndex >>> 3));
+      values[start + index] = base + ((word >>> (bitIndex & 7)) & mask);
+    }
+  }
+
+  /** Advances {@code input} past a column of {@code count} values. */
+  public static void skipColumn(ByteReader input, int count) {
+    int width = readWidth(input);
+    input.readVarLong();
+    input.skip(getByteCount(count, width));
+  }
+
+  private static int readWidth(ByteReader input) {
+    int width = input.readByte();
+    if (width > MAX_PACKED_WIDTH && width != Long.SIZE) {
+      throw new MalformedDataException("column width=%d must be 0 to 56, or 64".formatted(width));
+    }
+    return width;
+  }
+
+  private static long getByteCount(int count, int width) {
+    return ((long) count * width + 7) >>> 3;
+  }
+
+  private static long readPartialWord(byte[] source, int position) {
+    long word = 0;
+    for (int index = Math.min(source.length - position, Long.BYTES) - 1; index >= 0; index--) {
+      word = word << 8 | (source[position + index] & 0xFF);
+    }
+    return word;
+  }
+}

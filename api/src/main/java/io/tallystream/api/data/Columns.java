@@ -1,0 +1,148 @@
+package io.tallystream.api.data;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * A growable table with one primitive array per field. Not thread-safe.
+ *
+ * <p>A string cell holds {@code offset << 32 | length} into the table's UTF-8 heap. Encoded, each
+ * field is one {@link BitPacking} column; a string field packs its lengths and appends its bytes.
+ */
+public final class Columns {
+  private final Schema schema;
+  private final boolean[] stringFields;
+  private final long[][] values;
+  private final ByteWriter stringHeap = new ByteWriter(0);
+  private int capacity;
+  private int rowCount;
+
+  public Columns(Schema schema, int initialCapacity) {
+    this.schema = schema;
+    capacity = initialCapacity;
+    values = new long[schema.getFieldCount()][initialCapacity];
+    stringFields = new boolean[values.length];
+    for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
+      stringFields[fieldIndex] = schema.getField(fieldIndex).type() == FieldType.STRING;
+    }
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public void clear() {
+    rowCount = 0;
+    stringHeap.clear();
+  }
+
+  /** Appends {@code count} rows, whose cells the caller must set, and returns the first index. */
+  public int addRows(int count) {
+    int firstRow = rowCount;
+    rowCount = Math.addExact(rowCount, count);
+    if (rowCount > capacity) {
+      capacity = Math.max(rowCount, capacity * 2);
+      for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
+        values[fieldIndex] = Arrays.copyOf(values[fieldIndex], capacity);
+      }
+    }
+    return firstRow;
+  }
+
+  /** Keeps the first {@code count} rows. */
+  public void truncateRows(int count) {
+    rowCount = Math.min(rowCount, count);
+  }
+
+  /** Returns a field's backing array, which is valid until rows are added. */
+  public long[] getColumn(int fieldIndex) {
+    return values[fieldIndex];
+  }
+
+  public long getLong(int fieldIndex, int rowIndex) {
+    return values[fieldIndex][rowIndex];
+  }
+
+  public void setLong(int fieldIndex, int rowIndex, long value) {
+    values[fieldIndex][rowIndex] = value;
+  }
+
+  public ByteSlice getUtf8(int fieldIndex, int rowIndex) {
+    long cell = values[fieldIndex][rowIndex];
+    return stringHeap.asSlice().slice((int) (cell >>> 32), (int) cell);
+  }
+
+  public void setUtf8(int fieldIndex, int rowIndex, ByteSlice text) {
+    values[fieldIndex][rowIndex] = (long) stringHeap.getLength() << 32 | text.length();
+    stringHeap.writeBytes(text);
+  }
+
+  public String getString(int fieldIndex, int rowIndex) {
+    ByteSlice text = getUtf8(fieldIndex, rowIndex);
+    return new String(text.array(), text.offset(), text.length(), StandardCharsets.UTF_8);
+  }
+
+  public void setString(int fieldIndex, int rowIndex, String text) {
+    setUtf8(fieldIndex, rowIndex, ByteSlice.wrap(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Copies one cell of {@code source} into a field of the same type. */
+  public void copyCell(
+      int fieldIndex, int rowIndex, Columns source, int sourceField, int sourceRow) {
+    if (stringFields[fieldIndex]) {
+      setUtf8(fieldIndex, rowIndex, source.getUtf8(sourceField, sourceRow));
+    } else {
+      values[fieldIndex][rowIndex] = source.values[sourceField][sourceRow];
+    }
+  }
+
+  /** Appends one row of {@code source}, which has the same field types. */
+  public void appendRow(Columns source, int sourceRow) {
+    int rowIndex = addRows(1);
+    for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
+      copyCell(fieldIndex, rowIndex, source, fieldIndex, sourceRow);
+    }
+  }
+
+  /** Encodes {@code count} rows from {@code firstRow}. The caller stores the row count. */
+  public void writeRows(int firstRow, int count, ByteWriter output) {
+    for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
+      if (stringFields[fieldIndex]) {
+        writeStrings(fieldIndex, firstRow, count, output);
+      } else {
+        BitPacking.writeColumn(values[fieldIndex], firstRow, count, output);
+      }
+    }
+  }
+
+  /** Decodes and appends {@code count} rows. The caller bounds {@code count}. */
+  public void readRows(ByteReader input, int count) {
+    int firstRow = addRows(count);
+    for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
+      long[] column = values[fieldIndex];
+      BitPacking.readColumn(input, column, firstRow, count);
+      if (stringFields[fieldIndex]) {
+        for (int rowIndex = firstRow; rowIndex < rowCount; rowIndex++) {
+          long length = column[rowIndex];
+          int offset = input.skip(length);
+          setUtf8(fieldIndex, rowIndex, new ByteSlice(input.getArray(), offset, (int) length));
+        }
+      }
+    }
+  }
+
+  private void writeStrings(int fieldIndex, int firstRow, int count, ByteWriter output) {
+    long[] lengths = new long[count];
+    for (int index = 0; index < count; index++) {
+      lengths[index] = (int) values[fieldIndex][firstRow + index];
+    }
+    BitPacking.writeColumn(lengths, 0, count, output);
+    for (int index = 0; index < count; index++) {
+      output.writeBytes(getUtf8(fieldIndex, firstRow + index));
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.tallystream.api.data;
+
+import java.util.List;
+
+/**
+ * An ordered list of fields. An input schema omits the record id ({@code site_id}, {@code
+ * stream_id}, {@code sequence}), which every record has; its first timestamp field, if any, is the
+ * event time.
+ */
+public record Schema(List<Field> fields) {
+  public Schema {
+    fields = List.copyOf(fields);
+    List<String> names = fields.stream().map(Field::name).toList();
+    if (names.stream().distinct().count() != names.size()) {
+      throw new IllegalArgumentException("field names=%s must be distinct".formatted(names));
+    }
+  }
+
+  public static Schema of(Field... fields) {
+    return new Schema(List.of(fields));
+  }
+
+  public int getFieldCount() {
+    return fields.size();
+  }
+
+  public Field getField(int fieldIndex) {
+    return fields.get(fieldIndex);
+  }
+
+  /** Returns the index of the field called {@code name}, or -1. */
+  public int findFieldIndex(String name) {
+    return fields.stream().map(Field::name).toList().indexOf(name);
+  }
+
+  /** Returns the index of the first timestamp field, or -1. */
+  public int findEventTimeIndex() {
+    return fields.stream().map(Field::type).toList().indexOf(FieldType.TIMESTAMP);
+  }
+}

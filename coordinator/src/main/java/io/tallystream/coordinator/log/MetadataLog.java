@@ -1,0 +1,57 @@
+package io.tallystream.coordinator.log;
+
+import io.tallystream.api.data.ByteSlice;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A replicated log of opaque entries. All calls and callbacks happen on the main event loop. */
+public interface MetadataLog {
+  /**
+   * The replicated state. It starts empty in every process and changes only through these calls.
+   */
+  interface StateMachine {
+    /** Applies the next committed entry. */
+    void applyEntry(ByteSlice entry);
+
+    /** Returns an image of the state after the last applied entry, in chunks of a few MiB. */
+    List<ByteSlice> writeSnapshot();
+
+    /** Replaces the state by an image from {@link #writeSnapshot}. */
+    void restoreSnapshot(List<ByteSlice> chunks);
+
+    /** This node leads term {@code epoch} and has applied every entry of earlier terms. */
+    void startLeading(long epoch);
+
+    /** This node no longer leads; precedes any other {@link #startLeading} or foreign entry. */
+    void stopLeading();
+  }
+
+  /**
+   * What this member knows about the group.
+   *
+   * @param caughtUp whether the restart gate is open and the log has reached its floor
+   * @param awaitedMembers the members whose answer the restart gate still needs
+   * @param laggingMembers on the leader, the members that are unreachable or have not caught up
+   */
+  record Status(
+      Optional<String> leader,
+      long term,
+      boolean caughtUp,
+      List<String> awaitedMembers,
+      List<String> laggingMembers) {}
+
+  /** Recovers the local log and joins the group. */
+  void start(StateMachine stateMachine);
+
+  /**
+   * Appends {@code entry} if this node leads. {@code onResult} receives true after the entry was
+   * committed and applied here, and false if the outcome is unknown.
+   */
+  void appendEntry(ByteSlice entry, Consumer<Boolean> onResult);
+
+  /** Passes true if a quorum confirmed, after this call, that this node leads its current epoch. */
+  void confirmLeadership(Consumer<Boolean> onResult);
+
+  Status getStatus();
+}

@@ -1,0 +1,36 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.PlanRange;
+import java.util.BitSet;
+import java.util.List;
+
+/** A job in the form that workers execute, for a fixed partition count. Thread-safe. */
+public interface CompiledJob {
+  Schema getInputSchema();
+
+  /**
+   * Runs the map stage on one range.
+   *
+   * @param blocks the range's encoded blocks, in order
+   * @param partitions the partitions whose sections are needed
+   * @return by partition, an opaque section that does not depend on {@code partitions}; {@link
+   *     ByteSlice#EMPTY} where there is nothing to send or the partition was not requested
+   */
+  ByteSlice[] mapRange(
+      BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet partitions);
+
+  /** Returns the state of {@code partition} before batch 1. */
+  PartitionState createState(int partition);
+
+  /** Rebuilds a state from the result of {@link PartitionState#writeCheckpoint}. */
+  PartitionState readCheckpoint(List<ByteSlice> chunks);
+
+  /**
+   * Returns the input records at {@code recordIndexes} of a range, in an opaque form for {@link
+   * ReduceResult#completeOutput}.
+   */
+  ByteSlice extractRecords(List<ByteSlice> blocks, List<Integer> recordIndexes);
+}

@@ -1,0 +1,35 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.EncodedRows;
+import java.util.List;
+
+/** One partition's keyed state. One thread uses it at a time; if a call throws, it is discarded. */
+public interface PartitionState {
+  /** Returns the last applied batch; 0 for a new state. */
+  long getBatch();
+
+  /** Returns the chained hash of all outputs up to {@link #getBatch}. */
+  long getOutputHash();
+
+  long getKeyCount();
+
+  long getRetainedBytes();
+
+  /**
+   * Applies batch {@code getBatch() + 1}.
+   *
+   * @param sections this partition's section of every range, by range index
+   */
+  ReduceResult applyBatch(BatchHeader header, List<ByteSlice> sections);
+
+  /** Changes the state as {@link #applyBatch} does, for a batch whose output is not needed. */
+  void replayBatch(BatchHeader header, List<ByteSlice> sections);
+
+  /** Returns an image of the state as one or more chunks of at most about 4 MiB. */
+  List<ByteSlice> writeCheckpoint();
+
+  /** Returns the latest output row of every key in the state, as one or more chunks. */
+  List<EncodedRows> exportRows();
+}

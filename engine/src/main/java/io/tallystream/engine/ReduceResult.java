@@ -1,0 +1,25 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.PartitionOutput;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+
+/**
+ * The result of one batch for one partition, independent of later changes to the state. The shuffle
+ * carries only the fields that the reducer uses, so a record that the reducer rejects is fetched
+ * from its block afterwards.
+ */
+public interface ReduceResult {
+  /** Returns the record indexes that the reducer rejected, by range index; usually none. */
+  SortedMap<Integer, List<Integer>> getRejectedRecordIndexes();
+
+  /**
+   * Returns the output.
+   *
+   * @param recordsByRange {@link CompiledJob#extractRecords} for each entry of {@link
+   *     #getRejectedRecordIndexes}
+   */
+  PartitionOutput completeOutput(Map<Integer, ByteSlice> recordsByRange);
+}

@@ -1,0 +1,37 @@
+package io.tallystream.protocol;
+
+import io.tallystream.protocol.proto.Envelope;
+import java.util.function.Consumer;
+
+/**
+ * Best-effort messaging between named nodes, on the main event loop. A message may be lost,
+ * delayed, reordered or repeated, so every protocol on top retries and is idempotent.
+ */
+public interface Messenger {
+  /** Each lane has its own connection to a peer, so bulk transfers do not delay other messages. */
+  enum Lane {
+    DEFAULT,
+    BULK
+  }
+
+  /** Receives the messages of one type. */
+  interface Handler {
+    void handleMessage(String sender, Envelope envelope);
+  }
+
+  /**
+   * Queues {@code envelope}; drops it if the peer is unreachable or its queue is full. A node may
+   * send to itself.
+   */
+  void sendMessage(String nodeName, Lane lane, Envelope envelope);
+
+  default void sendMessage(String nodeName, Envelope.Builder envelope) {
+    sendMessage(nodeName, Lane.DEFAULT, envelope.build());
+  }
+
+  /** Sets the only handler of {@code type}. Messages without a handler are dropped. */
+  void setHandler(Envelope.BodyCase type, Handler handler);
+
+  /** Adds a listener for the name of a peer whose connection closed or was refused. */
+  void addDisconnectListener(Consumer<String> listener);
+}

@@ -1,0 +1,52 @@
+package io.tallystream.protocol.config;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A cluster's configuration.
+ *
+ * @param nodes every node; the ledger nodes are the shards, in order
+ * @param singleCopy whether one synced copy counts as durable, for a cluster with one domain
+ * @param settings the values of {@link Setting}s that differ from their defaults, by name
+ */
+public record ClusterSpec(
+    String clusterId,
+    int partitionCount,
+    long batchIntervalMillis,
+    boolean singleCopy,
+    List<NodeSpec> nodes,
+    Map<String, Long> settings) {
+  /** The number of copies that replication and repair aim for. */
+  public static final int TARGET_COPY_COUNT = 3;
+
+  public ClusterSpec {
+    nodes = List.copyOf(nodes);
+    settings = Map.copyOf(settings);
+  }
+
+  public List<NodeSpec> getNodes(Role role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  public Optional<NodeSpec> findNode(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+
+  /** Returns the number of failure domains in which data must be synced to be durable. */
+  public int getDurableDomainCount() {
+    return singleCopy ? 1 : 2;
+  }
+
+  public long getSetting(Setting setting) {
+    long value = settings.getOrDefault(setting.name(), setting.defaultValue());
+    setting.checkValue(value);
+    return value;
+  }
+
+  /** Returns the index of the ledger shard that stores {@code partition}. */
+  public static int getShardIndex(int partition, int shardCount) {
+    return partition % shardCount;
+  }
+}

@@ -1,0 +1,18 @@
+package io.tallystream.runtime;
+
+import io.tallystream.api.data.ByteSlice;
+
+/** An ordered, reliable message stream. Messages in flight when it closes may be lost. */
+public interface Connection {
+  /** Queues {@code message}, whose bytes must not change afterwards. Does nothing once closed. */
+  void sendMessage(ByteSlice message);
+
+  /** Returns the bytes that were queued and not yet accepted by the operating system. */
+  long getQueuedBytes();
+
+  /** Suspends or resumes reading. Messages that were already read are still delivered. */
+  void setReadEnabled(boolean enabled);
+
+  /** Closes the connection after writing what the socket accepts at once. */
+  void close();
+}

@@ -1,0 +1,12 @@
+package io.tallystream.runtime;
+
+import io.tallystream.api.data.ByteSlice;
+
+/** Receives the events of one {@link Connection}. */
+public interface ConnectionHandler {
+  /** Receives one message, which the handler may keep. */
+  void handleMessage(ByteSlice message);
+
+  /** Runs once, last, when either end closes the connection or connecting fails. */
+  void handleClose();
+}

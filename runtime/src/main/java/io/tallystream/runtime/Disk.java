@@ -1,0 +1,27 @@
+package io.tallystream.runtime;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A flat directory of files. Calls block, so they run in tasks or while the node starts, and are
+ * thread-safe. Creating, renaming and deleting are durable only after {@link #syncDirectory}.
+ */
+public interface Disk {
+  /** Opens the file {@code name}, creating it empty if it does not exist. */
+  DiskFile openFile(String name) throws IOException;
+
+  /** Returns the file names in ascending order. */
+  List<String> listFiles() throws IOException;
+
+  /** Renames atomically, replacing {@code targetName}. Open handles follow the file. */
+  void renameFile(String sourceName, String targetName) throws IOException;
+
+  /** Deletes {@code name} if it exists. */
+  void deleteFile(String name) throws IOException;
+
+  void syncDirectory() throws IOException;
+
+  /** Returns the bytes that the file system can still allocate. */
+  long getUsableBytes() throws IOException;
+}

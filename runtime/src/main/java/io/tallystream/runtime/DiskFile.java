@@ -1,0 +1,21 @@
+package io.tallystream.runtime;
+
+import io.tallystream.api.data.ByteSlice;
+import java.io.Closeable;
+import java.io.IOException;
+
+/** An open file. Power loss may drop or tear any write that no {@link #sync} has followed. */
+public interface DiskFile extends Closeable {
+  long getSize() throws IOException;
+
+  /** Reads exactly {@code length} bytes, or throws {@link java.io.EOFException}. */
+  void readBytes(long position, byte[] target, int offset, int length) throws IOException;
+
+  /** Writes all of {@code source}, extending the file if needed. */
+  void writeBytes(long position, ByteSlice source) throws IOException;
+
+  void truncate(long size) throws IOException;
+
+  /** Calls fdatasync. After a failure, the unsynced writes may be lost even if a retry succeeds. */
+  void sync() throws IOException;
+}

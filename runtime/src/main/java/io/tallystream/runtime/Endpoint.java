@@ -1,0 +1,9 @@
+package io.tallystream.runtime;
+
+/** A TCP address. */
+public record Endpoint(String host, int port) {
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}

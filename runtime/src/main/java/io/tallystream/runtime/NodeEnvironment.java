@@ -1,0 +1,39 @@
+package io.tallystream.runtime;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything outside a node's state machines. Role code uses no other clock, thread, socket, file
+ * or random source, so the same code runs in a process and in the deterministic simulator.
+ */
+public interface NodeEnvironment {
+  /** Returns the loop that runs the state machines and all network and task callbacks. */
+  EventLoop getEventLoop();
+
+  /** Creates a loop with its own thread, on which blocking disk calls are allowed. */
+  EventLoop createEventLoop(String name);
+
+  /**
+   * Returns the shared pool for CPU-bound tasks and disk reads. Tasks start in submission order.
+   */
+  TaskExecutor getComputeExecutor();
+
+  /** Creates an executor that runs one task at a time in submission order, for disk writes. */
+  TaskExecutor createSerialExecutor(String name);
+
+  Network getNetwork();
+
+  /** Returns the node's data directory. */
+  Disk getDisk();
+
+  /** Returns a generator that differs at every start. Use it on the main event loop only. */
+  RandomGenerator getRandom();
+
+  /** Returns the wall clock, which may jump. Timeouts use {@link EventLoop#getMonotonicMillis}. */
+  long getWallClockMillis();
+
+  Metrics getMetrics();
+
+  /** Stops the node at once, as a crash would, after logging {@code cause}. Any thread may call. */
+  void haltNode(Throwable cause);
+}

@@ -1,0 +1,35 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.protocol.proto.StorageOrders;
+import java.io.IOException;
+import java.util.List;
+
+/** A worker's durable data, as its executor and the leader see it. Used on the main event loop. */
+public interface WorkerStorage {
+  /** Reads stored data in a compute task. */
+  interface Reader {
+    /**
+     * Returns the blocks or chunks in order.
+     *
+     * @throws IOException if one is absent, deleted or damaged; a damaged one leaves the inventory
+     */
+    List<ByteSlice> readAll() throws IOException;
+  }
+
+  Reader createBlockReader(BlockInterval blocks);
+
+  Reader createCheckpointReader(CheckpointRef checkpoint);
+
+  /**
+   * Sends a new checkpoint to {@code holders}, which may include this worker. Best effort: each
+   * holder's inventory lists it once all chunks are synced there.
+   */
+  void storeCheckpoint(CheckpointRef checkpoint, List<ByteSlice> chunks, List<String> holders);
+
+  /** Starts to carry out {@code orders} and returns the inventory with the requested runs. */
+  StorageInventory applyOrders(StorageOrders orders);
+}
