@@ -1,0 +1,98 @@
+package io.tallystream.protocol.site;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Schema;
+
+/** A message of the site protocol. {@link SiteCodec} encodes and decodes it. */
+public sealed interface SiteMessage {
+  /** The protocol version that this build speaks. */
+  int VERSION = 1;
+
+  /** The request id of an answer that concerns the connection, which the receiver then closes. */
+  long CONNECTION_REQUEST_ID = 0;
+
+  /** The limit on the records in one {@link DataFrame}. */
+  int MAX_FRAME_RECORDS = 65_536;
+
+  /**
+   * A site's first message. Data frames may follow it at once.
+   *
+   * @param credential the site's secret, or the empty string
+   */
+  record Hello(int version, String credential) implements SiteMessage {
+    @Override
+    public String toString() {
+      return "Hello[version=%d]".formatted(version);
+    }
+  }
+
+  /**
+   * The receiver's answer to an accepted {@link Hello}.
+   *
+   * @param maxMessageBytes the limit on one encoded message, without its length prefix
+   * @param schema the job's input schema, in the order in which frame bodies hold the fields
+   */
+  record Welcome(int version, int maxFrameRecords, int maxMessageBytes, Schema schema)
+      implements SiteMessage {}
+
+  /**
+   * Records with consecutive sequences of one stream. Each frame gets one answer, in any order.
+   *
+   * @param requestId chosen by the site and repeated in the answer; not 0
+   * @param body the records as {@code Columns.writeRows} encodes them
+   */
+  record DataFrame(
+      long requestId,
+      long siteId,
+      long streamId,
+      long firstSequence,
+      int recordCount,
+      ByteSlice body)
+      implements SiteMessage {}
+
+  /** The frame is durable. */
+  record Acknowledgement(long requestId) implements SiteMessage {}
+
+  /**
+   * The frame may or may not be stored, and the site sends it again.
+   *
+   * @param delayMillis the least time before the site sends to this receiver again
+   * @param switchReceiver whether the site should resend to another receiver at once
+   * @param preferredReceiver the {@code host:port} to switch to if the site's own configuration
+   *     lists it, or the empty string
+   */
+  record RetryLater(
+      long requestId,
+      int delayMillis,
+      boolean switchReceiver,
+      String preferredReceiver,
+      String reason)
+      implements SiteMessage {}
+
+  /** Nothing of the frame was kept, or the connection is refused. */
+  record Refusal(long requestId, RefusalCode code, String reason) implements SiteMessage {}
+
+  /** Why a {@link Refusal} was sent. */
+  enum RefusalCode {
+    /** The receiver does not speak the hello's version. Closes the connection. */
+    UNSUPPORTED_VERSION(1),
+    /** The credential is missing, wrong or revoked. Closes the connection. */
+    UNAUTHENTICATED(2),
+    /** A message is damaged or out of order. Closes the connection; a resend may succeed. */
+    PROTOCOL_ERROR(3),
+    /** An id or a value is invalid, so a resend of the same frame is refused again. */
+    INVALID_FRAME(4),
+    /** The credential does not cover the frame's site id. */
+    FORBIDDEN_SITE(5);
+
+    private final int wireValue;
+
+    RefusalCode(int wireValue) {
+      this.wireValue = wireValue;
+    }
+
+    int getWireValue() {
+      return wireValue;
+    }
+  }
+}
