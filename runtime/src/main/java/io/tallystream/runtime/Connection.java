@@ -13,6 +13,11 @@ public interface Connection {
   /** Suspends or resumes reading. Messages that were already read are still delivered. */
   void setReadEnabled(boolean enabled);
 
+  /** Returns the authenticated peer. It is known once the first message has arrived. */
+  default Principal getPrincipal() {
+    return Principal.LOCAL;
+  }
+
   /** Closes the connection after writing what the socket accepts at once. */
   void close();
 }

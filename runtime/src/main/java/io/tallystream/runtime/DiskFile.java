@@ -3,6 +3,7 @@ package io.tallystream.runtime;
 import io.tallystream.api.data.ByteSlice;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 
 /** An open file. Power loss may drop or tear any write that no {@link #sync} has followed. */
 public interface DiskFile extends Closeable {
@@ -13,6 +14,15 @@ public interface DiskFile extends Closeable {
 
   /** Writes all of {@code source}, extending the file if needed. */
   void writeBytes(long position, ByteSlice source) throws IOException;
+
+  /** Writes the concatenation of {@code sources}. */
+  default void writeSlices(long position, List<ByteSlice> sources) throws IOException {
+    long nextPosition = position;
+    for (ByteSlice source : sources) {
+      writeBytes(nextPosition, source);
+      nextPosition += source.length();
+    }
+  }
 
   void truncate(long size) throws IOException;
 

@@ -1,0 +1,31 @@
+package io.tallystream.runtime.http;
+
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.Principal.Kind;
+
+/** The right that a route requires. The server checks it before it reads the request's body. */
+public enum Access {
+  /** No credential: health checks and static assets. */
+  PUBLIC,
+  /** Status, metrics and dashboard data, none of which names a subscriber. */
+  MONITOR,
+  /** The ledger's content. */
+  READ,
+  /** Sending records. The handler also checks {@link Principal#maySendForSite}. */
+  INGEST,
+  /** Changing the cluster. */
+  ADMIN;
+
+  /** Returns whether {@code principal} has this right. */
+  public boolean isGrantedTo(Principal principal) {
+    Kind kind = principal.kind();
+    return kind == Kind.LOCAL
+        || switch (this) {
+          case PUBLIC -> true;
+          case MONITOR -> kind == Kind.MONITOR || kind == Kind.READER || kind == Kind.ADMIN;
+          case READ -> kind == Kind.READER;
+          case INGEST -> kind == Kind.SITE || kind == Kind.GATEWAY;
+          case ADMIN -> kind == Kind.ADMIN;
+        };
+  }
+}

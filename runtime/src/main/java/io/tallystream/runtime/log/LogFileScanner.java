@@ -1,0 +1,133 @@
+package io.tallystream.runtime.log;
+
+import io.tallystream.api.data.ByteSlice;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Recovers one file: visits its records, reports damage and cuts off a torn tail. */
+final class LogFileScanner {
+  private static final int WINDOW_BYTES = 256 << 10;
+
+  private record LocatedHeader(long offset, RecordHeader header) {}
+
+  private final LogFile file;
+  private final long fileSize;
+  private final RecordLog.Visitor visitor;
+
+  /** Unreadable bytes below this offset are damage; at or above it they may be a torn write. */
+  private long syncedOffset;
+
+  private boolean empty = true;
+
+  /**
+   * @param sealed whether a later file exists, which implies that this one was completely synced
+   */
+  LogFileScanner(LogFile file, boolean sealed, RecordLog.Visitor visitor) throws IOException {
+    this.file = file;
+    this.fileSize = file.handle().getSize();
+    this.visitor = visitor;
+    this.syncedOffset = sealed ? Long.MAX_VALUE : 0;
+  }
+
+  /** Returns whether the scan found neither a record nor damage. */
+  boolean isEmpty() {
+    return empty;
+  }
+
+  void scanFile() throws IOException {
+    boolean sealed = syncedOffset == Long.MAX_VALUE;
+    long offset = 0;
+    while (true) {
+      RecordHeader header = readHeader(offset);
+      if (header != null) {
+        syncedOffset = Math.max(syncedOffset, header.syncedOffset());
+        if (header.isEndMarker()) {
+          break;
+        }
+        if (visitRecord(offset, header.length())) {
+          offset += RecordHeader.BYTES + (long) header.length();
+          continue;
+        }
+      }
+      LocatedHeader next = findHeader(offset + 1);
+      if (!wasSynced(offset, next)) {
+        break;
+      }
+      empty = false;
+      long damageEnd = next == null ? Math.max(fileSize, offset) : next.offset();
+      visitor.handleDamage(new RecordLog.Damage(file.id(), offset, damageEnd - offset));
+      if (next == null) {
+        return;
+      }
+      offset = damageEnd;
+    }
+    if (!sealed) {
+      sealFile(offset);
+    }
+  }
+
+  private boolean visitRecord(long offset, int length) throws IOException {
+    ByteSlice payload =
+        offset + RecordHeader.BYTES + length <= fileSize ? file.readPayload(offset, length) : null;
+    if (payload == null) {
+      return false;
+    }
+    empty = false;
+    visitor.visitRecord(new RecordLocation(file.id(), offset, length), payload);
+    return true;
+  }
+
+  /** Searches the headers from {@code next} on for proof that a sync covered {@code offset}. */
+  private boolean wasSynced(long offset, @Nullable LocatedHeader next) throws IOException {
+    LocatedHeader current = next;
+    while (current != null && syncedOffset <= offset) {
+      syncedOffset = Math.max(syncedOffset, current.header().syncedOffset());
+      int payloadLength = Math.max(0, current.header().length());
+      current = findHeader(current.offset() + RecordHeader.BYTES + payloadLength);
+    }
+    return syncedOffset > offset;
+  }
+
+  /** Makes the records before {@code endOffset} durable, and everything after it unreachable. */
+  private void sealFile(long endOffset) throws IOException {
+    // After a failed fdatasync, Linux keeps the pages readable but marks them clean, so only
+    // writing them again gets them to the device.
+    for (long offset = syncedOffset; offset < endOffset; offset += WINDOW_BYTES) {
+      int length = (int) Math.min(WINDOW_BYTES, endOffset - offset);
+      file.handle().writeBytes(offset, file.readBytes(offset, length));
+    }
+    file.syncPrefix(endOffset);
+    file.handle().sync();
+  }
+
+  private @Nullable RecordHeader readHeader(long offset) throws IOException {
+    return offset + RecordHeader.BYTES > fileSize
+        ? null
+        : RecordHeader.decodeHeader(
+            file.readBytes(offset, RecordHeader.BYTES), file.salt(), offset);
+  }
+
+  /** Returns the first valid header at or after {@code startOffset}. */
+  private @Nullable LocatedHeader findHeader(long startOffset) throws IOException {
+    // Most searches end within a few bytes, so the window starts small.
+    int stride = RecordHeader.BYTES;
+    for (long base = startOffset; base + RecordHeader.BYTES <= fileSize; base += stride) {
+      stride = Math.min(WINDOW_BYTES, stride * 8);
+      int length = (int) Math.min(stride + RecordHeader.BYTES - 1, fileSize - base);
+      ByteSlice window = file.readBytes(base, length);
+      ByteBuffer view = window.asByteBuffer();
+      for (int index = 0; index + RecordHeader.BYTES <= length; index++) {
+        if (view.getLong(index) == file.salt()) {
+          RecordHeader header =
+              RecordHeader.decodeHeader(
+                  window.slice(index, RecordHeader.BYTES), file.salt(), base + index);
+          if (header != null) {
+            return new LocatedHeader(base + index, header);
+          }
+        }
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,264 @@
+package io.tallystream.runtime.log;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Checksums;
+import io.tallystream.runtime.Disk;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write-ahead log of checksummed records in files named {@code PREFIX-vVERSION-ID-SALT.log}.
+ *
+ * <p>Every method is thread-safe and blocks on the disk. Reads run concurrently with each other and
+ * with writes. After a crash, recovery finds every synced record, followed by a prefix of the
+ * unsynced ones. File ids ascend and are never reused. Any file may be deleted, so the log cannot
+ * notice that a whole file was lost: a caller that must know keeps its own sequence numbers.
+ */
+public final class RecordLog implements Closeable {
+  private static final int FORMAT_VERSION = 1;
+
+  /**
+   * The names and sizes of the files.
+   *
+   * @param prefix starts the name of each file; distinct for the logs of one directory
+   * @param maxFileBytes the size after which the next record starts a new file
+   * @param maxRecycledFiles how many deleted files to keep, since overwriting one is cheaper than
+   *     growing a new one
+   */
+  public record Options(String prefix, long maxFileBytes, int maxRecycledFiles) {}
+
+  /** A range of a file that once held synced records and is now unreadable or truncated. */
+  public record Damage(long fileId, long offset, long length) {}
+
+  /** Receives the content of a log during recovery, in append order. */
+  public interface Visitor {
+    /** Receives a verified payload, which the visitor may keep. */
+    void visitRecord(RecordLocation location, ByteSlice payload) throws IOException;
+
+    /** Reports lost records. The scan continues with the next intact one. */
+    void handleDamage(Damage damage) throws IOException;
+  }
+
+  private final Disk disk;
+  private final Options options;
+  private final SplittableRandom saltGenerator;
+  private final NavigableMap<Long, LogFile> filesById = new ConcurrentSkipListMap<>();
+  private final Deque<String> recycledFileNames = new ArrayDeque<>();
+  private long appendOffset;
+  private long syncedOffset;
+  private @Nullable IOException syncFailure;
+
+  private RecordLog(Disk disk, Options options, long randomSeed) {
+    this.disk = disk;
+    this.options = options;
+    this.saltGenerator = new SplittableRandom(randomSeed);
+  }
+
+  /**
+   * Recovers or creates a log. When this returns, all visited records are durable, and appends go
+   * to a new file.
+   *
+   * @param randomSeed a value that differs at every start, from which the file salts are derived
+   */
+  public static RecordLog openLog(Disk disk, Options options, long randomSeed, Visitor visitor)
+      throws IOException {
+    RecordLog log = new RecordLog(disk, options, randomSeed);
+    try {
+      log.recoverFiles(visitor);
+      return log;
+    } catch (IOException | RuntimeException failure) {
+      log.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Appends one record, the concatenation of {@code parts}. It is readable at once and durable
+   * after {@link #sync}.
+   */
+  public synchronized RecordLocation appendRecord(ByteSlice... parts) throws IOException {
+    checkWritable();
+    int length = 0;
+    for (ByteSlice part : parts) {
+      length = Math.addExact(length, part.length());
+    }
+    if (appendOffset > 0 && appendOffset + RecordHeader.BYTES + length > options.maxFileBytes()) {
+      startNewFile();
+    }
+    LogFile file = getActiveFile();
+    List<ByteSlice> slices = new ArrayList<>(parts.length + 1);
+    RecordHeader header = new RecordHeader(length, Checksums.computeCrc32c(parts), syncedOffset);
+    slices.add(header.encodeHeader(file.salt(), appendOffset));
+    slices.addAll(List.of(parts));
+    file.handle().writeSlices(appendOffset, slices);
+    RecordLocation location = new RecordLocation(file.id(), appendOffset, length);
+    appendOffset += RecordHeader.BYTES + (long) length;
+    return location;
+  }
+
+  /** Makes every appended record durable. After a failure, the log refuses all further writes. */
+  public synchronized void sync() throws IOException {
+    checkWritable();
+    if (syncedOffset < appendOffset) {
+      try {
+        getActiveFile().syncPrefix(appendOffset);
+      } catch (IOException failure) {
+        syncFailure = failure;
+        throw failure;
+      }
+      syncedOffset = appendOffset;
+    }
+  }
+
+  /**
+   * Returns the verified payload at {@code location}.
+   *
+   * @throws DeletedRecordException if its file has been deleted, even during this call
+   * @throws CorruptDataException if the record is damaged
+   */
+  public ByteSlice readRecord(RecordLocation location) throws IOException {
+    LogFile file = filesById.get(location.fileId());
+    try {
+      ByteSlice payload =
+          file == null ? null : file.readPayload(location.offset(), location.length());
+      if (payload != null) {
+        return payload;
+      }
+    } catch (IOException failure) {
+      if (!(failure instanceof EOFException) && filesById.containsKey(location.fileId())) {
+        throw failure;
+      }
+    }
+    if (file == null || !filesById.containsKey(location.fileId())) {
+      throw new DeletedRecordException(location);
+    }
+    throw new CorruptDataException("%s in %s is damaged".formatted(location, file.name()));
+  }
+
+  /** Syncs and ends the active file, unless it is empty, so that it can be deleted later. */
+  public synchronized void startNewFile() throws IOException {
+    sync();
+    if (appendOffset > 0) {
+      try {
+        getActiveFile().handle().sync(); // The end marker.
+        createFile();
+      } catch (IOException failure) {
+        syncFailure = failure;
+        throw failure;
+      }
+    }
+  }
+
+  /** Returns the id of the file that receives appends, which is the highest. Does not block. */
+  public long getActiveFileId() {
+    return filesById.lastKey();
+  }
+
+  /** Returns the ids of all files in ascending order, the active one included. Does not block. */
+  public List<Long> listFileIds() {
+    return List.copyOf(filesById.keySet());
+  }
+
+  /** Durably deletes the file {@code fileId}, if it exists. It must not be the active file. */
+  public synchronized void deleteFile(long fileId) throws IOException {
+    if (fileId == getActiveFileId()) {
+      throw new IllegalArgumentException("fileId=%d is the active file".formatted(fileId));
+    }
+    LogFile file = filesById.remove(fileId);
+    if (file == null) {
+      return;
+    }
+    long fileSize = file.handle().getSize();
+    file.handle().close();
+    if (recycledFileNames.size() < options.maxRecycledFiles()
+        && fileSize >= options.maxFileBytes() / 2) {
+      String recycledName = options.prefix() + "-recycled-" + fileId;
+      disk.renameFile(file.name(), recycledName);
+      recycledFileNames.add(recycledName);
+    } else {
+      disk.deleteFile(file.name());
+    }
+    disk.syncDirectory();
+  }
+
+  /** Closes the files without syncing. */
+  @Override
+  public synchronized void close() throws IOException {
+    for (LogFile file : filesById.values()) {
+      file.handle().close();
+    }
+  }
+
+  private synchronized void recoverFiles(Visitor visitor) throws IOException {
+    Pattern namePattern =
+        Pattern.compile(
+            Pattern.quote(options.prefix()) + "-v(\\d{1,9})-(\\d{12})-([0-9a-f]{16})\\.log");
+    for (String name : disk.listFiles()) {
+      Matcher matcher = namePattern.matcher(name);
+      if (matcher.matches()) {
+        if (Integer.parseInt(matcher.group(1)) != FORMAT_VERSION) {
+          throw new IOException(
+              "%s has format version %s, expected %d"
+                  .formatted(name, matcher.group(1), FORMAT_VERSION));
+        }
+        long id = Long.parseLong(matcher.group(2));
+        long salt = HexFormat.fromHexDigitsToLong(matcher.group(3));
+        filesById.put(id, new LogFile(name, id, salt, disk.openFile(name)));
+      } else if (name.startsWith(options.prefix() + "-recycled-")) {
+        recycledFileNames.add(name);
+      }
+    }
+    List<Long> emptyFileIds = new ArrayList<>();
+    for (LogFile file : filesById.values()) {
+      LogFileScanner scanner = new LogFileScanner(file, file.id() != getActiveFileId(), visitor);
+      scanner.scanFile();
+      if (scanner.isEmpty()) {
+        emptyFileIds.add(file.id());
+      }
+    }
+    createFile();
+    for (long fileId : emptyFileIds) {
+      deleteFile(fileId);
+    }
+  }
+
+  private void createFile() throws IOException {
+    long id = filesById.isEmpty() ? 1 : getActiveFileId() + 1;
+    // The id is mixed in so that even a repeated seed gives a recycled file a new salt.
+    long salt = new SplittableRandom(saltGenerator.nextLong() + id).nextLong();
+    String paddedId = "0".repeat(12 - Long.toString(id).length()) + id;
+    String name = "%s-v%s-%s-%016x.log".formatted(options.prefix(), FORMAT_VERSION, paddedId, salt);
+    String recycledName = recycledFileNames.poll();
+    if (recycledName != null) {
+      disk.renameFile(recycledName, name);
+    }
+    LogFile file = new LogFile(name, id, salt, disk.openFile(name));
+    disk.syncDirectory();
+    filesById.put(id, file);
+    appendOffset = 0;
+    syncedOffset = 0;
+  }
+
+  private LogFile getActiveFile() {
+    return filesById.lastEntry().getValue();
+  }
+
+  private void checkWritable() throws IOException {
+    if (syncFailure != null) {
+      throw new IOException(
+          "log %s is read-only after a failed sync".formatted(options.prefix()), syncFailure);
+    }
+  }
+}
