@@ -18,6 +18,7 @@
     <module>api</module>
     <module>runtime</module>
     <module>protocol</module>
+    <module>simulation-runtime</module>
     <module>formats</module>
     <module>engine</module>
     <module>client</module>

@@ -1,0 +1,145 @@
+package io.tallystream.simulation.runtime;
+
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.proto.Envelope;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Loses, delays, reorders and repeats the messages between nodes, as {@link Messenger} permits. A
+ * delayed message outlives its sender and reaches whichever process the recipient runs by then.
+ */
+public final class MessageFaults {
+  /** One message between two nodes. */
+  public record Message(String sender, String recipient, Envelope envelope) {}
+
+  /** Decides the fate of messages as they arrive. */
+  public interface Interceptor {
+    /** Returns true to withhold {@code message}; {@link #deliverMessage} can deliver it later. */
+    boolean interceptMessage(Message message);
+  }
+
+  private final Simulator simulator;
+  private final Map<String, FaultyMessenger> messengersByNodeName = new HashMap<>();
+  private final List<Interceptor> interceptors = new ArrayList<>();
+  private final List<Consumer<Message>> sendListeners = new ArrayList<>();
+  private final List<Consumer<Message>> deliveryListeners = new ArrayList<>();
+  private double faultProbability;
+  private long maxDelayMillis = 1;
+
+  public MessageFaults(Simulator simulator) {
+    this.simulator = simulator;
+  }
+
+  /** Wraps the messenger of the process that {@code host} is starting; names must be equal. */
+  public Messenger wrapMessenger(SimulatedHost host, Messenger delegate) {
+    FaultyMessenger messenger = new FaultyMessenger(host.getProcess(), delegate);
+    messengersByNodeName.put(host.getName(), messenger);
+    return messenger;
+  }
+
+  /** Loses, delays or repeats each message with the given probability. */
+  public void setRandomFaults(double probability, long newMaxDelayMillis) {
+    faultProbability = probability;
+    maxDelayMillis = newMaxDelayMillis;
+  }
+
+  public void addInterceptor(Interceptor interceptor) {
+    interceptors.add(interceptor);
+  }
+
+  public void removeInterceptor(Interceptor interceptor) {
+    interceptors.remove(interceptor);
+  }
+
+  /** Observes every message that a running process sends. */
+  public void addSendListener(Consumer<Message> listener) {
+    sendListeners.add(listener);
+  }
+
+  /** Observes every message just before its handler runs. */
+  public void addDeliveryListener(Consumer<Message> listener) {
+    deliveryListeners.add(listener);
+  }
+
+  /** Hands {@code message} to the recipient's current process, past all interceptors. */
+  public void deliverMessage(Message message) {
+    FaultyMessenger recipient = messengersByNodeName.get(message.recipient);
+    if (recipient != null) {
+      recipient.process.getEventLoop().execute(() -> recipient.callHandler(message));
+    }
+  }
+
+  /** Returns whether {@code message} is delivered now. */
+  private boolean applyFaults(Message message) {
+    for (int index = 0; index < interceptors.size(); index++) {
+      if (interceptors.get(index).interceptMessage(message)) {
+        return false;
+      }
+    }
+    if (!simulator.drawChance(faultProbability)) {
+      return true;
+    }
+    if (simulator.drawChance(1 / 3.0)) {
+      simulator.countOccurrence("message_loss");
+      return false;
+    }
+    boolean repeated = simulator.getRandom().nextBoolean();
+    simulator.countOccurrence(repeated ? "message_repeat" : "message_delay");
+    simulator.schedule(simulator.drawLogUniform(1, maxDelayMillis), () -> deliverMessage(message));
+    return repeated;
+  }
+
+  private final class FaultyMessenger implements Messenger {
+    private final SimulatedProcess process;
+    private final String nodeName;
+    private final Messenger delegate;
+    private final Map<Envelope.BodyCase, Handler> handlersByType =
+        new EnumMap<>(Envelope.BodyCase.class);
+
+    FaultyMessenger(SimulatedProcess process, Messenger delegate) {
+      this.process = process;
+      this.nodeName = process.getHost().getName();
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void sendMessage(String recipient, Lane lane, Envelope envelope) {
+      if (process.isRunning()) {
+        Message message = new Message(nodeName, recipient, envelope);
+        sendListeners.forEach(listener -> listener.accept(message));
+        delegate.sendMessage(recipient, lane, envelope);
+      }
+    }
+
+    @Override
+    public void setHandler(Envelope.BodyCase type, Handler handler) {
+      handlersByType.put(type, handler);
+      delegate.setHandler(
+          type,
+          (sender, envelope) -> {
+            Message message = new Message(sender, nodeName, envelope);
+            if (applyFaults(message)) {
+              callHandler(message);
+            }
+          });
+    }
+
+    @Override
+    public void addDisconnectListener(Consumer<String> listener) {
+      delegate.addDisconnectListener(listener);
+    }
+
+    void callHandler(Message message) {
+      Handler handler = handlersByType.get(message.envelope.getBodyCase());
+      if (handler != null && process.isRunning()) {
+        deliveryListeners.forEach(listener -> listener.accept(message));
+        handler.handleMessage(message.sender, message.envelope);
+      }
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.tallystream.simulation.runtime;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A host's data directory, which outlives its processes, and the faults that it can suffer. */
+public final class SimulatedDisk {
+  /** An immutable copy of the directory. */
+  public static final class Image {
+    private final Map<String, Inode> inodesByName;
+
+    private Image(Map<String, Inode> inodesByName) {
+      this.inodesByName = inodesByName;
+    }
+  }
+
+  final Simulator simulator;
+  private final String hostName;
+  private final List<Consumer<Map<String, Inode>>> unsyncedDirectoryUpdates = new ArrayList<>();
+  private final TreeMap<String, Inode> durableEntries = new TreeMap<>();
+  private final TreeMap<String, Inode> entries = new TreeMap<>();
+  private long capacityBytes = 1L << 40;
+  private int slowdownFactor = 1;
+  private long stalledUntilMicros;
+  private double writeFailureProbability;
+  private double syncFailureProbability;
+  private int callCountUntilCrash;
+  private @Nullable Runnable crashAction;
+
+  SimulatedDisk(Simulator simulator, String hostName) {
+    this.simulator = simulator;
+    this.hostName = hostName;
+  }
+
+  /** Returns what a file copy would read now, unsynced writes included. */
+  public Image copyImage() {
+    return new Image(copyEntries(entries, false));
+  }
+
+  /** Returns only what is synced: the least that a power loss would leave now. */
+  public Image copyDurableImage() {
+    return new Image(copyEntries(durableEntries, true));
+  }
+
+  /** Replaces the content by {@code image}. The host's process must be stopped. */
+  public void restoreImage(Image image) {
+    entries.clear();
+    entries.putAll(copyEntries(image.inodesByName, false));
+    unsyncedDirectoryUpdates.clear();
+    durableEntries.clear();
+    durableEntries.putAll(entries);
+  }
+
+  /** Deletes every file. The host's process must be stopped. */
+  public void wipeDisk() {
+    simulator.recordFault("disk_wipe", hostName);
+    restoreImage(new Image(Map.of()));
+  }
+
+  /** Flips a random bit in a non-empty file that matches; returns false if there is none. */
+  public boolean flipRandomBit(Predicate<String> fileNameFilter) {
+    List<String> names =
+        listFiles().stream().filter(fileNameFilter).filter(name -> getSize(name) > 0).toList();
+    if (names.isEmpty()) {
+      return false;
+    }
+    RandomGenerator random = simulator.getRandom();
+    String name = names.get(random.nextInt(names.size()));
+    int position = random.nextInt(getSize(name));
+    simulator.recordFault("bit_rot", hostName + " " + name + " at " + position);
+    getInode(name).flipBit(position, random.nextInt(8));
+    return true;
+  }
+
+  /** Sets the size of the file system. Writes that would grow past it fail after a part. */
+  public void setCapacityBytes(long newCapacityBytes) {
+    capacityBytes = newCapacityBytes;
+  }
+
+  /** Multiplies the latency of the disk; 1 is normal. */
+  public void setSlowdownFactor(int factor) {
+    if (factor > 1) {
+      simulator.recordFault("disk_slow", hostName);
+    }
+    slowdownFactor = factor;
+  }
+
+  /** Blocks every call until {@code durationMillis} from now. */
+  public void stallDisk(long durationMillis) {
+    simulator.recordFault("disk_stall", hostName);
+    stalledUntilMicros = simulator.getNowMicros() + durationMillis * 1000;
+  }
+
+  /**
+   * Makes calls fail at random. A failed write stores a prefix. A failed sync loses a part of the
+   * unsynced writes, which shows when the next process starts.
+   */
+  public void setFailureProbabilities(double writeProbability, double syncProbability) {
+    writeFailureProbability = writeProbability;
+    syncFailureProbability = syncProbability;
+  }
+
+  /** Withdraws {@link SimulatedHost#crashAtDiskCall}. */
+  public void cancelCrash() {
+    crashAction = null;
+  }
+
+  public List<String> listFiles() {
+    return List.copyOf(entries.keySet());
+  }
+
+  public long getUsedBytes() {
+    long usedBytes = 0;
+    for (Inode inode : entries.values()) {
+      usedBytes += inode.getSize();
+    }
+    return usedBytes;
+  }
+
+  long getUsableBytes() {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  boolean hasFile(String name) {
+    return entries.containsKey(name);
+  }
+
+  Inode getInode(String name) {
+    return Objects.requireNonNull(entries.get(name), name);
+  }
+
+  void updateDirectory(Consumer<Map<String, Inode>> update) {
+    update.accept(entries);
+    unsyncedDirectoryUpdates.add(update);
+  }
+
+  void syncDirectory() {
+    unsyncedDirectoryUpdates.forEach(update -> update.accept(durableEntries));
+    unsyncedDirectoryUpdates.clear();
+  }
+
+  long drawLatencyMicros() {
+    return getRemainingStallMicros() + simulator.drawLogUniform(50, 3_000) * slowdownFactor;
+  }
+
+  long getRemainingStallMicros() {
+    return Math.max(0, stalledUntilMicros - simulator.getActionMicros());
+  }
+
+  boolean drawWriteFailure() {
+    return simulator.drawChance(writeFailureProbability);
+  }
+
+  boolean drawSyncFailure() {
+    return simulator.drawChance(syncFailureProbability);
+  }
+
+  IOException createFailure(String faultName, String fileName) {
+    simulator.recordFault(faultName, hostName + " " + fileName);
+    return new InjectedIoException("%s: file=%s".formatted(faultName, fileName));
+  }
+
+  void scheduleCrash(int callCount, Runnable action) {
+    callCountUntilCrash = callCount;
+    crashAction = action;
+  }
+
+  void crashIfScheduled() {
+    if (crashAction != null && --callCountUntilCrash <= 0) {
+      simulator.recordFault("crash_in_task", hostName);
+      crashAction.run();
+    }
+  }
+
+  void losePower() {
+    RandomGenerator random = simulator.getRandom();
+    if (!unsyncedDirectoryUpdates.isEmpty()) {
+      simulator.countOccurrence("unsynced_directory_update_at_power_loss");
+      unsyncedDirectoryUpdates.removeIf(update -> random.nextBoolean());
+      syncDirectory();
+    }
+    entries.clear();
+    entries.putAll(durableEntries);
+    for (Inode inode : entries.values()) {
+      if (inode.syncPartially(random)) {
+        simulator.countOccurrence("unsynced_write_at_power_loss");
+      }
+    }
+    // A rename that survived without its predecessor leaves two names for one inode.
+    restoreImage(copyDurableImage());
+  }
+
+  void evictUnwrittenPages() {
+    entries.values().forEach(Inode::evictUnwrittenPages);
+  }
+
+  private int getSize(String name) {
+    return getInode(name).getSize();
+  }
+
+  private static Map<String, Inode> copyEntries(Map<String, Inode> source, boolean durableOnly) {
+    Map<String, Inode> copy = new TreeMap<>();
+    source.forEach((name, inode) -> copy.put(name, inode.copyInode(durableOnly)));
+    return copy;
+  }
+}

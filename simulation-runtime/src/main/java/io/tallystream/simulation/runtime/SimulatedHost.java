@@ -1,0 +1,173 @@
+package io.tallystream.simulation.runtime;
+
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A machine with a disk and a wall clock, which runs at most one process at a time. */
+public final class SimulatedHost {
+  /** The wall clock at simulated time 0: 2026-01-31T23:59:30Z, just before a month ends. */
+  public static final long START_WALL_CLOCK_MILLIS = 1_769_903_970_000L;
+
+  private final Simulator simulator;
+  private final String name;
+  private final SimulatedDisk disk;
+  private @Nullable SimulatedProcess process;
+  private @Nullable Consumer<NodeEnvironment> mainFunction;
+  private Consumer<Throwable> haltHandler = this::failUnlessInjected;
+  private Runnable stopListener = () -> {};
+  private long clockOffsetMillis;
+  private int slowdownFactor = 1;
+  private boolean poweredOn = true;
+
+  SimulatedHost(Simulator simulator, String name) {
+    this.simulator = simulator;
+    this.name = name;
+    this.disk = new SimulatedDisk(simulator, name);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Starts a process and runs {@code newMainFunction} on its main event loop before returning. */
+  public void startProcess(Consumer<NodeEnvironment> newMainFunction) {
+    if (isRunning()) {
+      throw new IllegalStateException("host=%s already runs a process".formatted(name));
+    }
+    simulator.writeTrace(() -> "start " + name);
+    mainFunction = newMainFunction;
+    poweredOn = true;
+    disk.evictUnwrittenPages();
+    SimulatedProcess started = new SimulatedProcess(simulator, this);
+    process = started;
+    started.getEventLoop().runAction(() -> newMainFunction.accept(started));
+  }
+
+  /** Starts the latest main function again, unless a process is running. */
+  public void restartProcess() {
+    if (!isRunning()) {
+      startProcess(Objects.requireNonNull(mainFunction, "startProcess was never called"));
+    }
+  }
+
+  /** Returns the environment of the latest process, which may have stopped. */
+  public NodeEnvironment getEnvironment() {
+    return getProcess();
+  }
+
+  /** Runs {@code action} at once as if on the main event loop, and returns its result. */
+  public <T> T callOnEventLoop(Supplier<T> action) {
+    return getProcess().getEventLoop().callAction(action);
+  }
+
+  public boolean isRunning() {
+    return process != null && process.isRunning();
+  }
+
+  public boolean isPaused() {
+    return isRunning() && getProcess().isPaused();
+  }
+
+  /** SIGKILL: connections close, and unsynced writes stay in the page cache. */
+  public void killProcess() {
+    if (isRunning()) {
+      simulator.recordFault("kill", name);
+      stopProcess(true);
+    }
+  }
+
+  /** Power loss: peers are not told, and unsynced writes are lost, torn or reordered. */
+  public void cutPower() {
+    simulator.recordFault("power_loss", name);
+    poweredOn = false;
+    disk.losePower();
+    if (isRunning()) {
+      stopProcess(false);
+    }
+  }
+
+  /** Stops the process inside a task, just before its {@code callCount}th next disk update. */
+  public void crashAtDiskCall(int callCount, boolean powerLoss) {
+    disk.scheduleCrash(callCount, powerLoss ? this::cutPower : this::killProcess);
+  }
+
+  /** SIGSTOP or SIGCONT. */
+  public void setPaused(boolean paused) {
+    if (isRunning() && paused != isPaused()) {
+      simulator.recordFault(paused ? "pause" : "resume", name);
+      getProcess().setPaused(paused);
+    }
+  }
+
+  /** Multiplies the duration of compute tasks; 1 is normal. */
+  public void setSlowdownFactor(int factor) {
+    if (factor > 1) {
+      simulator.recordFault("straggler", name);
+    }
+    slowdownFactor = factor;
+  }
+
+  public void shiftWallClock(long deltaMillis) {
+    simulator.recordFault("clock_jump", name);
+    clockOffsetMillis += deltaMillis;
+  }
+
+  /**
+   * Receives the cause when a process halts itself. By default the run fails, unless an {@link
+   * InjectedIoException} is among the causes.
+   */
+  public void setHaltHandler(Consumer<Throwable> handler) {
+    haltHandler = handler;
+  }
+
+  /** Runs whenever a process has stopped, for any reason. */
+  public void setStopListener(Runnable listener) {
+    stopListener = listener;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  SimulatedProcess getProcess() {
+    return Objects.requireNonNull(process, "startProcess was never called");
+  }
+
+  boolean isPoweredOn() {
+    return poweredOn;
+  }
+
+  int getSlowdownFactor() {
+    return slowdownFactor;
+  }
+
+  long getWallClockMillis() {
+    return START_WALL_CLOCK_MILLIS + simulator.getNowMillis() + clockOffsetMillis;
+  }
+
+  void handleHalt(Throwable cause) {
+    simulator.recordFault("halt", name + " " + cause);
+    stopProcess(true);
+    haltHandler.accept(cause);
+  }
+
+  private void stopProcess(boolean notifyPeers) {
+    disk.cancelCrash();
+    getProcess().stopProcess(notifyPeers);
+    stopListener.run();
+  }
+
+  private void failUnlessInjected(Throwable cause) {
+    if (!InjectedIoException.isCauseOf(cause)) {
+      simulator.reportFailure(new AssertionError(name + " halted: " + cause, cause));
+    }
+  }
+}

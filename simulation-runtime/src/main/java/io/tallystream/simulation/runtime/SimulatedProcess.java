@@ -1,0 +1,142 @@
+package io.tallystream.simulation.runtime;
+
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.Metrics;
+import io.tallystream.runtime.Network;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** One start of a node. Once it has stopped, nothing that its code does has any effect. */
+final class SimulatedProcess implements NodeEnvironment {
+  private static final double STRAGGLER_PROBABILITY = 0.005;
+
+  private final Simulator simulator;
+  private final SimulatedHost host;
+  private final List<SimulatedThread> threads = new ArrayList<>();
+  private final SimulatedThread mainThread;
+  private final SimulatedExecutor computeExecutor;
+  private final SocketTable sockets;
+  private final Disk disk;
+  private final RandomGenerator random;
+  private final Metrics metrics = new Metrics();
+  private final long monotonicOffsetMillis;
+  private boolean running = true;
+  private boolean paused;
+
+  SimulatedProcess(Simulator simulator, SimulatedHost host) {
+    this.simulator = simulator;
+    this.host = host;
+    this.random = new SplittableRandom(simulator.getRandom().nextLong());
+    this.monotonicOffsetMillis = random.nextLong(1L << 32);
+    this.mainThread = createEventLoop("main");
+    List<SimulatedThread> computeThreads = new ArrayList<>();
+    for (int threadCount = random.nextInt(1, 5); threadCount > 0; threadCount--) {
+      computeThreads.add(createEventLoop("compute"));
+    }
+    this.computeExecutor =
+        new SimulatedExecutor(simulator, mainThread, computeThreads, this::drawComputeMicros);
+    this.sockets = new SocketTable(simulator, this);
+    this.disk = new MountedDisk(host.getDisk(), this);
+  }
+
+  @Override
+  public SimulatedThread getEventLoop() {
+    return mainThread;
+  }
+
+  @Override
+  public SimulatedThread createEventLoop(String name) {
+    SimulatedThread thread = new SimulatedThread(simulator, this, host.getName() + "/" + name);
+    threads.add(thread);
+    return thread;
+  }
+
+  @Override
+  public TaskExecutor getComputeExecutor() {
+    return computeExecutor;
+  }
+
+  @Override
+  public TaskExecutor createSerialExecutor(String name) {
+    return new SimulatedExecutor(
+        simulator, mainThread, List.of(createEventLoop(name)), host.getDisk()::drawLatencyMicros);
+  }
+
+  @Override
+  public SocketTable getNetwork() {
+    return sockets;
+  }
+
+  @Override
+  public Disk getDisk() {
+    return disk;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return host.getWallClockMillis();
+  }
+
+  @Override
+  public Metrics getMetrics() {
+    return metrics;
+  }
+
+  @Override
+  public void haltNode(Throwable cause) {
+    if (running) {
+      host.handleHalt(cause);
+    }
+  }
+
+  SimulatedHost getHost() {
+    return host;
+  }
+
+  long getMonotonicMillis() {
+    return simulator.getNowMillis() + monotonicOffsetMillis;
+  }
+
+  boolean isRunning() {
+    return running;
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void setPaused(boolean newPaused) {
+    paused = newPaused;
+    threads.forEach(SimulatedThread::scheduleDrain);
+  }
+
+  /** Stops the process; {@code notifyPeers} says whether the kernel survives to close sockets. */
+  void stopProcess(boolean notifyPeers) {
+    running = false;
+    sockets.closeAll(notifyPeers);
+  }
+
+  /** Fails the run if another thread of a process makes a call that {@link Network} forbids. */
+  void checkMainThread() {
+    SimulatedThread caller = simulator.currentThread;
+    if (caller != null && caller != mainThread) {
+      simulator.reportFailure(
+          new AssertionError(
+              "thread=%s used the network of %s".formatted(caller.getName(), host.getName())));
+    }
+  }
+
+  private long drawComputeMicros() {
+    long maximumMicros = simulator.drawChance(STRAGGLER_PROBABILITY) ? 300_000 : 4_000;
+    return simulator.drawLogUniform(20, maximumMicros) * host.getSlowdownFactor();
+  }
+}
