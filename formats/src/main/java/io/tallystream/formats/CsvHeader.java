@@ -1,0 +1,120 @@
+package io.tallystream.formats;
+
+import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
+import static io.tallystream.formats.FieldNames.createLineError;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The header row of a CSV input.
+ *
+ * @param fieldIndexes by column, the schema's field, or {@link FieldNames#UNKNOWN_FIELD}
+ * @param namedColumnCount the number of columns up to the last one that has a name
+ */
+record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedColumnCount) {
+  /** The header must lie within this many bytes of the start. */
+  static final int SEARCH_BYTES = 64 << 10;
+
+  private static final char[] DELIMITERS = {',', ';', '\t', '|'};
+  private static final int MAX_SEARCH_ROWS = 100;
+
+  static CsvReader.CsvReaderBuilder createParserBuilder(char delimiter) {
+    return CsvReader.builder()
+        .fieldSeparator(delimiter)
+        .detectBomHeader(true)
+        .allowUnclosedQuote(false)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .maxBufferSize(RowReader.MAX_VALUE_LENGTH);
+  }
+
+  /** Finds the first row of {@code prefix}, under any delimiter, that names the most fields. */
+  static CsvHeader findHeader(byte[] prefix, Schema schema) {
+    FieldNames names = new FieldNames(schema);
+    List<CsvRecord> rowsThroughHeader = List.of();
+    char bestDelimiter = DELIMITERS[0];
+    long bestMatchCount = 0;
+    for (char delimiter : DELIMITERS) {
+      List<CsvRecord> rows = readLeadingRows(prefix, delimiter);
+      for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+        long matchCount =
+            rows.get(rowIndex).getFields().stream()
+                .filter(name -> names.findFieldIndex(name) != UNKNOWN_FIELD)
+                .count();
+        if (matchCount > bestMatchCount) {
+          bestMatchCount = matchCount;
+          bestDelimiter = delimiter;
+          rowsThroughHeader = rows.subList(0, rowIndex + 1);
+        }
+      }
+    }
+    if (rowsThroughHeader.isEmpty()) {
+      throw createLineError(
+          1,
+          "no header row; expected the field names "
+              + String.join(", ", schema.fields().stream().map(Field::name).toList()));
+    }
+    return parseHeader(rowsThroughHeader, bestDelimiter, schema, names);
+  }
+
+  private static List<CsvRecord> readLeadingRows(byte[] prefix, char delimiter) {
+    List<CsvRecord> rows = new ArrayList<>();
+    try {
+      createParserBuilder(delimiter).ofCsvRecord(new ByteArrayInputStream(prefix)).stream()
+          .limit(MAX_SEARCH_ROWS)
+          .forEach(rows::add);
+    } catch (CsvParseException otherDelimiterOrTruncatedPrefix) {
+      // A real syntax error is reported when the row is read with the header's delimiter.
+    }
+    return rows;
+  }
+
+  private static CsvHeader parseHeader(
+      List<CsvRecord> rows, char delimiter, Schema schema, FieldNames names) {
+    CsvRecord header = rows.get(rows.size() - 1);
+    int[] fieldIndexes = header.getFields().stream().mapToInt(names::findFieldIndex).toArray();
+    boolean[] presentFields = new boolean[schema.getFieldCount()];
+    String unknownName = null;
+    int namedColumnCount = 0;
+    try {
+      for (int columnIndex = 0; columnIndex < fieldIndexes.length; columnIndex++) {
+        int fieldIndex = fieldIndexes[columnIndex];
+        if (header.getField(columnIndex).isBlank()) {
+          continue;
+        }
+        namedColumnCount = columnIndex + 1;
+        if (fieldIndex == UNKNOWN_FIELD) {
+          unknownName = header.getField(columnIndex);
+        } else {
+          names.markPresent(presentFields, fieldIndex);
+        }
+      }
+      names.checkMissingFields(presentFields, unknownName);
+    } catch (MalformedDataException invalid) {
+      throw createLineError(header.getStartingLineNumber(), invalid.getMessage());
+    }
+    long requiredCount = schema.fields().stream().filter(field -> !field.optional()).count();
+    for (CsvRecord row : rows.subList(0, rows.size() - 1)) {
+      if (countValues(row) >= Math.max(2, requiredCount)) {
+        throw createLineError(
+            row.getStartingLineNumber(),
+            "a row of %d values precedes the header on line %d; only a title may"
+                .formatted(countValues(row), header.getStartingLineNumber()));
+      }
+    }
+    return new CsvHeader(delimiter, header.getStartingLineNumber(), fieldIndexes, namedColumnCount);
+  }
+
+  private static long countValues(CsvRecord row) {
+    return row.getFields().stream().filter(value -> !value.isBlank()).count();
+  }
+}

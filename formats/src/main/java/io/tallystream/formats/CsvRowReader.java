@@ -1,0 +1,181 @@
+package io.tallystream.formats;
+
+import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
+import static io.tallystream.formats.FieldNames.createLineError;
+
+import de.siegmar.fastcsv.reader.CsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.RecordType;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Reads CSV with a header row. Title rows above the header and empty rows are skipped. */
+final class CsvRowReader implements RowReader {
+  private static final char REPLACEMENT_CHARACTER = '\ufffd';
+
+  private final Schema schema;
+  private final CsvHeader header;
+  private final int[] absentFields;
+  private final RowBuffer row;
+  private final Iterator<RowBuffer> rows;
+
+  CsvRowReader(InputStream input, Schema schema) throws IOException {
+    this.schema = schema;
+    byte[] prefix = input.readNBytes(CsvHeader.SEARCH_BYTES);
+    header = CsvHeader.findHeader(prefix, schema);
+    absentFields =
+        IntStream.range(0, schema.getFieldCount())
+            .filter(field -> Arrays.stream(header.fieldIndexes()).noneMatch(each -> each == field))
+            .toArray();
+    row = new RowBuffer(header.fieldIndexes().length);
+    rows =
+        CsvHeader.createParserBuilder(header.delimiter())
+            .build(row, new SequenceInputStream(new ByteArrayInputStream(prefix), input))
+            .iterator();
+  }
+
+  @Override
+  public boolean readRow(Columns target) throws IOException {
+    try {
+      while (rows.hasNext()) {
+        rows.next();
+        if (row.lineNumber > header.lineNumber() && row.valueColumnCount > 0) {
+          parseRow(target);
+          return true;
+        }
+      }
+      return false;
+    } catch (UncheckedIOException failure) {
+      throw Objects.requireNonNull(failure.getCause());
+    } catch (CsvParseException invalid) {
+      Throwable cause = Objects.requireNonNullElse(invalid.getCause(), invalid);
+      if (cause instanceof Error error) {
+        throw error;
+      }
+      throw createLineError(row.lineNumber, "invalid CSV: " + cause.getMessage());
+    } catch (MalformedDataException invalid) {
+      throw createLineError(row.lineNumber, invalid.getMessage());
+    }
+  }
+
+  @Override
+  public long getLineNumber() {
+    return row.lineNumber;
+  }
+
+  private void parseRow(Columns target) {
+    int[] fieldIndexes = header.fieldIndexes();
+    if (row.valueColumnCount > header.namedColumnCount()) {
+      throw new MalformedDataException(
+          "the row has %d values but the header names %d; quote a value that contains the delimiter"
+              .formatted(row.valueColumnCount, header.namedColumnCount()));
+    }
+    int rowIndex = target.addRows(1);
+    for (int columnIndex = 0; columnIndex < fieldIndexes.length; columnIndex++) {
+      if (fieldIndexes[columnIndex] != UNKNOWN_FIELD) {
+        parseColumn(target, fieldIndexes[columnIndex], rowIndex, columnIndex);
+      }
+    }
+    for (int fieldIndex : absentFields) {
+      FieldValues.setDefault(target, fieldIndex, rowIndex);
+    }
+  }
+
+  private void parseColumn(Columns target, int fieldIndex, int rowIndex, int columnIndex) {
+    if (columnIndex >= row.columnCount) {
+      throw new MalformedDataException(
+          "%s is missing: the row has %d values but the header names %d"
+              .formatted(
+                  schema.getField(fieldIndex).name(), row.columnCount, header.namedColumnCount()));
+    }
+    int start = row.offsets[columnIndex];
+    int end = row.offsets[columnIndex + 1];
+    if (schema.getField(fieldIndex).type() == FieldType.STRING) {
+      String value = new String(row.text, start, end - start);
+      if (value.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        throw new MalformedDataException(
+            "%s=%s is not valid UTF-8; save the file as UTF-8"
+                .formatted(schema.getField(fieldIndex).name(), FieldValues.quoteText(value)));
+      }
+    }
+    FieldValues.parseCell(target, fieldIndex, rowIndex, row.text, start, end);
+  }
+
+  /** Collects one row's values without creating strings. */
+  private static final class RowBuffer extends CsvCallbackHandler<RowBuffer> {
+    private final int[] offsets;
+    private char[] text = new char[256];
+    private long lineNumber;
+    private int columnCount;
+
+    /** The number of columns up to the last one that is not blank. */
+    private int valueColumnCount;
+
+    RowBuffer(int headerColumnCount) {
+      offsets = new int[headerColumnCount + 1];
+    }
+
+    @Override
+    protected void beginRecord(long startingLineNumber) {
+      lineNumber = startingLineNumber;
+      columnCount = 0;
+      valueColumnCount = 0;
+    }
+
+    @Override
+    protected void addField(char[] source, int offset, int length, boolean quoted) {
+      columnCount++;
+      for (int index = offset; index < offset + length; index++) {
+        if (!FieldValues.isPadding(source[index])) {
+          valueColumnCount = columnCount;
+          break;
+        }
+      }
+      if (columnCount >= offsets.length) {
+        return;
+      }
+      int start = offsets[columnCount - 1];
+      int end = start + length;
+      if (end > MAX_VALUE_LENGTH) {
+        throw new MalformedDataException("the row exceeds " + MAX_VALUE_LENGTH + " characters");
+      }
+      if (end > text.length) {
+        text = Arrays.copyOf(text, 2 * end);
+      }
+      System.arraycopy(source, offset, text, start, length);
+      offsets[columnCount] = end;
+    }
+
+    @Override
+    protected RowBuffer buildRecord() {
+      return this;
+    }
+
+    @Override
+    protected RecordType getRecordType() {
+      return RecordType.DATA;
+    }
+
+    @Override
+    protected int getFieldCount() {
+      return columnCount;
+    }
+
+    @Override
+    protected void setComment(char[] source, int offset, int length) {}
+
+    @Override
+    protected void setEmpty() {}
+  }
+}

@@ -1,0 +1,84 @@
+package io.tallystream.formats;
+
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Matches the names in the input to a schema's fields. */
+final class FieldNames {
+  static final int UNKNOWN_FIELD = -1;
+
+  private final Schema schema;
+  private final Map<String, Integer> indexesByName = new HashMap<>();
+
+  FieldNames(Schema schema) {
+    this.schema = schema;
+    for (int fieldIndex = 0; fieldIndex < schema.getFieldCount(); fieldIndex++) {
+      indexesByName.put(schema.getField(fieldIndex).name(), fieldIndex);
+    }
+  }
+
+  /** Ignores letter case and surrounding spaces, and takes an inner space for an underscore. */
+  int findFieldIndex(String name) {
+    Integer fieldIndex = indexesByName.get(name);
+    if (fieldIndex != null) {
+      return fieldIndex;
+    }
+    String normalized =
+        name.replace('\u00a0', ' ').strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+    return indexesByName.getOrDefault(normalized, UNKNOWN_FIELD);
+  }
+
+  void markPresent(boolean[] presentFields, int fieldIndex) {
+    if (presentFields[fieldIndex]) {
+      throw new MalformedDataException(schema.getField(fieldIndex).name() + " appears twice");
+    }
+    presentFields[fieldIndex] = true;
+  }
+
+  /**
+   * Refuses a missing required field. An unknown name is ignored unless an optional field is
+   * missing too, because a misspelling would then silently become the default value.
+   */
+  void checkMissingFields(boolean[] presentFields, @Nullable String unknownName) {
+    for (int fieldIndex = 0; fieldIndex < presentFields.length; fieldIndex++) {
+      Field field = schema.getField(fieldIndex);
+      if (!presentFields[fieldIndex] && !field.optional()) {
+        throw new MalformedDataException(
+            "missing "
+                + String.join(", ", listMissingRequiredNames(presentFields))
+                + (unknownName == null
+                    ? ""
+                    : "; found the unknown field " + FieldValues.quoteText(unknownName)));
+      }
+    }
+    for (int fieldIndex = 0;
+        unknownName != null && fieldIndex < presentFields.length;
+        fieldIndex++) {
+      if (!presentFields[fieldIndex]) {
+        throw new MalformedDataException(
+            "unknown field %s may be a misspelling of the absent %s; rename or remove it, or add %2$s"
+                .formatted(FieldValues.quoteText(unknownName), schema.getField(fieldIndex).name()));
+      }
+    }
+  }
+
+  private List<String> listMissingRequiredNames(boolean[] presentFields) {
+    return IntStream.range(0, presentFields.length)
+        .filter(fieldIndex -> !presentFields[fieldIndex])
+        .mapToObj(schema::getField)
+        .filter(field -> !field.optional())
+        .map(Field::name)
+        .toList();
+  }
+
+  static MalformedDataException createLineError(long lineNumber, @Nullable String message) {
+    return new MalformedDataException("line %d: %s".formatted(lineNumber, message));
+  }
+}

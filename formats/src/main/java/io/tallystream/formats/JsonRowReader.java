@@ -1,0 +1,131 @@
+package io.tallystream.formats;
+
+import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
+import static io.tallystream.formats.FieldNames.createLineError;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one JSON object per row. A number may be quoted, and null means absent. */
+final class JsonRowReader implements RowReader {
+  private static final StreamReadConstraints LIMITS =
+      StreamReadConstraints.builder()
+          .maxNestingDepth(32)
+          .maxNameLength(1024)
+          .maxStringLength(MAX_VALUE_LENGTH)
+          .build();
+
+  private final Schema schema;
+  private final FieldNames names;
+  private final JsonParser parser;
+  private final boolean[] presentFields;
+  private long lineNumber;
+
+  JsonRowReader(InputStream input, Schema schema) throws IOException {
+    this.schema = schema;
+    names = new FieldNames(schema);
+    presentFields = new boolean[schema.getFieldCount()];
+    // A factory per input, so that no input's field names stay in a shared symbol table.
+    JsonFactory factory =
+        JsonFactory.builder()
+            .streamReadConstraints(LIMITS)
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .build();
+    try {
+      parser = factory.createParser(input);
+    } catch (CharConversionException invalid) {
+      throw createLineError(1, "invalid JSON: " + invalid.getMessage());
+    }
+  }
+
+  @Override
+  public boolean readRow(Columns target) throws IOException {
+    boolean insideRow = false;
+    try {
+      JsonToken token = parser.nextToken();
+      if (token == null) {
+        return false;
+      }
+      lineNumber = parser.currentTokenLocation().getLineNr();
+      insideRow = true;
+      if (token != JsonToken.START_OBJECT) {
+        throw new MalformedDataException(
+            "expected one JSON object per line, found " + FieldValues.quoteText(parser.getText()));
+      }
+      parseRow(target);
+      return true;
+    } catch (JsonProcessingException invalid) {
+      throw createSyntaxError(insideRow, invalid.getOriginalMessage());
+    } catch (CharConversionException invalid) {
+      throw createSyntaxError(insideRow, invalid.getMessage());
+    } catch (MalformedDataException invalid) {
+      throw createLineError(lineNumber, invalid.getMessage());
+    }
+  }
+
+  @Override
+  public long getLineNumber() {
+    return lineNumber;
+  }
+
+  private void parseRow(Columns target) throws IOException {
+    int rowIndex = target.addRows(1);
+    Arrays.fill(presentFields, false);
+    String unknownName = null;
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      int fieldIndex = names.findFieldIndex(name);
+      parser.nextToken();
+      if (fieldIndex == UNKNOWN_FIELD) {
+        unknownName = name;
+        parser.skipChildren();
+      } else {
+        names.markPresent(presentFields, fieldIndex);
+        parseValue(target, fieldIndex, rowIndex);
+      }
+    }
+    names.checkMissingFields(presentFields, unknownName);
+    for (int fieldIndex = 0; fieldIndex < presentFields.length; fieldIndex++) {
+      if (!presentFields[fieldIndex]) {
+        FieldValues.setDefault(target, fieldIndex, rowIndex);
+      }
+    }
+  }
+
+  private void parseValue(Columns target, int fieldIndex, int rowIndex) throws IOException {
+    Field field = schema.getField(fieldIndex);
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_NULL && field.optional()) {
+      FieldValues.setDefault(target, fieldIndex, rowIndex);
+    } else if (token == JsonToken.VALUE_STRING
+        || (token == JsonToken.VALUE_NUMBER_INT && field.type() != FieldType.STRING)) {
+      char[] text = parser.getTextCharacters();
+      int start = parser.getTextOffset();
+      FieldValues.parseCell(
+          target, fieldIndex, rowIndex, text, start, start + parser.getTextLength());
+    } else {
+      throw FieldValues.createValueError(field, parser.getText());
+    }
+  }
+
+  private MalformedDataException createSyntaxError(boolean insideRow, @Nullable String reason) {
+    String fieldName = parser.getParsingContext().getCurrentName();
+    return createLineError(
+        insideRow ? lineNumber : parser.currentLocation().getLineNr(),
+        "invalid JSON%s: %s"
+            .formatted(
+                fieldName == null ? "" : " at field " + FieldValues.quoteText(fieldName), reason));
+  }
+}

@@ -1,0 +1,94 @@
+package io.tallystream.formats;
+
+import static io.tallystream.formats.FieldValues.appendDigits;
+
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
+
+/** Parses ISO 8601 timestamps that have an offset. */
+final class Timestamps {
+  private static final int DATE_LENGTH = "2026-01-31".length();
+  private static final int DATE_TIME_LENGTH = "2026-01-31T23:59:59".length();
+  private static final int OFFSET_LENGTH = "+01:00".length();
+
+  /** Accepts the offsets Z, +01, +0100 and +01:00. */
+  private static final DateTimeFormatter GENERAL_FORMAT =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
+  private Timestamps() {}
+
+  /**
+   * Parses {@code [start, end)}, dropping digits below a millisecond. RFC 3339's layout bypasses
+   * {@link DateTimeFormatter}, which costs more than the rest of a row.
+   */
+  static long parseEpochMillis(char[] text, int start, int end) {
+    if (end - start > DATE_TIME_LENGTH && hasDateTimeSeparators(text, start)) {
+      if (text[end - 1] == 'Z') {
+        return parseLocalMillis(text, start, end - 1);
+      }
+      int signIndex = end - OFFSET_LENGTH;
+      if (signIndex - start >= DATE_TIME_LENGTH && text[end - 3] == ':') {
+        int sign = text[signIndex] == '+' ? 1 : text[signIndex] == '-' ? -1 : 0;
+        if (sign != 0) {
+          ZoneOffset offset =
+              ZoneOffset.ofHoursMinutes(
+                  sign * parseNumber(text, signIndex + 1, 2), sign * parseNumber(text, end - 2, 2));
+          return parseLocalMillis(text, start, signIndex) - offset.getTotalSeconds() * 1000L;
+        }
+      }
+    }
+    String general = new String(text, start, end - start).replace(' ', 'T').replace(',', '.');
+    return OffsetDateTime.parse(general, GENERAL_FORMAT).toInstant().toEpochMilli();
+  }
+
+  private static boolean hasDateTimeSeparators(char[] text, int start) {
+    char timeSeparator = text[start + DATE_LENGTH];
+    return text[start + 7] == '-'
+        && (timeSeparator == 'T' || timeSeparator == ' ')
+        && text[start + 13] == ':'
+        && text[start + 16] == ':';
+  }
+
+  private static long parseLocalMillis(char[] text, int start, int end) {
+    long epochSecond =
+        LocalDateTime.of(
+                parseNumber(text, start, 4),
+                parseNumber(text, start + 5, 2),
+                parseNumber(text, start + 8, 2),
+                parseNumber(text, start + 11, 2),
+                parseNumber(text, start + 14, 2),
+                parseNumber(text, start + 17, 2))
+            .toEpochSecond(ZoneOffset.UTC);
+    return epochSecond * 1000 + parseFractionMillis(text, start + DATE_TIME_LENGTH, end);
+  }
+
+  private static int parseFractionMillis(char[] text, int start, int end) {
+    if (start == end) {
+      return 0;
+    }
+    int digitCount = end - start - 1;
+    if ((text[start] != '.' && text[start] != ',') || digitCount < 1 || digitCount > 9) {
+      throw new NumberFormatException("fraction of a second");
+    }
+    int nanos = parseNumber(text, start + 1, digitCount);
+    for (int scale = digitCount; scale < 9; scale++) {
+      nanos *= 10;
+    }
+    return nanos / 1_000_000;
+  }
+
+  private static int parseNumber(char[] text, int start, int length) {
+    return (int) appendDigits(0, text, start, start + length);
+  }
+}
