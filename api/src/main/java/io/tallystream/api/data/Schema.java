@@ -1,6 +1,7 @@
 package io.tallystream.api.data;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An ordered list of fields. An input schema omits the record id ({@code site_id}, {@code
@@ -31,6 +32,22 @@ public record Schema(List<Field> fields) {
   /** Returns the index of the field called {@code name}, or -1. */
   public int findFieldIndex(String name) {
     return fields.stream().map(Field::name).toList().indexOf(name);
+  }
+
+  /** Returns the index of the field called {@code name}, which must exist. */
+  public int getFieldIndex(String name) {
+    int fieldIndex = findFieldIndex(name);
+    if (fieldIndex < 0) {
+      throw new IllegalArgumentException(
+          "field name=\"%s\" must be one of %s"
+              .formatted(name, fields.stream().map(Field::name).toList()));
+    }
+    return fieldIndex;
+  }
+
+  /** Returns a schema of these fields followed by {@code addedFields}. */
+  public Schema appendFields(List<Field> addedFields) {
+    return new Schema(Stream.concat(fields.stream(), addedFields.stream()).toList());
   }
 
   /** Returns the index of the first timestamp field, or -1. */

@@ -1,0 +1,20 @@
+package io.tallystream.api.job;
+
+/** Thrown by a job's function to send the current record to the reject output. */
+public final class RecordRejectedException extends RuntimeException {
+  /** The greatest length of a reason, in characters; a longer one is truncated. */
+  public static final int MAX_REASON_LENGTH = 200;
+
+  private static final long serialVersionUID = 1L;
+
+  private final String reason;
+
+  public RecordRejectedException(String reason) {
+    super(reason, null, false, false);
+    this.reason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
+  }
+
+  public String getReason() {
+    return reason;
+  }
+}

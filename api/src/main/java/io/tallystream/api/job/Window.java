@@ -1,0 +1,50 @@
+package io.tallystream.api.job;
+
+import io.tallystream.api.data.Field;
+import java.time.Duration;
+
+/**
+ * Event-time windows {@code [start, start + size)} whose starts are multiples of the slide.
+ *
+ * <p>A window closes when the {@link BatchContext#watermarkMillis watermark} reaches its end plus
+ * the allowed lateness. A record counts in each of its windows that is open; if none is, it is
+ * rejected with the reason {@code late}.
+ */
+public record Window(Field timeField, long sizeMillis, long slideMillis, long latenessMillis) {
+  /** The key field that a windowed aggregation appends to its output key. */
+  public static final Field START = Field.ofTimestamp("window_start");
+
+  private static final int MAX_WINDOWS_PER_RECORD = 1_000;
+  private static final long MAX_MILLIS = Duration.ofDays(36_500).toMillis();
+
+  public Window {
+    if (slideMillis < 1 || sizeMillis < slideMillis || sizeMillis > MAX_MILLIS) {
+      throw new IllegalArgumentException(
+          "expected 1 <= slideMillis=%d <= sizeMillis=%d <= %d"
+              .formatted(slideMillis, sizeMillis, MAX_MILLIS));
+    }
+    if (sizeMillis / slideMillis > MAX_WINDOWS_PER_RECORD) {
+      throw new IllegalArgumentException(
+          "sizeMillis=%d must be at most %d times slideMillis=%d"
+              .formatted(sizeMillis, MAX_WINDOWS_PER_RECORD, slideMillis));
+    }
+    if (latenessMillis < 0 || latenessMillis > MAX_MILLIS) {
+      throw new IllegalArgumentException(
+          "latenessMillis=%d must be between 0 and %d".formatted(latenessMillis, MAX_MILLIS));
+    }
+  }
+
+  public static Window ofTumbling(Field timeField, Duration size, Duration allowedLateness) {
+    return ofSliding(timeField, size, size, allowedLateness);
+  }
+
+  public static Window ofSliding(
+      Field timeField, Duration size, Duration slide, Duration allowedLateness) {
+    return new Window(timeField, size.toMillis(), slide.toMillis(), allowedLateness.toMillis());
+  }
+
+  /** Returns whether the window that starts at {@code startMillis} has closed. */
+  public boolean isClosed(long startMillis, long watermarkMillis) {
+    return startMillis + sizeMillis + latenessMillis <= watermarkMillis;
+  }
+}

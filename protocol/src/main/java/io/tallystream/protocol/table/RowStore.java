@@ -1,0 +1,240 @@
+package io.tallystream.protocol.table;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.Schema;
+import java.util.Arrays;
+
+/**
+ * Dense rows in row-major pages, so that one row costs one cache miss and growth copies at most one
+ * page. A string cell holds {@code offset << 32 | length} into a UTF-8 heap. Not thread-safe.
+ */
+public final class RowStore {
+  private static final int PAGE_SHIFT = 12;
+  private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
+  private static final long[] EMPTY_PAGE = new long[0];
+  private static final int MIN_COMPACTION_BYTES = 4096;
+
+  private final int fieldCount;
+  private final boolean[] stringFields;
+  private long[][] pages = new long[0][];
+  private int capacity;
+  private int rowCount;
+  private ByteWriter stringHeap = new ByteWriter(0);
+  private long deadStringBytes;
+
+  RowStore(Schema schema) {
+    fieldCount = schema.getFieldCount();
+    stringFields = new boolean[fieldCount];
+    for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
+      stringFields[fieldIndex] = schema.getField(fieldIndex).type() == FieldType.STRING;
+    }
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the array that holds a row's cells. It is valid until rows are added or removed. */
+  public long[] getPage(int rowIndex) {
+    return pages[rowIndex >>> PAGE_SHIFT];
+  }
+
+  /** Returns the index of a row's first cell in its page. */
+  public int getOffset(int rowIndex) {
+    return (rowIndex & (PAGE_ROWS - 1)) * fieldCount;
+  }
+
+  public long getLong(int fieldIndex, int rowIndex) {
+    return getPage(rowIndex)[getOffset(rowIndex) + fieldIndex];
+  }
+
+  /** Sets a field that is not part of the key. */
+  public void setLong(int fieldIndex, int rowIndex, long value) {
+    getPage(rowIndex)[getOffset(rowIndex) + fieldIndex] = value;
+  }
+
+  public ByteSlice getUtf8(int fieldIndex, int rowIndex) {
+    long cell = getLong(fieldIndex, rowIndex);
+    return stringHeap.asSlice().slice((int) (cell >>> 32), (int) cell);
+  }
+
+  /** Sets a field that is not part of the key. The old text stays until {@link #compactStrings}. */
+  public void setUtf8(int fieldIndex, int rowIndex, ByteSlice text) {
+    deadStringBytes += (int) getLong(fieldIndex, rowIndex);
+    setLong(fieldIndex, rowIndex, (long) stringHeap.getLength() << 32 | text.length());
+    stringHeap.writeBytes(text);
+  }
+
+  /** Copies the fields from {@code firstField} to {@code endField}, exclusive, into a row. */
+  public void copyFields(
+      int rowIndex, Columns source, int sourceRow, int firstField, int endField) {
+    long[] page = getPage(rowIndex);
+    int offset = getOffset(rowIndex);
+    for (int fieldIndex = firstField; fieldIndex < endField; fieldIndex++) {
+      if (stringFields[fieldIndex]) {
+        setUtf8(fieldIndex, rowIndex, source.getUtf8(fieldIndex, sourceRow));
+      } else {
+        page[offset + fieldIndex] = source.getLong(fieldIndex, sourceRow);
+      }
+    }
+  }
+
+  /** Appends the rows at {@code rowIndexes[0..count)} to a table of the leading fields. */
+  public void gatherRows(int[] rowIndexes, int count, Columns target) {
+    int firstRow = target.addRows(count);
+    int targetFieldCount = target.getSchema().getFieldCount();
+    for (int index = 0; index < count; index++) {
+      long[] page = getPage(rowIndexes[index]);
+      int offset = getOffset(rowIndexes[index]);
+      for (int fieldIndex = 0; fieldIndex < targetFieldCount; fieldIndex++) {
+        target.setLong(fieldIndex, firstRow + index, page[offset + fieldIndex]);
+      }
+    }
+    for (int fieldIndex = 0; fieldIndex < targetFieldCount; fieldIndex++) {
+      for (int index = 0; stringFields[fieldIndex] && index < count; index++) {
+        target.setUtf8(fieldIndex, firstRow + index, getUtf8(fieldIndex, rowIndexes[index]));
+      }
+    }
+  }
+
+  /** Appends {@code count} consecutive rows to a table of the leading fields. */
+  public void exportRows(int firstRow, int count, Columns target) {
+    int shift = target.addRows(count) - firstRow;
+    int endRow = firstRow + count;
+    for (int start = firstRow; start < endRow; start = getPageEnd(start, endRow)) {
+      int end = getPageEnd(start, endRow);
+      long[] page = getPage(start);
+      for (int fieldIndex = 0; fieldIndex < target.getSchema().getFieldCount(); fieldIndex++) {
+        long[] column = target.getColumn(fieldIndex);
+        int offset = getOffset(start) + fieldIndex;
+        for (int rowIndex = start; rowIndex < end; rowIndex++, offset += fieldCount) {
+          column[rowIndex + shift] = page[offset];
+        }
+        for (int rowIndex = start; stringFields[fieldIndex] && rowIndex < end; rowIndex++) {
+          target.setUtf8(fieldIndex, rowIndex + shift, getUtf8(fieldIndex, rowIndex));
+        }
+      }
+    }
+  }
+
+  /** Frees replaced and removed strings once they fill half of the heap. Rewrites string cells. */
+  public void compactStrings() {
+    if (deadStringBytes < Math.max(MIN_COMPACTION_BYTES, stringHeap.getLength() / 2)) {
+      return;
+    }
+    ByteWriter compacted = new ByteWriter(stringHeap.getLength() / 2);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
+        if (stringFields[fieldIndex]) {
+          ByteSlice text = getUtf8(fieldIndex, rowIndex);
+          setLong(fieldIndex, rowIndex, (long) compacted.getLength() << 32 | text.length());
+          compacted.writeBytes(text);
+        }
+      }
+    }
+    stringHeap = compacted;
+    deadStringBytes = 0;
+  }
+
+  boolean isString(int fieldIndex) {
+    return stringFields[fieldIndex];
+  }
+
+  long getRetainedBytes() {
+    return (long) capacity * fieldCount * Long.BYTES + stringHeap.asSlice().array().length;
+  }
+
+  /** Appends a row of zeros and returns its index. */
+  int addRow() {
+    if (rowCount == capacity) {
+      reserveRows(rowCount + Math.min(PAGE_ROWS - rowCount % PAGE_ROWS, 1 + rowCount / 8));
+    }
+    return rowCount++;
+  }
+
+  /** Appends all rows of {@code source}. */
+  void appendRows(Columns source) {
+    int firstRow = rowCount;
+    rowCount += source.getRowCount();
+    reserveRows(rowCount);
+    for (int start = firstRow; start < rowCount; start = getPageEnd(start, rowCount)) {
+      int end = getPageEnd(start, rowCount);
+      long[] page = getPage(start);
+      for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
+        if (stringFields[fieldIndex]) {
+          for (int rowIndex = start; rowIndex < end; rowIndex++) {
+            setUtf8(fieldIndex, rowIndex, source.getUtf8(fieldIndex, rowIndex - firstRow));
+          }
+        } else {
+          long[] column = source.getColumn(fieldIndex);
+          int offset = getOffset(start) + fieldIndex;
+          for (int rowIndex = start; rowIndex < end; rowIndex++, offset += fieldCount) {
+            page[offset] = column[rowIndex - firstRow];
+          }
+        }
+      }
+    }
+  }
+
+  /** Removes a row by moving the last row to its index. */
+  void removeRow(int rowIndex) {
+    for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
+      deadStringBytes += stringFields[fieldIndex] ? (int) getLong(fieldIndex, rowIndex) : 0;
+    }
+    int lastRow = --rowCount;
+    int lastOffset = getOffset(lastRow);
+    System.arraycopy(
+        getPage(lastRow), lastOffset, getPage(rowIndex), getOffset(rowIndex), fieldCount);
+    Arrays.fill(getPage(lastRow), lastOffset, lastOffset + fieldCount, 0);
+    int lastPageStart = (pages.length - 1) << PAGE_SHIFT;
+    if (rowCount <= lastPageStart - PAGE_ROWS / 2) {
+      pages = Arrays.copyOf(pages, pages.length - 1);
+      capacity = lastPageStart;
+    }
+  }
+
+  /** Returns whether the first {@code count} fields of a row equal those of a source row. */
+  boolean hasPrefix(int rowIndex, Columns source, int sourceRow, int count) {
+    long[] page = getPage(rowIndex);
+    int offset = getOffset(rowIndex);
+    for (int fieldIndex = 0; fieldIndex < count; fieldIndex++) {
+      if (stringFields[fieldIndex]
+          ? !haveSameBytes(getUtf8(fieldIndex, rowIndex), source.getUtf8(fieldIndex, sourceRow))
+          : page[offset + fieldIndex] != source.getLong(fieldIndex, sourceRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void reserveRows(int requiredCount) {
+    while (capacity < requiredCount) {
+      int pageIndex = capacity >>> PAGE_SHIFT;
+      if (pageIndex == pages.length) {
+        pages = Arrays.copyOf(pages, pageIndex + 1);
+        pages[pageIndex] = EMPTY_PAGE;
+      }
+      capacity = getPageEnd(capacity, requiredCount);
+      int pageRowCount = capacity - (pageIndex << PAGE_SHIFT);
+      pages[pageIndex] = Arrays.copyOf(pages[pageIndex], pageRowCount * fieldCount);
+    }
+  }
+
+  /** Returns the first row of the page after that of {@code rowIndex}, or {@code limit} if less. */
+  private static int getPageEnd(int rowIndex, int limit) {
+    return Math.min(limit, (rowIndex | (PAGE_ROWS - 1)) + 1);
+  }
+
+  private static boolean haveSameBytes(ByteSlice left, ByteSlice right) {
+    return Arrays.equals(
+        left.array(),
+        left.offset(),
+        left.offset() + left.length(),
+        right.array(),
+        right.offset(),
+        right.offset() + right.length());
+  }
+}
