@@ -1,0 +1,81 @@
+package io.tallystream.benchmarks.workload;
+
+import java.util.List;
+
+/**
+ * What the sites send.
+ *
+ * @param eventTimeStartMillis the event time of the first record, or 0 for the time of the run
+ */
+public record Traffic(
+    long seed,
+    int siteCount,
+    double siteZipfExponent,
+    Subscribers subscribers,
+    long frameIntervalMillis,
+    double retransmitShare,
+    Transport transport,
+    long eventTimeStartMillis,
+    List<Phase> phases) {
+
+  /** The key space, and the popularity of its keys. */
+  public record Subscribers(
+      int count,
+      double zipfExponent,
+      int hotCount,
+      double hotShare,
+      IdPattern idPattern,
+      int ratingGroupCount) {}
+
+  /** A period of constant rate. */
+  public record Phase(
+      long durationMillis, long recordCount, SubscriberOrder subscriberOrder, boolean warmup) {
+    public double getRecordsPerSecond() {
+      return recordCount * 1000.0 / durationMillis;
+    }
+  }
+
+  /** The distribution of subscriber ids over the 18-digit range. */
+  public enum IdPattern {
+    IMSI,
+    STRIDED,
+    RANDOM
+  }
+
+  /** How a phase selects subscribers. */
+  public enum SubscriberOrder {
+    ZIPF,
+    SWEEP
+  }
+
+  /** The protocol from sites to receivers. */
+  public enum Transport {
+    BINARY,
+    HTTP
+  }
+
+  public long getDurationMillis() {
+    return phases.stream().mapToLong(Phase::durationMillis).sum();
+  }
+
+  public double getPeakRecordsPerSecond() {
+    return phases.stream().mapToDouble(Phase::getRecordsPerSecond).max().orElse(0);
+  }
+
+  /** Returns traffic that sends exactly one record for each subscriber and rating group. */
+  public Traffic createProbe() {
+    long keyCount = (long) subscribers.count() * subscribers.ratingGroupCount();
+    long durationMillis = (long) (keyCount * 1000 / Math.max(getPeakRecordsPerSecond(), 10_000));
+    Phase sweep = new Phase(Math.max(1, durationMillis), keyCount, SubscriberOrder.SWEEP, false);
+    return new Traffic(
+        seed,
+        siteCount,
+        siteZipfExponent,
+        subscribers,
+        frameIntervalMillis,
+        0,
+        transport,
+        eventTimeStartMillis,
+        List.of(sweep));
+  }
+}

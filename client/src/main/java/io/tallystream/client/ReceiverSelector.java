@@ -1,0 +1,90 @@
+package io.tallystream.client;
+
+import io.tallystream.runtime.Endpoint;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Chooses the receiver to use. Each client has a home receiver; after a failure it tries the others
+ * in a cycle from a random index, which spreads the clients of a failed receiver over the rest.
+ */
+final class ReceiverSelector {
+  private static final long FIRST_BACKOFF_MILLIS = 20;
+  private static final long MAX_BACKOFF_MILLIS = 1000;
+  private static final int MAX_DOUBLING_COUNT = 6;
+  private static final int MAX_REBALANCE_DOUBLING_COUNT = 3;
+
+  private final List<Endpoint> receivers;
+  private final RandomGenerator random;
+  private int homeIndex;
+  private int currentIndex;
+  private int consecutiveFailureCount;
+  private int homeFailureCount;
+
+  ReceiverSelector(List<Endpoint> receivers, long affinity, RandomGenerator random) {
+    this.receivers = receivers;
+    this.random = random;
+    homeIndex = Math.floorMod(affinity, receivers.size());
+    currentIndex = homeIndex;
+  }
+
+  Endpoint getCurrent() {
+    return receivers.get(currentIndex);
+  }
+
+  Endpoint getHome() {
+    return receivers.get(homeIndex);
+  }
+
+  boolean isAtHome() {
+    return currentIndex == homeIndex;
+  }
+
+  void selectHome() {
+    currentIndex = homeIndex;
+  }
+
+  void recordSuccess() {
+    consecutiveFailureCount = 0;
+    if (isAtHome()) {
+      homeFailureCount = 0;
+    }
+  }
+
+  /**
+   * Selects another receiver and returns the delay before connecting to it.
+   *
+   * @param preferredReceiver the {@code host:port} of a new home receiver, or the empty string
+   */
+  long selectNext(String preferredReceiver) {
+    if (isAtHome()) {
+      homeFailureCount = Math.min(homeFailureCount + 1, MAX_REBALANCE_DOUBLING_COUNT + 1);
+    }
+    int preferredIndex =
+        preferredReceiver.isEmpty()
+            ? -1
+            : receivers.stream().map(Endpoint::toString).toList().indexOf(preferredReceiver);
+    if (preferredIndex >= 0) {
+      homeIndex = preferredIndex;
+      currentIndex = preferredIndex;
+    } else {
+      int otherCount = receivers.size() - 1;
+      int skippedCount =
+          consecutiveFailureCount == 0 && otherCount > 0 ? random.nextInt(otherCount) : 0;
+      currentIndex = (currentIndex + 1 + skippedCount) % receivers.size();
+    }
+    int doublingCount = Math.min(consecutiveFailureCount++, MAX_DOUBLING_COUNT + 1) - 1;
+    return doublingCount < 0
+        ? 0
+        : addJitter(Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << doublingCount));
+  }
+
+  /** Returns the delay before the next return home, which grows while returns keep failing. */
+  long drawRebalanceDelay(long intervalMillis) {
+    return addJitter(intervalMillis << Math.max(0, homeFailureCount - 1));
+  }
+
+  private long addJitter(long meanMillis) {
+    return meanMillis / 2 + random.nextLong(meanMillis + 1);
+  }
+}
