@@ -1,6 +1,7 @@
 package io.tallystream.protocol.config;
 
 import io.tallystream.runtime.Endpoint;
+import java.util.List;
 
 /**
  * One node of the cluster.
@@ -16,6 +17,13 @@ public record NodeSpec(
 
   public Endpoint getHttpEndpoint() {
     return new Endpoint(host, httpPort);
+  }
+
+  /** Returns every address on which the node listens. */
+  public List<Endpoint> listEndpoints() {
+    return role == Role.WORKER
+        ? List.of(getNodeEndpoint(), getHttpEndpoint(), getSiteEndpoint())
+        : List.of(getNodeEndpoint(), getHttpEndpoint());
   }
 
   public Endpoint getSiteEndpoint() {

@@ -1,0 +1,19 @@
+package io.tallystream.cli;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands that manage a cluster. */
+@Command(
+    name = "cluster",
+    description = "Start, inspect and stop a cluster on this machine.",
+    footer = {
+      "  tally cluster start --directory my-cluster",
+      "  tally cluster status --directory my-cluster",
+      "  tally cluster stop --directory my-cluster"
+    },
+    subcommands = {
+      ClusterStartCommand.class,
+      ClusterStatusCommand.class,
+      ClusterStopCommand.class,
+    })
+final class ClusterCommand {}

@@ -1,0 +1,119 @@
+package io.tallystream.cli;
+
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.config.JobConfig;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+
+/** The options that describe a new cluster. */
+final class NewClusterOptions {
+  private static final String DEFAULT = " Default: ${DEFAULT-VALUE}.";
+
+  @Option(names = "--workers", paramLabel = "N", description = "Worker count." + DEFAULT)
+  private int workerCount = 3;
+
+  @Option(names = "--coordinators", paramLabel = "N", description = "Coordinator count." + DEFAULT)
+  private int coordinatorCount = 3;
+
+  @Option(
+      names = "--ledger-shards",
+      paramLabel = "N",
+      description = "Ledger shard count." + DEFAULT)
+  private int ledgerShardCount = 1;
+
+  @Option(names = "--partitions", paramLabel = "N", description = "Partition count." + DEFAULT)
+  private int partitionCount = 1000;
+
+  @Option(
+      names = "--batch-interval",
+      paramLabel = "DURATION",
+      description = "Time between batches. Default: 1s.")
+  private Duration batchInterval = Duration.ofSeconds(1);
+
+  @Option(names = "--base-port", paramLabel = "PORT", description = "First port." + DEFAULT)
+  private int basePort = 7400;
+
+  @Option(
+      names = "--job",
+      paramLabel = "NAME",
+      description = "usage-totals, period-totals or a job from --job-jar." + DEFAULT)
+  private String jobName = JobConfig.DEFAULT_NAME;
+
+  @Option(names = "--job-jar", paramLabel = "FILE", description = "A JAR file with your own job.")
+  private List<Path> jobClasspath = new ArrayList<>();
+
+  @Option(names = "--job-option", paramLabel = "NAME=VALUE", description = "An option of the job.")
+  private Map<String, String> jobOptions = new TreeMap<>();
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A tuning setting; see docs/configuration.md.")
+  private Map<String, Long> settings = new TreeMap<>();
+
+  @Option(
+      names = "--single-copy",
+      description = "Acknowledge with one synced copy, which a one-worker cluster needs.")
+  private boolean singleCopy;
+
+  ClusterTemplate createTemplate() {
+    return new ClusterTemplate()
+        .setWorkerCount(workerCount)
+        .setCoordinatorCount(coordinatorCount)
+        .setLedgerShardCount(ledgerShardCount)
+        .setPartitionCount(partitionCount)
+        .setBatchInterval(batchInterval)
+        .setBasePort(basePort)
+        .setJob(new JobConfig(jobName, jobOptions, jobClasspath))
+        .putSettings(settings)
+        .setSingleCopy(singleCopy);
+  }
+
+  /** Refuses a given option that contradicts what an existing cluster's data depends on. */
+  void checkImmutableOptions(ClusterConfig existing, ParseResult given) {
+    ClusterSpec spec = existing.spec();
+    List<String> conflicts = new ArrayList<>();
+    addDifference(conflicts, given, "--partitions", spec.partitionCount());
+    addDifference(conflicts, given, "--ledger-shards", spec.getNodes(Role.LEDGER).size());
+    addDifference(conflicts, given, "--job", existing.job().name());
+    addDifference(conflicts, given, "--job-option", existing.job().options());
+    if (!conflicts.isEmpty()) {
+      throw new ConfigurationException(
+          String.join("; ", conflicts) + "; this cannot change, so use another directory");
+    }
+  }
+
+  /** Describes the other given options that differ from an existing cluster's configuration. */
+  List<String> listIgnoredOptions(ClusterConfig existing, ParseResult given) {
+    ClusterSpec spec = existing.spec();
+    List<String> ignored = new ArrayList<>();
+    addDifference(ignored, given, "--workers", spec.getNodes(Role.WORKER).size());
+    addDifference(ignored, given, "--coordinators", spec.getNodes(Role.COORDINATOR).size());
+    addDifference(
+        ignored, given, "--batch-interval", Duration.ofMillis(spec.batchIntervalMillis()));
+    addDifference(ignored, given, "--base-port", spec.nodes().get(0).nodePort());
+    addDifference(ignored, given, "--set", spec.settings());
+    addDifference(ignored, given, "--single-copy", spec.singleCopy());
+    return ignored;
+  }
+
+  private static void addDifference(
+      List<String> differences, ParseResult given, String optionName, Object existingValue) {
+    Object givenValue = given.matchedOptionValue(optionName, existingValue);
+    if (!givenValue.equals(existingValue)) {
+      differences.add(
+          "%s %s differs from the existing cluster's %s"
+              .formatted(optionName, givenValue, existingValue));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tallystream.cli;
+
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cluster.ClusterException;
+import io.tallystream.cluster.config.ConfigurationException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The root command. It turns expected failures into one line and an {@link ExitCode}. */
+@Command(
+    name = "tally",
+    description = "A micro-batch stream processor that never loses or double-counts a record.",
+    scope = ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    versionProvider = TallyCommand.VersionProvider.class,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  tally demo",
+      "  tally cluster start --directory my-cluster",
+      "  tally send usage.csv --directory my-cluster",
+      "  tally cluster stop --directory my-cluster",
+      "",
+      "Exit codes: 0 success, 1 failure, 2 invalid option or configuration, 3 invalid input data."
+    },
+    subcommands = {
+      ClusterCommand.class,
+      RunNodeCommand.class,
+      CommandLine.HelpCommand.class,
+    })
+public final class TallyCommand {
+  private TallyCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new TallyCommand())
+        .registerConverter(Duration.class, new DurationConverter())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((failure, arguments) -> reportUsageError(failure))
+        .setExecutionExceptionHandler(
+            (failure, command, parsed) -> reportFailure(failure, command));
+  }
+
+  private static int reportUsageError(ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    if (!command.getSubcommands().isEmpty() && !(failure instanceof UnmatchedArgumentException)) {
+      command.usage(command.getErr());
+    } else {
+      String name = command.getCommandSpec().qualifiedName();
+      command.getErr().printf("tally: %s (see '%s --help')%n", failure.getMessage(), name);
+    }
+    return ExitCode.USAGE;
+  }
+
+  /** Any other exception is a defect, and keeps its stack trace. */
+  private static int reportFailure(Exception thrown, CommandLine command) throws Exception {
+    Exception failure =
+        thrown instanceof UncheckedIOException unchecked
+            ? Objects.requireNonNull(unchecked.getCause())
+            : thrown;
+    int exitCode;
+    if (failure instanceof ConfigurationException || failure instanceof NoSuchFileException) {
+      exitCode = ExitCode.USAGE;
+    } else if (failure instanceof MalformedDataException) {
+      exitCode = ExitCode.INVALID_INPUT;
+    } else if (failure instanceof ClusterException || failure instanceof IOException) {
+      exitCode = ExitCode.FAILURE;
+    } else {
+      throw failure;
+    }
+    command.getErr().println("tally: " + describeFailure(failure).replaceAll("\\R\\s*", " "));
+    return exitCode;
+  }
+
+  private static String describeFailure(Exception failure) {
+    String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    if (failure instanceof NoSuchFileException) {
+      return message + ": no such file";
+    }
+    return failure instanceof AccessDeniedException ? message + ": permission denied" : message;
+  }
+
+  /** Reads the version from the JAR's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = TallyCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"tally " + Objects.requireNonNullElse(version, "unpackaged")};
+    }
+  }
+}

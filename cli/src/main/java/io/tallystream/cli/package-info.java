@@ -1,0 +1,5 @@
+/** The {@code tally} command. */
+@NullMarked
+package io.tallystream.cli;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,26 @@
+package io.tallystream.cluster;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+
+/** Maps records to JSON with snake_case keys. Loading it is slow, so workers never do. */
+public final class Json {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private Json() {}
+
+  public static String formatJson(Object value) {
+    try {
+      return MAPPER.writeValueAsString(value);
+    } catch (JsonProcessingException failure) {
+      throw new IllegalArgumentException("Cannot serialize " + value.getClass(), failure);
+    }
+  }
+
+  public static JsonNode parseJson(String text) throws JsonProcessingException {
+    return MAPPER.readTree(text);
+  }
+}

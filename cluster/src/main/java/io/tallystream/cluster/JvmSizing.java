@@ -1,0 +1,115 @@
+package io.tallystream.cluster;
+
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses JVM options for the nodes that share one machine; see journal/jvm-options.md.
+ *
+ * @param localNodes the nodes on this machine
+ */
+record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
+  private static final long MIB = 1 << 20;
+
+  /** From this many workers on one machine, a JVM's fixed costs outweigh its code's speed. */
+  private static final int LEAN_WORKER_COUNT = 40;
+
+  /** Below the limit of compressed object pointers. */
+  private static final long MAX_HEAP_BYTES = 30_000 * MIB;
+
+  private static final long MIN_HEAP_BYTES = 256 * MIB;
+  private static final long MAX_COORDINATOR_HEAP_BYTES = 4096 * MIB;
+  private static final long MIN_RESIDENT_BYTES_PER_NODE = 64 * MIB;
+  private static final int MIN_THREADS_PER_NODE = 22;
+
+  /** Two lanes in each direction. */
+  private static final int CONNECTIONS_PER_PEER = 4;
+
+  private static final int RESERVED_DESCRIPTORS = 256;
+
+  boolean isLean(Role role) {
+    return role == Role.WORKER && countNodes(Role.WORKER) >= LEAN_WORKER_COUNT;
+  }
+
+  List<String> createOptions(Role role) {
+    long heapMebibytes = computeHeapBytes(role) / MIB;
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + heapMebibytes + "m");
+    options.add("-XX:+ExitOnOutOfMemoryError");
+    // The shared statistics file would block safepoints while the disk is busy.
+    options.add("-XX:+PerfDisableSharedMem");
+    options.add("-XX:CICompilerCount=" + (isLean(role) ? 1 : 2));
+    if (isLean(role)) {
+      options.addAll(
+          List.of(
+              "-XX:+UseSerialGC",
+              "-XX:TieredStopAtLevel=1",
+              "-XX:ActiveProcessorCount=1",
+              "-XX:-UsePerfData",
+              "-Xms32m",
+              "-Xmn16m",
+              "-XX:ReservedCodeCacheSize=32m"));
+    } else {
+      options.addAll(
+          List.of(
+              "-XX:+UseG1GC",
+              "-Xms" + Math.min(heapMebibytes, role == Role.COORDINATOR ? 256 : 512) + "m",
+              "-XX:MaxGCPauseMillis=50",
+              "-XX:ParallelGCThreads=" + Math.min(4, machine.coreCount()),
+              "-XX:ConcGCThreads=1"));
+      if (System.getProperty("os.name").equals("Linux")) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
+    }
+    return options;
+  }
+
+  /** Throws a {@link ClusterException} that names the limit, if one is too low for the nodes. */
+  void checkLimits(int clusterNodeCount) {
+    int nodeCount = localNodes.size();
+    checkLimit(
+        "the open file limit (ulimit -Hn)",
+        machine.descriptorLimit(),
+        (long) CONNECTIONS_PER_PEER * clusterNodeCount + RESERVED_DESCRIPTORS);
+    checkLimit(
+        "the thread limit (kernel.pid_max, kernel.threads-max or the cgroup's pids.max)",
+        machine.threadLimit(),
+        (long) MIN_THREADS_PER_NODE * nodeCount);
+    checkLimit(
+        "the memory in MiB",
+        machine.memoryBytes() / MIB,
+        MIN_RESIDENT_BYTES_PER_NODE * nodeCount / MIB);
+  }
+
+  private void checkLimit(String description, long limit, long required) {
+    if (limit < required) {
+      throw new ClusterException(
+          "%s is %d, but %d nodes on this machine need at least %d"
+              .formatted(description, limit, localNodes.size(), required));
+    }
+  }
+
+  /** The roles present share 85% of the memory by weight. A maximum is not committed up front. */
+  private long computeHeapBytes(Role role) {
+    int totalWeight =
+        localNodes.stream().map(NodeSpec::role).distinct().mapToInt(JvmSizing::getHeapWeight).sum();
+    long shareBytes =
+        machine.memoryBytes() / 100 * 85 * getHeapWeight(role) / totalWeight / countNodes(role);
+    long maxBytes = role == Role.COORDINATOR ? MAX_COORDINATOR_HEAP_BYTES : MAX_HEAP_BYTES;
+    return Math.max(MIN_HEAP_BYTES, Math.min(maxBytes, shareBytes));
+  }
+
+  private static int getHeapWeight(Role role) {
+    return switch (role) {
+      case WORKER -> 11;
+      case LEDGER -> 7;
+      case COORDINATOR -> 2;
+    };
+  }
+
+  private long countNodes(Role role) {
+    return localNodes.stream().filter(node -> node.role() == role).count();
+  }
+}

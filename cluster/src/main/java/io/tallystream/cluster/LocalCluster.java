@@ -1,0 +1,219 @@
+package io.tallystream.cluster;
+
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.Endpoint;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A cluster in one directory: {@code cluster.conf}, {@code data/NAME}, {@code logs/NAME.log} and
+ * {@code run/NAME.pid}. Each node is a background process that outlives this JVM. Thread-safe.
+ * Failures are {@link ClusterException}s and {@link ConfigurationException}s.
+ */
+public final class LocalCluster {
+  public static final String CONFIG_FILE_NAME = "cluster.conf";
+  static final String RUN_DIRECTORY_NAME = "run";
+
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration TERMINATE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A killed process closes its sockets only after it has released its memory. */
+  private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Path directory;
+  private final ClusterConfig config;
+  private final LaunchOptions launchOptions;
+  private final NodeProcesses processes;
+  private final StatusCollector statusCollector;
+
+  private LocalCluster(Path directory, LaunchOptions launchOptions) {
+    this.directory = directory;
+    this.launchOptions = launchOptions;
+    config = ClusterConfig.readFile(directory.resolve(CONFIG_FILE_NAME));
+    processes = new NodeProcesses(directory, config);
+    statusCollector = new StatusCollector(config, processes);
+  }
+
+  public static boolean hasCluster(Path directory) {
+    return Files.exists(directory.resolve(CONFIG_FILE_NAME));
+  }
+
+  /** Writes the configuration of a new cluster, without starting it. */
+  public static LocalCluster createCluster(
+      Path directory, ClusterTemplate template, LaunchOptions launchOptions) {
+    Path file = directory.toAbsolutePath().normalize().resolve(CONFIG_FILE_NAME);
+    ClusterConfig config = template.createConfig(file);
+    if (Files.exists(config.dataRoot()) && !hasCluster(directory)) {
+      throw new ConfigurationException(
+          "%s exists but %s does not; restore the file or choose another directory"
+              .formatted(config.dataRoot(), file));
+    }
+    // Checked first, so that a cluster that cannot start leaves no configuration behind.
+    checkLimits(config);
+    config.spec().nodes().forEach(node -> checkPorts(node, launchOptions, Duration.ZERO));
+    try {
+      Files.createDirectories(directory);
+      Files.writeString(
+          file, template.formatConfig(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    } catch (IOException failure) {
+      throw new ClusterException("cannot create %s: %s".formatted(file, failure), failure);
+    }
+    return openCluster(directory, launchOptions);
+  }
+
+  public static LocalCluster openCluster(Path directory, LaunchOptions launchOptions) {
+    if (!hasCluster(directory)) {
+      throw new ConfigurationException(
+          "%s holds no cluster (no %s); create one with: tally cluster start --directory %1$s"
+              .formatted(directory, CONFIG_FILE_NAME));
+    }
+    return new LocalCluster(directory.toAbsolutePath().normalize(), launchOptions);
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public Path getLogFile(String nodeName) {
+    return processes.getLogFile(nodeName);
+  }
+
+  /** Returns the node's process if it is running or paused. */
+  public Optional<ProcessHandle> findProcess(String nodeName) {
+    return processes.findProcess(nodeName);
+  }
+
+  /** Queries the nodes, which takes at most about one second. */
+  public LocalClusterStatus getStatus() {
+    return statusCollector.collectStatus();
+  }
+
+  /** Starts every stopped node, and returns once the cluster accepts and publishes records. */
+  public void startCluster() {
+    startNodes(config.spec().nodes());
+    List<NodeSpec> pendingNodes = new ArrayList<>(config.spec().nodes());
+    boolean ready =
+        Polling.waitUntil(
+            READY_TIMEOUT,
+            () -> {
+              pendingNodes.forEach(this::checkRunning);
+              while (!pendingNodes.isEmpty()
+                  && isReady(pendingNodes.get(pendingNodes.size() - 1))) {
+                pendingNodes.remove(pendingNodes.size() - 1);
+              }
+              return pendingNodes.isEmpty();
+            });
+    if (!ready) {
+      String name = pendingNodes.get(pendingNodes.size() - 1).name();
+      throw new ClusterException(
+          "%s is not ready after %d s; see %s"
+              .formatted(name, READY_TIMEOUT.toSeconds(), getLogFile(name)));
+    }
+  }
+
+  /** Starts {@code nodeName} unless it is running, and returns once its process exists. */
+  public void startNode(String nodeName) {
+    startNodes(List.of(config.getNode(nodeName)));
+  }
+
+  /** Stops every node, paused ones too, and returns once the processes have exited. */
+  public void stopCluster() {
+    stopNodes(config.spec().nodes());
+  }
+
+  public void stopNode(String nodeName) {
+    stopNodes(List.of(config.getNode(nodeName)));
+  }
+
+  /** The file lock keeps two commands from starting one node twice. */
+  private synchronized void startNodes(List<NodeSpec> nodes) {
+    JvmSizing sizing = checkLimits(config);
+    Path runDirectory = directory.resolve(RUN_DIRECTORY_NAME);
+    try (FileChannel lockFile =
+        FileChannel.open(
+            Files.createDirectories(runDirectory).resolve("start.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      lockFile.lock();
+      List<NodeSpec> stoppedNodes = filterByRunning(nodes, false);
+      for (NodeSpec node : stoppedNodes) {
+        checkPorts(
+            node,
+            launchOptions,
+            processes.hasPidFile(node.name()) ? PORT_RELEASE_TIMEOUT : Duration.ZERO);
+      }
+      for (NodeSpec node : stoppedNodes) {
+        List<String> command = new ArrayList<>(launchOptions.commandPrefix().apply(node));
+        command.addAll(
+            NodeCommand.createCommand(
+                config, node, sizing, launchOptions.jvmOptions().apply(node)));
+        processes.startProcess(node.name(), command);
+      }
+    } catch (IOException failure) {
+      throw new ClusterException("cannot write %s: %s".formatted(runDirectory, failure), failure);
+    }
+  }
+
+  /** A paused process acts only on SIGKILL, which is safe: a node recovers from any crash. */
+  private void stopNodes(List<NodeSpec> nodes) {
+    if (!signalAndWait(nodes, ProcessHandle::destroy, TERMINATE_TIMEOUT)
+        && !signalAndWait(nodes, ProcessHandle::destroyForcibly, KILL_TIMEOUT)) {
+      throw new ClusterException(
+          "still running after SIGKILL: "
+              + filterByRunning(nodes, true).stream().map(NodeSpec::name).toList());
+    }
+  }
+
+  private boolean signalAndWait(
+      List<NodeSpec> nodes, Consumer<ProcessHandle> signal, Duration timeout) {
+    nodes.forEach(node -> findProcess(node.name()).ifPresent(signal));
+    return Polling.waitUntil(timeout, () -> filterByRunning(nodes, true).isEmpty());
+  }
+
+  private List<NodeSpec> filterByRunning(List<NodeSpec> nodes, boolean running) {
+    return nodes.stream().filter(node -> findProcess(node.name()).isPresent() == running).toList();
+  }
+
+  private void checkRunning(NodeSpec node) {
+    if (findProcess(node.name()).isEmpty()) {
+      throw new ClusterException(processes.describeExit(node.name()));
+    }
+  }
+
+  private static boolean isReady(NodeSpec node) {
+    return NodeHttpClient.fetchText(node, "/ready").isPresent();
+  }
+
+  private static JvmSizing checkLimits(ClusterConfig config) {
+    JvmSizing sizing = new JvmSizing(MachineLimits.readLimits(), config.spec().nodes());
+    sizing.checkLimits(config.spec().nodes().size());
+    return sizing;
+  }
+
+  /** Skips a node with a command prefix, which may run in another network namespace. */
+  private static void checkPorts(NodeSpec node, LaunchOptions launchOptions, Duration timeout) {
+    if (!launchOptions.commandPrefix().apply(node).isEmpty()) {
+      return;
+    }
+    for (Endpoint endpoint : node.listEndpoints()) {
+      if (!Polling.waitUntil(timeout, () -> Ports.findBindError(endpoint).isEmpty())) {
+        throw new ClusterException(
+            "%s %s; stop the program that uses the port, or choose other ports (--base-port)"
+                .formatted(
+                    node.name(), Ports.findBindError(endpoint).orElse("found its port in use")));
+      }
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.tallystream.cluster;
+
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.node.NodeMain;
+import io.tallystream.protocol.config.NodeSpec;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Builds the {@code java} command line of a node. */
+public final class NodeCommand {
+  private NodeCommand() {}
+
+  /** Returns the command for {@code nodeName}, which shares this machine with its host's nodes. */
+  public static List<String> createForHost(ClusterConfig config, String nodeName) {
+    NodeSpec node = config.getNode(nodeName);
+    List<NodeSpec> localNodes =
+        config.spec().nodes().stream().filter(other -> other.host().equals(node.host())).toList();
+    JvmSizing sizing = new JvmSizing(MachineLimits.readLimits(), localNodes);
+    sizing.checkLimits(config.spec().nodes().size());
+    return createCommand(config, node, sizing, List.of());
+  }
+
+  static List<String> createCommand(
+      ClusterConfig config, NodeSpec node, JvmSizing sizing, List<String> extraOptions) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getProcessMarker(config, node.name()));
+    command.addAll(sizing.createOptions(node.role()));
+    command.addAll(config.jvmOptions().getOrDefault(node.role(), List.of()));
+    command.addAll(extraOptions);
+    command.addAll(List.of("-cp", getClasspath(), NodeMain.class.getName()));
+    command.addAll(List.of(config.file().toString(), node.name()));
+    return command;
+  }
+
+  /** Returns an argument that tells this node's process from one that reuses its process id. */
+  static String getProcessMarker(ClusterConfig config, String nodeName) {
+    return "-Dtallystream.node=" + nodeName + "@" + config.spec().clusterId();
+  }
+
+  static String getClasspath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+        .filter(entry -> !entry.isEmpty())
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,100 @@
+package io.tallystream.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Combines process state with the answers of coordinators and ledger shards. */
+final class StatusCollector {
+
+  private final ClusterConfig config;
+  private final NodeProcesses processes;
+  private final NodeHttpClient httpClient = new NodeHttpClient();
+
+  StatusCollector(ClusterConfig config, NodeProcesses processes) {
+    this.config = config;
+    this.processes = processes;
+  }
+
+  LocalClusterStatus collectStatus() {
+    Map<String, Long> pidsByName = new HashMap<>();
+    List<NodeSpec> unmanagedNodes = new ArrayList<>();
+    for (NodeSpec node : config.spec().nodes()) {
+      processes
+          .findProcess(node.name())
+          .ifPresentOrElse(
+              process -> pidsByName.put(node.name(), process.pid()),
+              () -> unmanagedNodes.add(node));
+    }
+    var coordinatorQueries = httpClient.startQueries(getNodes(Role.COORDINATOR), "/v1/status");
+    var ledgerQueries = httpClient.startQueries(getNodes(Role.LEDGER), "/v1/status");
+    var healthQueries = httpClient.startQueries(unmanagedNodes, "/health");
+    for (JsonNode health : joinAnswers(healthQueries)) {
+      if (isOwnCluster(health)) {
+        pidsByName.put(health.path("name").asText(), health.path("pid").asLong());
+      }
+    }
+    // A deposed leader may not know it yet, so the highest epoch decides.
+    JsonNode leader =
+        joinAnswers(coordinatorQueries).stream()
+            .filter(status -> isOwnCluster(status) && status.path("leading").asBoolean())
+            .max(Comparator.comparingLong(status -> status.path("epoch").asLong()))
+            .orElse(null);
+    List<JsonNode> shards = joinAnswers(ledgerQueries);
+    boolean ledgerRunning =
+        getNodes(Role.LEDGER).stream().anyMatch(node -> pidsByName.containsKey(node.name()));
+    Long visibleBatch =
+        shards.stream()
+            .filter(status -> ledgerRunning)
+            .map(status -> status.path("visible_batch").asLong())
+            .max(Comparator.naturalOrder())
+            .orElse(null);
+    boolean fullyReplicated =
+        leader != null
+            && leader.path("fully_replicated").asBoolean()
+            && shards.size() == getNodes(Role.LEDGER).size()
+            && pidsByName.size() == config.spec().nodes().size();
+    return new LocalClusterStatus(
+        leader == null ? null : leader.path("name").asText(),
+        leader == null ? null : leader.path("epoch").asLong(),
+        visibleBatch,
+        fullyReplicated,
+        config.spec().nodes().stream()
+            .map(node -> describeNode(node, pidsByName.get(node.name())))
+            .toList(),
+        leader);
+  }
+
+  private LocalClusterStatus.Node describeNode(NodeSpec node, @Nullable Long pid) {
+    return new LocalClusterStatus.Node(
+        node.name(),
+        ClusterConfig.formatRole(node.role()),
+        pid,
+        pid != null,
+        config.getDataDirectory(node.name()).toString(),
+        NodeHttpClient.getBaseUrl(node),
+        node.role() == Role.WORKER ? node.getSiteEndpoint().toString() : null);
+  }
+
+  /** Another cluster may use the ports of this one while it is stopped. */
+  private boolean isOwnCluster(JsonNode answer) {
+    return answer.path("cluster_id").asText().equals(config.spec().clusterId());
+  }
+
+  private List<NodeSpec> getNodes(Role role) {
+    return config.spec().getNodes(role);
+  }
+
+  private static List<JsonNode> joinAnswers(List<CompletableFuture<Optional<JsonNode>>> queries) {
+    return queries.stream().flatMap(query -> query.join().stream()).toList();
+  }
+}
