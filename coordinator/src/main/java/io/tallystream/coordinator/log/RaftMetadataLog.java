@@ -1,0 +1,322 @@
+package io.tallystream.coordinator.log;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.RaftMessage;
+import io.tallystream.protocol.proto.RaftPong;
+import io.tallystream.protocol.proto.RaftPosition;
+import io.tallystream.protocol.proto.RaftProbe;
+import io.tallystream.protocol.proto.RaftProbeResponse;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.NodeEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The metadata log on Raft. This class is the part on the main loop: the restart gate, and the
+ * pings that prevent an election during an fsync. {@link RaftReplica} runs the consensus.
+ *
+ * <p>A leader's entries commit in the order of the calls. An append fails only after {@link
+ * StateMachine#stopLeading}, so no later entry of that epoch commits without it.
+ */
+public final class RaftMetadataLog implements MetadataLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftMetadataLog.class);
+  private static final int MIN_BULK_MESSAGE_BYTES = 64 << 10;
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+  private static final int MESSAGE_OVERHEAD_BYTES = 1024;
+
+  private final NodeEnvironment environment;
+  private final ClusterSpec spec;
+  private final Messenger messenger;
+  private final EventLoop loop;
+  private final RaftGroup group;
+  private final LogMetrics metrics;
+  private final RestartGate gate;
+  private final PeerMonitor peerMonitor;
+  private final Set<String> peersAwaitingBarrier = new HashSet<>();
+  private ReplicaView view = new ReplicaView(0, Optional.empty(), Positions.ZERO, 0, 0);
+  private @Nullable StateMachineDriver driver;
+
+  /** Set from the start until the gate opens. */
+  private LogStore.@Nullable Recovered recovered;
+
+  /** Set once the gate is open. */
+  private @Nullable RaftReplica replica;
+
+  private long queuedBytes;
+
+  /** When the pending responsiveness check of the Raft loop began, if there is one. */
+  private @Nullable Long checkStartMillis;
+
+  public RaftMetadataLog(
+      NodeEnvironment environment, ClusterSpec spec, String nodeName, Messenger messenger) {
+    this.environment = environment;
+    this.spec = spec;
+    this.messenger = messenger;
+    loop = environment.getEventLoop();
+    group = RaftGroup.fromSpec(spec, nodeName);
+    metrics = new LogMetrics(environment.getMetrics());
+    gate = new RestartGate(group, environment.getRandom());
+    peerMonitor = new PeerMonitor(group);
+  }
+
+  @Override
+  public void start(StateMachine stateMachine) {
+    driver = new StateMachineDriver(stateMachine, metrics);
+    LogStore.Recovered stored = recoverStore();
+    if (stored.damaged()) {
+      metrics.damagedRecoveries.increment();
+      LOGGER.warn("The metadata log is damaged; the leader will send the lost entries");
+    }
+    recovered = stored;
+    int term = gate.raiseTermState(stored.termState(), stored.getLastEntry()).getTerm();
+    view = new ReplicaView(term, Optional.empty(), stored.getLastEntry(), 0, 0);
+    messenger.setHandler(
+        Envelope.BodyCase.RAFT, (sender, envelope) -> handleMessage(sender, envelope.getRaft()));
+    messenger.addDisconnectListener(this::handleDisconnect);
+    startReplicaIfOpen();
+    if (!group.listPeerNames().isEmpty()) {
+      runHeartbeat();
+      loop.scheduleRepeating(group.getHeartbeatMillis(), this::runHeartbeat);
+    }
+  }
+
+  @Override
+  public void appendEntry(ByteSlice entry, Consumer<Boolean> onResult) {
+    if (replica == null || getDriver().getLeadingEpoch() == 0) {
+      loop.execute(() -> onResult.accept(false));
+      return;
+    }
+    Consumer<Boolean> request = getDriver().registerRequest(onResult);
+    replica.appendOperation(
+        getDriver().getLeadingEpoch(),
+        ByteStrings.wrapSlice(entry),
+        index -> request.accept(index != null));
+  }
+
+  @Override
+  public void confirmLeadership(Consumer<Boolean> onResult) {
+    if (replica == null || getDriver().getLeadingEpoch() == 0) {
+      loop.execute(() -> onResult.accept(false));
+      return;
+    }
+    replica.confirmLeadership(getDriver().getLeadingEpoch(), getDriver().registerRequest(onResult));
+  }
+
+  @Override
+  public Status getStatus() {
+    boolean leading = driver != null && driver.getLeadingEpoch() > 0;
+    return new Status(
+        view.leader().filter(name -> leading || !name.equals(group.localName())),
+        view.term(),
+        gate.isCaughtUp(),
+        gate.listAwaitedPeers(),
+        leading ? peerMonitor.listLaggingPeers(loop.getMonotonicMillis()) : List.of());
+  }
+
+  private StateMachineDriver getDriver() {
+    return Objects.requireNonNull(driver, "start was not called");
+  }
+
+  private LogStore.Recovered recoverStore() {
+    try {
+      return LogStore.recoverStore(
+          environment.getDisk(),
+          spec.getSetting(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES),
+          !group.listPeerNames().isEmpty(),
+          environment.getRandom().nextLong());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(
+          "Cannot recover the metadata log: " + failure.getMessage(), failure);
+    }
+  }
+
+  private void startReplicaIfOpen() {
+    LogStore.Recovered stored = recovered;
+    if (stored == null || !gate.isOpen()) {
+      return;
+    }
+    recovered = null;
+    replica =
+        new RaftReplica(
+            environment,
+            spec,
+            group,
+            stored,
+            gate.raiseTermState(stored.termState(), stored.getLastEntry()),
+            getDriver(),
+            new ReplicaListener());
+  }
+
+  private void runHeartbeat() {
+    RaftProbe probe = gate.createProbe();
+    for (String peerName : gate.listProbeTargets()) {
+      sendMessage(peerName, createMessage().setProbe(probe).build());
+    }
+    if (replica != null && checkStartMillis == null) {
+      checkStartMillis = loop.getMonotonicMillis();
+      replica.checkResponsiveness(() -> checkStartMillis = null);
+    }
+    if (!view.isLedBy(group.localName())) {
+      return;
+    }
+    if (isReplicaStalled()) {
+      metrics.suppressedPings.increment();
+      return;
+    }
+    for (String peerName : group.listPeerNames()) {
+      sendMessage(peerName, createMessage().setPing(view.commitIndex()).build());
+    }
+  }
+
+  /** A member whose Raft loop is blocked for a whole timeout stops its pings and pongs. */
+  private boolean isReplicaStalled() {
+    return checkStartMillis != null
+        && loop.getMonotonicMillis() - checkStartMillis >= group.leaderTimeoutMillis();
+  }
+
+  private void handleDisconnect(String peerName) {
+    peerMonitor.markLagging(peerName);
+    if (replica != null && view.isLedBy(peerName) && !isReplicaStalled()) {
+      replica.handleDisconnect(peerName);
+    }
+  }
+
+  private void handleMessage(String sender, RaftMessage message) {
+    try {
+      if (!group.isPeer(sender)) {
+        throw new MalformedDataException("the sender is not another coordinator");
+      }
+      RaftCodec.checkMessage(message);
+    } catch (MalformedDataException failure) {
+      metrics.droppedMessages.increment();
+      LOGGER.warn("Dropped a Raft message from {}: {}", sender, failure.getMessage());
+      return;
+    }
+    switch (message.getBodyCase()) {
+      case PROBE -> handleProbe(sender, message.getProbe());
+      case PROBE_RESPONSE -> handleProbeResponse(sender, message);
+      case PING -> handlePing(sender, message);
+      case PONG -> handlePong(sender, message);
+      default -> forwardToReplica(sender, message);
+    }
+  }
+
+  private void handleProbe(String sender, RaftProbe probe) {
+    peerMonitor.markLagging(sender);
+    sendProbeResponse(sender, probe, false, view.lastEntry());
+    int epoch = view.leadingEpoch();
+    if (replica != null && probe.getBarrier() && epoch > 0 && peersAwaitingBarrier.add(sender)) {
+      replica.appendOperation(
+          epoch,
+          RaftCodec.NoOperation.INSTANCE,
+          index -> {
+            peersAwaitingBarrier.remove(sender);
+            if (index != null) {
+              sendProbeResponse(sender, probe, true, Positions.createPosition(epoch, index));
+            }
+          });
+    }
+  }
+
+  private void sendProbeResponse(
+      String peerName, RaftProbe probe, boolean barrier, RaftPosition position) {
+    RaftProbeResponse.Builder response =
+        RaftProbeResponse.newBuilder()
+            .setNonce(probe.getNonce())
+            .setBarrier(barrier)
+            .setPosition(position);
+    sendMessage(peerName, createMessage().setProbeResponse(response).build());
+  }
+
+  private void handleProbeResponse(String sender, RaftMessage message) {
+    boolean wasOpen = gate.isOpen();
+    gate.handleResponse(sender, message.getTerm(), message.getProbeResponse());
+    if (!wasOpen && gate.isOpen() && message.getProbeResponse().getBarrier()) {
+      metrics.barriers.increment();
+    }
+    startReplicaIfOpen();
+  }
+
+  private void handlePing(String sender, RaftMessage ping) {
+    getDriver().recordLeaderTerm(ping.getTerm());
+    if (replica == null || ping.getTerm() < view.term() || isReplicaStalled()) {
+      return;
+    }
+    replica.recordContact(sender, ping.getTerm());
+    RaftPong.Builder pong =
+        RaftPong.newBuilder()
+            .setReachedFloor(gate.isCaughtUp())
+            .setReachedCommitIndex(view.lastEntry().getIndex() >= ping.getPing());
+    sendMessage(sender, RaftMessage.newBuilder().setTerm(ping.getTerm()).setPong(pong).build());
+  }
+
+  private void handlePong(String sender, RaftMessage pong) {
+    if (replica != null && pong.getTerm() == view.term()) {
+      replica.recordContact(sender, pong.getTerm());
+      peerMonitor.recordPong(sender, pong.getPong(), loop.getMonotonicMillis());
+    }
+  }
+
+  private void forwardToReplica(String sender, RaftMessage message) {
+    if (replica == null || !passesGate(message)) {
+      return;
+    }
+    if (queuedBytes >= MAX_QUEUED_BYTES) {
+      metrics.droppedMessages.increment();
+      return;
+    }
+    long byteCount = (long) message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
+    queuedBytes += byteCount;
+    replica.handleMessage(sender, message, () -> queuedBytes -= byteCount);
+  }
+
+  private boolean passesGate(RaftMessage message) {
+    boolean allowed = gate.allowsMessage(message);
+    if (!allowed) {
+      metrics.blockedVotes.increment();
+    }
+    return allowed;
+  }
+
+  private RaftMessage.Builder createMessage() {
+    return RaftMessage.newBuilder().setTerm(view.term());
+  }
+
+  private void sendMessage(String peerName, RaftMessage message) {
+    boolean bulk = message.getSerializedSize() >= MIN_BULK_MESSAGE_BYTES;
+    messenger.sendMessage(
+        peerName,
+        bulk ? Messenger.Lane.BULK : Messenger.Lane.DEFAULT,
+        Envelope.newBuilder().setRaft(message).build());
+  }
+
+  private final class ReplicaListener implements RaftReplica.Listener {
+    @Override
+    public void completeStep(ReplicaView newView, Runnable runEffects) {
+      view = newView;
+      gate.recordLastEntry(view.lastEntry());
+      getDriver().completeStep(view, runEffects);
+    }
+
+    @Override
+    public void sendMessage(String peerName, RaftMessage message) {
+      if (passesGate(message)) {
+        RaftMetadataLog.this.sendMessage(peerName, message);
+      }
+    }
+  }
+}
