@@ -1,5 +1,6 @@
 package io.tallystream.protocol;
 
+import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
 import java.util.function.Consumer;
 
@@ -34,4 +35,10 @@ public interface Messenger {
 
   /** Adds a listener for the name of a peer whose connection closed or was refused. */
   void addDisconnectListener(Consumer<String> listener);
+
+  /** Adds a node that joined after the start, or changes a node's address. */
+  default void addPeer(NodeSpec node) {}
+
+  /** Closes the connections to {@code nodeName} and forgets its address. */
+  default void removePeer(String nodeName) {}
 }

@@ -11,14 +11,31 @@ public interface Network {
   /** Who is at the other end, which selects limits, socket options and credentials. */
   enum Audience {
     /** Cluster nodes and administration commands; messages of up to 256 MiB. */
-    NODES(256 << 20),
+    NODES(256 << 20, 1_000, 2_000),
     /** Sites; many connections, and messages of up to 4 MiB. */
-    SITES(4 << 20);
+    SITES(4 << 20, 10_000, 60_000);
 
     private final int maxMessageBytes;
+    private final int connectTimeoutMillis;
+    private final int deliveryTimeoutMillis;
 
-    Audience(int maxMessageBytes) {
+    Audience(int maxMessageBytes, int connectTimeoutMillis, int deliveryTimeoutMillis) {
       this.maxMessageBytes = maxMessageBytes;
+      this.connectTimeoutMillis = connectTimeoutMillis;
+      this.deliveryTimeoutMillis = deliveryTimeoutMillis;
+    }
+
+    /** Returns the time after which an unanswered connection attempt fails. */
+    public int getConnectTimeoutMillis() {
+      return connectTimeoutMillis;
+    }
+
+    /**
+     * Returns the time after which a connection closes if the peer's host takes none of its data. A
+     * new connection then replaces it, instead of TCP's exponential retransmission backoff.
+     */
+    public int getDeliveryTimeoutMillis() {
+      return deliveryTimeoutMillis;
     }
 
     public int getMaxMessageBytes() {

@@ -9,9 +9,13 @@ public record Principal(Kind kind, String name) {
   /** The peer of a loopback listener that runs without credentials. It has every right. */
   public static final Principal LOCAL = new Principal(Kind.LOCAL, "local");
 
+  /** An HTTP client without a valid credential, on a listener that requires one. */
+  public static final Principal ANONYMOUS = new Principal(Kind.ANONYMOUS, "anonymous");
+
   /** The kind of credential. */
   public enum Kind {
     LOCAL,
+    ANONYMOUS,
     COORDINATOR,
     WORKER,
     LEDGER,

@@ -1,0 +1,282 @@
+package io.tallystream.protocol;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Handshake;
+import io.tallystream.runtime.Connection;
+import io.tallystream.runtime.ConnectionHandler;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.runtime.Network.Audience;
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Messenger} on the environment's network. Connections open on first use and carry both
+ * directions, so a reply also reaches a sender that has no address of its own.
+ */
+public final class NetworkMessenger implements Messenger {
+  static final int PROTOCOL_VERSION = 1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(NetworkMessenger.class);
+  private static final long WARNING_INTERVAL_MILLIS = 10_000;
+
+  private record LinkKey(String peerName, Lane lane) {}
+
+  private final NodeEnvironment environment;
+  private final ClusterSpec spec;
+  private final String localName;
+  private final long maxQueuedBytes;
+  private final Map<String, Endpoint> endpointsByName = new HashMap<>();
+  private final Map<LinkKey, PeerLink> links = new HashMap<>();
+  private final Map<Envelope.BodyCase, Handler> handlers = new EnumMap<>(Envelope.BodyCase.class);
+  private final List<Consumer<String>> disconnectListeners = new ArrayList<>();
+  private final Metric sentMessages;
+  private final Metric sentBytes;
+  private final Metric droppedMessages;
+  private final Metric disconnects;
+  private final Metric refusedConnections;
+  private long nextWarningMillis = Long.MIN_VALUE;
+
+  private NetworkMessenger(NodeEnvironment environment, ClusterSpec spec, String localName) {
+    this.environment = environment;
+    this.spec = spec;
+    this.localName = localName;
+    maxQueuedBytes = spec.getSetting(MessengerSettings.MAX_QUEUED_BYTES);
+    spec.nodes().forEach(node -> endpointsByName.put(node.name(), node.getNodeEndpoint()));
+    sentMessages = getMetric("sent_messages", "Messages queued for other nodes");
+    sentBytes = getMetric("sent_bytes", "Bytes queued for other nodes");
+    droppedMessages = getMetric("dropped_messages", "Messages for a full queue or unknown peer");
+    disconnects = getMetric("disconnects", "Node connections that closed or failed to open");
+    refusedConnections =
+        getMetric("refused_connections", "Node connections closed for an invalid message");
+  }
+
+  /** Listens on the node port of {@code nodeName}. Call on the main event loop. */
+  public static NetworkMessenger start(
+      NodeEnvironment environment, ClusterSpec spec, String nodeName) {
+    NetworkMessenger messenger = new NetworkMessenger(environment, spec, nodeName);
+    Endpoint endpoint = messenger.endpointsByName.get(nodeName);
+    if (endpoint == null) {
+      throw new IllegalArgumentException("nodeName=%s is not in the cluster".formatted(nodeName));
+    }
+    environment.getNetwork().listen(endpoint, Audience.NODES, messenger::acceptConnection);
+    return messenger;
+  }
+
+  /** Creates a messenger with a random name and no listener. Call on the main event loop. */
+  public static NetworkMessenger startClient(NodeEnvironment environment, ClusterSpec spec) {
+    String name = "client-" + Long.toHexString(environment.getRandom().nextLong());
+    return new NetworkMessenger(environment, spec, name);
+  }
+
+  @Override
+  public void sendMessage(String nodeName, Lane lane, Envelope envelope) {
+    if (nodeName.equals(localName)) {
+      environment.getEventLoop().execute(() -> dispatchEnvelope(localName, envelope));
+      return;
+    }
+    LinkKey key = new LinkKey(nodeName, lane);
+    PeerLink link = endpointsByName.containsKey(nodeName) ? getLink(key) : links.get(key);
+    if (link == null) {
+      // A peer without an address is reachable only on a lane that it has opened.
+      link = links.get(new LinkKey(nodeName, lane == Lane.BULK ? Lane.DEFAULT : Lane.BULK));
+    }
+    if (link == null || link.getQueuedBytes() > maxQueuedBytes) {
+      droppedMessages.increment();
+      return;
+    }
+    ByteSlice message = MessengerCodec.encodeMessage(envelope);
+    sentMessages.increment();
+    sentBytes.add(message.length());
+    link.sendMessage(message);
+  }
+
+  @Override
+  public void setHandler(Envelope.BodyCase type, Handler handler) {
+    handlers.put(type, handler);
+  }
+
+  @Override
+  public void addDisconnectListener(Consumer<String> listener) {
+    disconnectListeners.add(listener);
+  }
+
+  @Override
+  public void addPeer(NodeSpec node) {
+    Endpoint previous = endpointsByName.put(node.name(), node.getNodeEndpoint());
+    if (previous != null && !previous.equals(node.getNodeEndpoint())) {
+      closeLinks(node.name());
+    }
+  }
+
+  @Override
+  public void removePeer(String nodeName) {
+    endpointsByName.remove(nodeName);
+    closeLinks(nodeName);
+  }
+
+  private void closeLinks(String nodeName) {
+    for (Lane lane : Lane.values()) {
+      PeerLink link = links.remove(new LinkKey(nodeName, lane));
+      if (link != null) {
+        link.closeConnections();
+      }
+    }
+  }
+
+  private PeerLink getLink(LinkKey key) {
+    return links.computeIfAbsent(
+        key,
+        absentKey ->
+            new PeerLink(
+                environment.getEventLoop(),
+                spec.getSetting(MessengerSettings.MAX_RECONNECT_DELAY_MILLIS),
+                link -> openConnection(key, link)));
+  }
+
+  private @Nullable Connection openConnection(LinkKey key, PeerLink link) {
+    Endpoint endpoint = endpointsByName.get(key.peerName());
+    if (endpoint == null) {
+      return null;
+    }
+    Session session = new Session();
+    session.key = key;
+    session.link = link;
+    session.connection = environment.getNetwork().connect(endpoint, Audience.NODES, session);
+    session.sendHandshake(key);
+    return session.connection;
+  }
+
+  private ConnectionHandler acceptConnection(Connection connection) {
+    Session session = new Session();
+    session.connection = connection;
+    return session;
+  }
+
+  private void dispatchEnvelope(String sender, Envelope envelope) {
+    Handler handler = handlers.get(envelope.getBodyCase());
+    if (handler != null) {
+      handler.handleMessage(sender, envelope);
+    }
+  }
+
+  private Metric getMetric(String name, String help) {
+    return environment.getMetrics().getMetric("messenger_" + name + "_total", help);
+  }
+
+  /** One connection. Each end sends a {@link Handshake}, and then only envelopes. */
+  private final class Session implements ConnectionHandler {
+    private @Nullable Connection connection;
+
+    // Both are null on an accepted connection until its handshake has arrived.
+    private @Nullable LinkKey key;
+    private @Nullable PeerLink link;
+
+    private boolean established;
+    private boolean refused;
+
+    @Override
+    public void handleMessage(ByteSlice message) {
+      if (refused) {
+        return;
+      }
+      Envelope envelope;
+      try {
+        if (!established) {
+          handleHandshake(MessengerCodec.decodeMessage(Handshake.parser(), message));
+          return;
+        }
+        envelope = MessengerCodec.decodeMessage(Envelope.parser(), message);
+      } catch (MalformedDataException invalid) {
+        refuseConnection(String.valueOf(invalid.getMessage()));
+        return;
+      }
+      dispatchEnvelope(Objects.requireNonNull(key).peerName(), envelope);
+    }
+
+    @Override
+    public void handleClose() {
+      if (key == null || link == null || !link.removeConnection(getConnection())) {
+        return;
+      }
+      String peerName = key.peerName();
+      if (!endpointsByName.containsKey(peerName)) {
+        links.remove(key, link);
+      }
+      disconnects.increment();
+      List.copyOf(disconnectListeners).forEach(listener -> listener.accept(peerName));
+    }
+
+    private void handleHandshake(Handshake handshake) {
+      LinkKey peerKey =
+          new LinkKey(handshake.getSender(), handshake.getBulk() ? Lane.BULK : Lane.DEFAULT);
+      if (key == null) {
+        // Answering before the checks lets the other end log the mismatch too.
+        sendHandshake(peerKey);
+      }
+      checkField("protocol_version", handshake.getProtocolVersion(), PROTOCOL_VERSION);
+      checkField("cluster_id", handshake.getClusterId(), spec.clusterId());
+      checkField("recipient", handshake.getRecipient(), localName);
+      if (key != null && link != null) {
+        checkField("sender", handshake.getSender(), key.peerName());
+        link.resetBackoff();
+      } else {
+        key = peerKey;
+        link = getLink(peerKey);
+        link.adoptInbound(getConnection());
+      }
+      established = true;
+    }
+
+    private void sendHandshake(LinkKey peerKey) {
+      Handshake handshake =
+          Handshake.newBuilder()
+              .setProtocolVersion(PROTOCOL_VERSION)
+              .setClusterId(spec.clusterId())
+              .setSender(localName)
+              .setRecipient(peerKey.peerName())
+              .setBulk(peerKey.lane() == Lane.BULK)
+              .build();
+      getConnection().sendMessage(MessengerCodec.encodeMessage(handshake));
+    }
+
+    private void refuseConnection(String reason) {
+      refused = true;
+      refusedConnections.increment();
+      long nowMillis = environment.getEventLoop().getMonotonicMillis();
+      if (nowMillis >= nextWarningMillis) {
+        nextWarningMillis = nowMillis + WARNING_INTERVAL_MILLIS;
+        LOG.warn(
+            "{} closes a connection with {}: {}",
+            localName,
+            key == null ? "an unidentified peer" : key.peerName(),
+            reason.replaceAll("\\p{Cntrl}", "?"));
+      }
+      getConnection().close();
+    }
+
+    private Connection getConnection() {
+      return Objects.requireNonNull(connection);
+    }
+  }
+
+  private static void checkField(String name, Object actual, Object expected) {
+    if (!actual.equals(expected)) {
+      throw new MalformedDataException(
+          "handshake has %s=%.100s, expected %s".formatted(name, actual, expected));
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.tallystream.runtime.http;
+
+import java.util.Set;
+import java.util.LinkedHashSet;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.net.Sockets;
+import io.tallystream.runtime.process.ProcessEnvironment;
+
+/** An HTTP/1.1 server with its own thread, which runs until its environment closes. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
+public final class HttpServer {
+  /** Further connections replace the one that has been idle longest, or are refused. */
+  public static final int MAX_CONNECTIONS = 1024;
+
+  private final EventLoop loop;
+  private final RequestGate gate;
+  private final Set<HttpConnection> idleConnections = new LinkedHashSet<>();
+  private final long maxBufferedBytes =
+      Math.max(HttpRequest.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
+  private long bufferedBytes;
+  private int connectionCount;
+
+  private HttpServer(EventLoop loop, RequestGate gate) {
+    this.loop = loop;
+    this.gate = gate;
+  }
+
+  /**
+   * Starts to listen. Any thread may call.
+   *
+   * @throws java.io.UncheckedIOException if {@code endpoint} cannot be bound
+   */
+  public static void startServer(
+      ProcessEnvironment environment, Endpoint endpoint, HttpRoutes routes) {
+    HttpServer server =
+        new HttpServer(environment.createIoLoop("http"), new RequestGate(endpoint, routes));
+    server.loop.submit(() -> Sockets.listen(server.loop, endpoint, false, server::acceptChannel))
+        .syncUninterruptibly();
+  }
+
+  private void acceptChannel(Channel channel) {
+    if (connectionCount >= MAX_CONNECTIONS) {
+      if (idleConnections.isEmpty()) {
+        channel.unsafe().closeForcibly();
+        return;
+      }
+      HttpConnection oldest = idleConnections.iterator().next();
+      idleConnections.remove(oldest);
+      oldest.closeConnection();
+    }
+    connectionCount++;
+    channel.closeFuture().addListener(future -> connectionCount--);
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    HttpConnection.attachTo(channel, this);
+    loop.register(channel);
+  }
+
+  RequestGate getGate() {
+    return gate;
+  }
+
+  /** Records whether {@code connection} is without an admitted request. */
+  void setIdle(HttpConnection connection, boolean idle) {
+    if (idle) {
+      idleConnections.add(connection);
+    } else {
+      idleConnections.remove(connection);
+    }
+  }
+
+  /** Reserves heap for request bodies, and returns false if the limit does not allow it. */
+  boolean reserveBytes(int byteCount) {
+    if (bufferedBytes + byteCount > maxBufferedBytes) {
+      return false;
+    }
+    bufferedBytes += byteCount;
+    return true;
+  }
+
+  void releaseBytes(int byteCount) {
+    bufferedBytes -= byteCount;
+  }
+}

@@ -1,0 +1,189 @@
+package io.tallystream.runtime.net;
+
+import java.util.Objects;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.NetUtil;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Connection;
+import io.tallystream.runtime.ConnectionHandler;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.runtime.Network;
+import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.process.ProcessEnvironment;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Network} of a real process. All of it runs on the main event loop's thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
+public final class NettyNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+
+  private final SingleThreadIoEventLoop loop;
+  private final ProcessEnvironment environment;
+  private final ArrayDeque<NettyConnection> connectionsToFlush = new ArrayDeque<>();
+
+  /** The site connections that hold an incomplete message, the oldest message first. */
+  private final Map<NettyConnection, Integer> incompleteBytes = new LinkedHashMap<>();
+
+  private final long maxIncompleteBytes =
+      Math.max(2L * Audience.SITES.getMaxMessageBytes(), Runtime.getRuntime().maxMemory() / 8);
+  private long totalIncompleteBytes;
+  private @Nullable TaskExecutor resolver;
+
+  /** The node's own address if it is one of several on loopback, so that firewalls can match it. */
+  private @Nullable InetSocketAddress loopbackSource;
+
+  public NettyNetwork(SingleThreadIoEventLoop loop, ProcessEnvironment environment) {
+    this.loop = loop;
+    this.environment = environment;
+  }
+
+  @Override
+  public void listen(
+      Endpoint endpoint, Audience audience, Function<Connection, ConnectionHandler> acceptor) {
+    if (endpoint.host().startsWith("127.") && !endpoint.host().equals("127.0.0.1")) {
+      loopbackSource = new InetSocketAddress(endpoint.host(), 0);
+    }
+    Sockets.listen(
+        loop,
+        endpoint,
+        false,
+        channel ->
+            environment.runGuarded(
+                () -> {
+                  NettyConnection connection = new NettyConnection(this, audience);
+                  connection.setHandler(acceptor.apply(connection));
+                  registerChannel(channel, audience, connection);
+                }));
+  }
+
+  @Override
+  public Connection connect(Endpoint endpoint, Audience audience, ConnectionHandler handler) {
+    NettyConnection connection = new NettyConnection(this, audience);
+    connection.setHandler(handler);
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.host());
+    if (literal != null) {
+      executeLater(() -> openChannel(literal, endpoint, audience, connection));
+    } else {
+      if (resolver == null) {
+        resolver = environment.createSerialExecutor("resolver");
+      }
+      resolver.submitTask(
+          () -> InetAddress.getByName(endpoint.host()),
+          address -> openChannel(address, endpoint, audience, connection),
+          failure -> connection.close());
+    }
+    return connection;
+  }
+
+  private void openChannel(
+      InetAddress address, Endpoint endpoint, Audience audience, NettyConnection connection) {
+    if (connection.isClosed()) {
+      return;
+    }
+    Channel channel;
+    try {
+      channel = Sockets.createClientChannel();
+    } catch (ChannelException noDescriptor) {
+      LOG.warn("Cannot open a socket to {}: {}", endpoint, String.valueOf(noDescriptor.getCause()));
+      connection.close();
+      return;
+    }
+    channel.config().setConnectTimeoutMillis(audience.getConnectTimeoutMillis());
+    registerChannel(channel, audience, connection);
+    channel
+        .connect(
+            new InetSocketAddress(address, endpoint.port()),
+            address.isLoopbackAddress() ? loopbackSource : null)
+        .addListener(
+            future -> {
+              // With no listener on a local port, TCP can connect a socket to itself.
+              if (!future.isSuccess() || channel.remoteAddress().equals(channel.localAddress())) {
+                connection.close();
+              }
+            });
+  }
+
+  private void registerChannel(Channel channel, Audience audience, NettyConnection connection) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    Sockets.setDeliveryTimeout(channel, audience.getDeliveryTimeoutMillis());
+    // A read that does not fill its buffer is the last one, so the minimum exceeds a usual frame.
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, 128 << 10));
+    connection.attachChannel(channel);
+    loop.register(channel);
+  }
+
+  void executeLater(Runnable action) {
+    environment.getEventLoop().execute(action);
+  }
+
+  void deliverMessage(ConnectionHandler handler, ByteSlice message) {
+    environment.runGuarded(() -> handler.handleMessage(message));
+  }
+
+  void requestFlush(NettyConnection connection) {
+    if (connectionsToFlush.isEmpty()) {
+      executeLater(this::flushConnections);
+    }
+    connectionsToFlush.add(connection);
+  }
+
+  private void flushConnections() {
+    while (!connectionsToFlush.isEmpty()) {
+      connectionsToFlush.remove().flushMessages();
+    }
+  }
+
+  /**
+   * Records the memory that a site's incomplete message holds. Over the limit, the connections that
+   * have taken longest over a message are closed, so slow senders cannot exhaust the heap.
+   */
+  void setIncompleteBytes(NettyConnection connection, int byteCount) {
+    Integer previous =
+        byteCount == 0
+            ? incompleteBytes.remove(connection)
+            : incompleteBytes.put(connection, byteCount);
+    totalIncompleteBytes += byteCount - (previous == null ? 0 : previous);
+    while (totalIncompleteBytes > maxIncompleteBytes) {
+      NettyConnection oldest = incompleteBytes.keySet().iterator().next();
+      totalIncompleteBytes -= Objects.requireNonNull(incompleteBytes.remove(oldest));
+      getMetric("network_evicted_connections_total", "Slow site connections closed to free memory")
+          .increment();
+      oldest.close();
+    }
+  }
+
+  void removeConnection(NettyConnection connection) {
+    setIncompleteBytes(connection, 0);
+  }
+
+  void countOversizedMessage() {
+    getMetric("network_oversized_messages_total", "Connections closed for a message over the limit")
+        .increment();
+  }
+
+  void reportFailure(Channel channel, Throwable cause) {
+    if (cause instanceof Error) {
+      environment.haltNode(cause);
+    }
+    LOG.debug("Connection with {} failed: {}", channel.remoteAddress(), cause.toString());
+  }
+
+  private Metric getMetric(String name, String help) {
+    return environment.getMetrics().getMetric(name, help);
+  }
+}

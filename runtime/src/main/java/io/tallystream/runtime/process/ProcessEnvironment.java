@@ -1,0 +1,260 @@
+package io.tallystream.runtime.process;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.Metrics;
+import io.tallystream.runtime.Network;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.net.NettyNetwork;
+import io.tallystream.runtime.net.Sockets;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The environment of a real node or client. A process may have several, each with its own event
+ * loop. All threads are daemons; {@link #getTermination} tells a main thread when to exit.
+ */
+public final class ProcessEnvironment implements NodeEnvironment, AutoCloseable {
+  /** The exit status of a process that {@link #haltNode} stopped. */
+  public static final int HALT_EXIT_STATUS = 70;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ProcessEnvironment.class);
+  private static final long CLOSE_TIMEOUT_SECONDS = 10;
+
+  /**
+   * The parameters of an environment.
+   *
+   * @param name the prefix of thread names
+   * @param dataDirectory null for a client, which has no disk
+   * @param haltsProcess whether {@link #haltNode} ends the JVM, or only this environment
+   */
+  public record Options(
+      String name, @Nullable Path dataDirectory, int computeThreadCount, boolean haltsProcess) {}
+
+  private final Options options;
+  private final @Nullable FileSystemDisk disk;
+  private final long originNanos = System.nanoTime();
+  private final Metrics metrics = new Metrics();
+  private final RandomGenerator random = new SecureRandom();
+  private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
+  private final List<SingleThreadIoEventLoop> ioLoops = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final ThreadLocal<Boolean> onOwnThread = ThreadLocal.withInitial(() -> false);
+  private final EventLoop mainLoop;
+  private final TaskExecutor computeExecutor;
+  private final NettyNetwork network;
+
+  private ProcessEnvironment(Options options, @Nullable FileSystemDisk disk) {
+    this.options = options;
+    this.disk = disk;
+    SingleThreadIoEventLoop ioLoop = createIoLoop("main");
+    mainLoop = new ExecutorEventLoop(ioLoop, this::runGuarded, originNanos);
+    computeExecutor = createExecutor("compute", options.computeThreadCount());
+    network = new NettyNetwork(ioLoop, this);
+  }
+
+  public static ProcessEnvironment createEnvironment(Options options) throws IOException {
+    Path directory = options.dataDirectory();
+    return new ProcessEnvironment(
+        options, directory == null ? null : FileSystemDisk.openDirectory(directory));
+  }
+
+  /** Creates the environment of the only node of this process. */
+  public static ProcessEnvironment createForNode(
+      String name, Path dataDirectory, int computeThreadCount) throws IOException {
+    return createEnvironment(new Options(name, dataDirectory, computeThreadCount, true));
+  }
+
+  /** Creates an environment without a disk, whose failure does not end the process. */
+  public static ProcessEnvironment createForClient(String name) {
+    return new ProcessEnvironment(new Options(name, null, 1, false), null);
+  }
+
+  /**
+   * Runs {@code action} on the main event loop, from another thread, and waits for its result. A
+   * failure is thrown here and does not halt the node.
+   */
+  public <T> T callOnEventLoop(Callable<T> action) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    mainLoop.execute(
+        () -> {
+          try {
+            result.complete(action.call());
+          } catch (IOException failure) {
+            result.completeExceptionally(new UncheckedIOException(failure.getMessage(), failure));
+          } catch (Throwable failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    try {
+      CompletableFuture.anyOf(result, termination).join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
+    if (!result.isDone()) {
+      throw new IllegalStateException("environment %s is closed".formatted(options.name()));
+    }
+    return result.join();
+  }
+
+  /** Returns a future that completes on {@link #close}, or fails with the cause of a halt. */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return termination.copy();
+  }
+
+  /** Creates a socket loop with its own thread, which stops with this environment. */
+  public SingleThreadIoEventLoop createIoLoop(String name) {
+    SingleThreadIoEventLoop loop = Sockets.createLoop(createThreadFactory(name));
+    ioLoops.add(loop);
+    return loop;
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return mainLoop;
+  }
+
+  @Override
+  public EventLoop createEventLoop(String name) {
+    ScheduledThreadPoolExecutor executor =
+        new ScheduledThreadPoolExecutor(1, createThreadFactory(name));
+    executor.setRemoveOnCancelPolicy(true);
+    executors.add(executor);
+    return new ExecutorEventLoop(executor, this::runGuarded, originNanos);
+  }
+
+  @Override
+  public TaskExecutor getComputeExecutor() {
+    return computeExecutor;
+  }
+
+  @Override
+  public TaskExecutor createSerialExecutor(String name) {
+    return createExecutor(name, 1);
+  }
+
+  @Override
+  public Network getNetwork() {
+    return network;
+  }
+
+  @Override
+  public Disk getDisk() {
+    if (disk == null) {
+      throw new IllegalStateException("%s has no data directory".formatted(options.name()));
+    }
+    return disk;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public Metrics getMetrics() {
+    return metrics;
+  }
+
+  @Override
+  public void haltNode(Throwable cause) {
+    if (termination.isDone()) {
+      return;
+    }
+    try {
+      LOG.error("{} stops: {}", options.name(), cause.toString(), cause);
+    } finally {
+      if (options.haltsProcess()) {
+        Runtime.getRuntime().halt(HALT_EXIT_STATUS);
+      }
+    }
+    termination.completeExceptionally(cause);
+    stopThreads();
+  }
+
+  /** Closes all sockets and discards pending actions. Waits, unless on one of its own threads. */
+  @Override
+  public void close() {
+    termination.complete(null);
+    boolean mayWait = !onOwnThread.get();
+    stopThreads();
+    try {
+      if (mayWait) {
+        for (ExecutorService executor : executors) {
+          executor.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+        for (SingleThreadIoEventLoop loop : ioLoops) {
+          loop.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+      }
+      if (disk != null) {
+        disk.close();
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // close() awaits termination.
+  private void stopThreads() {
+    executors.forEach(ExecutorService::shutdownNow);
+    ioLoops.forEach(loop -> loop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+  }
+
+  /** Runs a callback of role code, unless the node has stopped, and halts if it throws. */
+  public void runGuarded(Runnable action) {
+    try {
+      if (!termination.isDone()) {
+        action.run();
+      }
+    } catch (Throwable failure) {
+      haltNode(failure);
+    }
+  }
+
+  private TaskExecutor createExecutor(String name, int threadCount) {
+    PooledTaskExecutor executor =
+        new PooledTaskExecutor(threadCount, createThreadFactory(name), mainLoop);
+    executors.add(executor.getPool());
+    return executor;
+  }
+
+  private ThreadFactory createThreadFactory(String name) {
+    return body -> {
+      Runnable markedBody =
+          () -> {
+            onOwnThread.set(true);
+            body.run();
+          };
+      Thread thread = new FastThreadLocalThread(markedBody, name + "-" + options.name());
+      thread.setDaemon(true);
+      thread.setUncaughtExceptionHandler((failedThread, failure) -> haltNode(failure));
+      return thread;
+    };
+  }
+}

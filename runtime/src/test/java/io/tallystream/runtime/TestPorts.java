@@ -1,0 +1,22 @@
+package io.tallystream.runtime;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Finds free loopback ports below the ephemeral range. */
+public final class TestPorts {
+  private TestPorts() {}
+
+  public static Endpoint findFreeEndpoint() {
+    while (true) {
+      int port = ThreadLocalRandom.current().nextInt(24_000, 32_000);
+      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return new Endpoint("127.0.0.1", socket.getLocalPort());
+      } catch (IOException inUse) {
+        // Try another port.
+      }
+    }
+  }
+}
