@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
@@ -132,7 +133,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           readContent(content);
         }
       } catch (RefusedRequestException refusal) {
-        refuseRequest(refusal.getResponse(), message instanceof LastHttpContent);
+        // After a syntax error, the decoder emits nothing more.
+        boolean lastPart =
+            message instanceof LastHttpContent
+                || ((HttpObject) message).decoderResult().isFailure();
+        refuseRequest(refusal.getResponse(), lastPart);
       } finally {
         ReferenceCountUtil.release(message);
       }
