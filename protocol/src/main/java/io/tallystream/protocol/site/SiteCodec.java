@@ -16,9 +16,9 @@ import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
 import io.tallystream.protocol.site.SiteMessage.Welcome;
+import io.tallystream.runtime.Checksums;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * Encodes a {@link SiteMessage} as its type (1 byte), its little-endian fields, and the CRC-32C of
@@ -94,7 +94,7 @@ public final class SiteCodec {
     } else {
       throw new IllegalArgumentException("Cannot encode " + message);
     }
-    output.writeInt(computeChecksum(output.asSlice()));
+    output.writeInt(Checksums.computeCrc32c(output.asSlice()));
     return output.asSlice();
   }
 
@@ -107,7 +107,7 @@ public final class SiteCodec {
     ByteReader outer = new ByteReader(encoded);
     ByteSlice content = outer.readSlice(Math.max(1, encoded.length() - Integer.BYTES));
     int checksum = outer.readInt();
-    int expectedChecksum = computeChecksum(content);
+    int expectedChecksum = Checksums.computeCrc32c(content);
     if (checksum != expectedChecksum) {
       throw new MalformedDataException(
           "message checksum=%08x, expected %08x".formatted(checksum, expectedChecksum));
@@ -218,11 +218,5 @@ public final class SiteCodec {
     }
     ByteSlice text = input.readSlice((int) length);
     return new String(text.array(), text.offset(), text.length(), UTF_8);
-  }
-
-  private static int computeChecksum(ByteSlice content) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content.array(), content.offset(), content.length());
-    return (int) checksum.getValue();
   }
 }

@@ -193,6 +193,16 @@ public final class RecordLog implements Closeable {
     disk.syncDirectory();
   }
 
+  /** Deletes the files that are kept for reuse, which frees their space. */
+  public synchronized void deleteRecycledFiles() throws IOException {
+    if (!recycledFileNames.isEmpty()) {
+      while (!recycledFileNames.isEmpty()) {
+        disk.deleteFile(recycledFileNames.remove());
+      }
+      disk.syncDirectory();
+    }
+  }
+
   /** Closes the files without syncing. */
   @Override
   public synchronized void close() throws IOException {

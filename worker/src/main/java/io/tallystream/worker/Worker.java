@@ -1,0 +1,53 @@
+package io.tallystream.worker;
+
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.http.HttpRoutes;
+import io.tallystream.worker.ingest.HttpIngest;
+import io.tallystream.worker.ingest.Receiver;
+import io.tallystream.worker.ingest.SiteServer;
+import io.tallystream.worker.ingest.TextIngest;
+import io.tallystream.worker.storage.StorageService;
+import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.storage.WorkerStorage;
+
+/** A running worker: storage, the receiver in front of it, and the executor that reads it. */
+public final class Worker {
+  private final WorkerStorage storage;
+  private final TextIngest ingest;
+
+  private Worker(WorkerStorage storage, TextIngest ingest) {
+    this.storage = storage;
+    this.ingest = ingest;
+  }
+
+  /** Recovers the data directory, which blocks, and starts to serve. Call on the main loop. */
+  public static Worker start(
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      String nodeName,
+      Messenger messenger,
+      CompiledJob job) {
+    WorkerContext context = WorkerContext.createContext(environment, cluster, nodeName, messenger);
+    StorageService storage = StorageService.start(context);
+    Receiver receiver = new Receiver(context, storage.getBlockLog());
+    SiteServer.start(context, receiver, job.getInputSchema());
+    return new Worker(storage, new TextIngest(context, receiver, job.getInputSchema()));
+  }
+
+  public WorkerStorage getStorage() {
+    return storage;
+  }
+
+  /** Returns the entry point that HTTP ingest uses, for callers in the same process. */
+  public TextIngest getIngest() {
+    return ingest;
+  }
+
+  /** Adds {@code POST /v1/records} to {@code routes}. */
+  public void addRoutes(HttpRoutes routes) {
+    HttpIngest.addRoutes(routes, ingest);
+  }
+}

@@ -1,0 +1,62 @@
+package io.tallystream.worker.ingest;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.protocol.Block;
+import io.tallystream.protocol.RunList;
+import io.tallystream.worker.storage.WorkerContext;
+
+/** Collects the frames of one block, within the limits on its bytes, records and runs. */
+final class BlockBuilder {
+  private final long maxBytes;
+  private final long maxRecordCount;
+  private final long maxRunCount;
+  private final RunList runs = new RunList();
+  private final ByteWriter encodedRuns = new ByteWriter(0);
+  private final ByteWriter bodies = new ByteWriter(0);
+  private int recordCount;
+
+  BlockBuilder(WorkerContext context) {
+    maxBytes = context.getSetting(IngestSettings.MAX_BLOCK_BYTES);
+    maxRecordCount = context.getSetting(IngestSettings.MAX_BLOCK_RECORDS);
+    maxRunCount = context.getSetting(IngestSettings.MAX_BLOCK_RUNS);
+  }
+
+  boolean isEmpty() {
+    return recordCount == 0;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  /** Returns whether {@code frame} fits. Any frame fits an empty block. */
+  boolean canAddFrame(ValidFrame frame) {
+    return isEmpty()
+        || (runs.getRunCount() < maxRunCount
+            && recordCount + frame.recordCount() <= maxRecordCount
+            && bodies.getLength() + frame.body().length() <= maxBytes);
+  }
+
+  void addFrame(ValidFrame frame) {
+    runs.addRun(
+        frame.siteId(),
+        frame.streamId(),
+        frame.firstSequence(),
+        frame.recordCount(),
+        frame.maxEventTime());
+    bodies.writeBytes(frame.body());
+    recordCount += frame.recordCount();
+  }
+
+  /** Returns the encoded block and starts an empty one. */
+  ByteSlice finishBlock() {
+    runs.writeRuns(encodedRuns);
+    ByteSlice block = new Block(encodedRuns.asSlice(), bodies.asSlice()).encodeBlock();
+    runs.clear();
+    encodedRuns.clear();
+    bodies.clear();
+    recordCount = 0;
+    return block;
+  }
+}

@@ -1,0 +1,17 @@
+package io.tallystream.worker.ingest;
+
+/**
+ * Why a sender has to send again later.
+ *
+ * @param switchReceiver whether another receiver is likely to do better
+ */
+record Deferral(int delayMillis, boolean switchReceiver, String reason) {
+  static final Deferral OUT_OF_MEMORY =
+      new Deferral(50, false, "too much unacknowledged input; see max_pending_input_bytes");
+  static final Deferral LOG_FULL =
+      new Deferral(1_000, true, "the block log is full; see max_log_bytes and the free disk space");
+  static final Deferral LOG_STALLED =
+      new Deferral(250, true, "this worker's disk or its replicas do not respond");
+  static final Deferral TIMED_OUT =
+      new Deferral(250, true, "replication timed out; the records may or may not be stored");
+}

@@ -1,0 +1,113 @@
+package io.tallystream.worker.ingest;
+
+import io.tallystream.api.data.BitPacking;
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.site.SiteMessage;
+
+/** Checks everything that later stages assume about a frame. Not thread-safe. */
+final class FrameValidator {
+  private final Field[] fields;
+  private final int eventTimeIndex;
+  private long[] values = new long[0];
+
+  FrameValidator(Schema schema) {
+    fields = schema.fields().toArray(Field[]::new);
+    eventTimeIndex = schema.findEventTimeIndex();
+  }
+
+  /** Throws {@link MalformedDataException}, naming the field and the value, for a bad frame. */
+  ValidFrame validateFrame(
+      long siteId, long streamId, long firstSequence, int recordCount, ByteSlice body) {
+    if (recordCount < 1 || recordCount > SiteMessage.MAX_FRAME_RECORDS) {
+      throw new MalformedDataException(
+          "record_count=%d must be between 1 and %d"
+              .formatted(Integer.toUnsignedLong(recordCount), SiteMessage.MAX_FRAME_RECORDS));
+    }
+    checkId("site_id", siteId, Long.MAX_VALUE);
+    checkId("stream_id", streamId, Long.MAX_VALUE);
+    checkId("first_sequence", firstSequence, Long.MAX_VALUE - (recordCount - 1));
+    if (values.length < recordCount) {
+      values = new long[recordCount];
+    }
+    ByteReader input = new ByteReader(body);
+    long maxEventTime = 0;
+    for (int fieldIndex = 0; fieldIndex < fields.length; fieldIndex++) {
+      Field field = fields[fieldIndex];
+      readColumn(field, input, recordCount);
+      long maximum = checkValues(field, firstSequence, recordCount);
+      if (fieldIndex == eventTimeIndex) {
+        maxEventTime = maximum;
+      } else if (field.type() == FieldType.STRING) {
+        checkStrings(field, input, firstSequence, recordCount);
+      }
+    }
+    if (input.getRemaining() != 0) {
+      throw new MalformedDataException(
+          "body has %d bytes after its %d fields".formatted(input.getRemaining(), fields.length));
+    }
+    return new ValidFrame(siteId, streamId, firstSequence, recordCount, maxEventTime, body);
+  }
+
+  private void readColumn(Field field, ByteReader input, int recordCount) {
+    try {
+      BitPacking.readColumn(input, values, 0, recordCount);
+    } catch (MalformedDataException exception) {
+      throw new MalformedDataException(
+          "column %s: %s".formatted(field.name(), exception.getMessage()), exception);
+    }
+  }
+
+  /** Checks the decoded column and returns its maximum. */
+  private long checkValues(Field field, long firstSequence, int recordCount) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int index = 0; index < recordCount; index++) {
+      minimum = Math.min(minimum, values[index]);
+      maximum = Math.max(maximum, values[index]);
+    }
+    // Valid digit strings of one length are contiguous, and other lengths are over 5 times apart.
+    boolean contiguous = field.type() != FieldType.DIGITS || maximum / 2 < minimum;
+    if (!contiguous || !field.accepts(minimum) || !field.accepts(maximum)) {
+      for (int index = 0; index < recordCount; index++) {
+        if (!field.accepts(values[index])) {
+          throw new MalformedDataException(
+              "sequence %d: %s".formatted(firstSequence + index, describeError(field, index)));
+        }
+      }
+    }
+    return maximum;
+  }
+
+  private String describeError(Field field, int index) {
+    if (field.type() == FieldType.DIGITS) {
+      return "%s=%d must be a 1 followed by 1 to 18 digits".formatted(field.name(), values[index]);
+    }
+    String name = field.type() == FieldType.STRING ? field.name() + " length" : field.name();
+    return "%s=%d must be between %d and %d"
+        .formatted(name, values[index], field.minimum(), field.maximum());
+  }
+
+  private void checkStrings(Field field, ByteReader input, long firstSequence, int recordCount) {
+    for (int index = 0; index < recordCount; index++) {
+      if (values[index] > input.getRemaining()
+          || !ByteStrings.wrapSlice(input.readSlice((int) values[index])).isValidUtf8()) {
+        throw new MalformedDataException(
+            "sequence %d: %s must be %d bytes of UTF-8"
+                .formatted(firstSequence + index, field.name(), values[index]));
+      }
+    }
+  }
+
+  private static void checkId(String name, long value, long maximum) {
+    if (value < 0 || value > maximum) {
+      throw new MalformedDataException(
+          "%s=%s must be between 0 and %d".formatted(name, Long.toUnsignedString(value), maximum));
+    }
+  }
+}

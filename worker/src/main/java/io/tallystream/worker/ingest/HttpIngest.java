@@ -1,0 +1,63 @@
+package io.tallystream.worker.ingest;
+
+import io.tallystream.formats.TextFormat;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpRequest;
+import io.tallystream.runtime.http.HttpResponder;
+import io.tallystream.runtime.http.HttpResponse;
+import io.tallystream.runtime.http.HttpRoutes;
+import java.util.Optional;
+
+/** Serves {@code POST /v1/records}. */
+public final class HttpIngest {
+  private HttpIngest() {}
+
+  public static void addRoutes(HttpRoutes routes, TextIngest ingest) {
+    routes.addRoute(
+        "POST",
+        "/v1/records",
+        Access.INGEST,
+        (request, responder) -> handleRequest(ingest, request, responder));
+  }
+
+  private static void handleRequest(
+      TextIngest ingest, HttpRequest request, HttpResponder responder) {
+    Optional<TextFormat> format = TextFormat.findByContentType(request.getMediaType());
+    String encoding = request.findHeader("content-encoding").orElse("identity");
+    if (format.isEmpty()) {
+      responder.sendResponse(
+          HttpResponse.createError(
+              415,
+              "Content-Type=\"%s\" must be application/x-ndjson or text/csv"
+                  .formatted(request.getMediaType())));
+    } else if (!encoding.equalsIgnoreCase("identity")) {
+      responder.sendResponse(
+          HttpResponse.createError(
+              415, "Content-Encoding=\"%s\" must be identity".formatted(encoding)));
+    } else {
+      ingest.submitRecords(
+          format.get(),
+          request.body(),
+          request.principal(),
+          result -> responder.sendResponse(createResponse(result)));
+    }
+  }
+
+  private static HttpResponse createResponse(IngestResult result) {
+    if (result instanceof IngestResult.Acknowledged acknowledged) {
+      return HttpResponse.createJson(200, "{\"acknowledged\": " + acknowledged.recordCount() + "}");
+    }
+    if (result instanceof IngestResult.Malformed malformed) {
+      return HttpResponse.createError(400, malformed.reason());
+    }
+    if (result instanceof IngestResult.Forbidden forbidden) {
+      return HttpResponse.createError(403, forbidden.reason());
+    }
+    if (result instanceof IngestResult.Deferred deferred) {
+      int delaySeconds = (deferred.delayMillis() + 999) / 1_000;
+      return HttpResponse.createError(503, deferred.reason())
+          .withHeader("Retry-After", Integer.toString(delaySeconds));
+    }
+    throw new IllegalArgumentException("Unknown result: " + result);
+  }
+}

@@ -1,0 +1,187 @@
+package io.tallystream.worker.ingest;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.worker.storage.BlockLog;
+import io.tallystream.worker.storage.BlockLog.AppendListener;
+import io.tallystream.worker.storage.WorkerContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits frames and commits them to the block log in groups.
+ *
+ * <p>Under steady input, blocks end at fixed wall-clock phases that nearly coincide for neighbours
+ * on the replication ring. A worker's own block and the two that it replicates then share one
+ * fdatasync. After an idle interval, a frame is committed at once.
+ */
+public final class Receiver {
+  /** The default interval is stretched so that a host's workers make this many blocks a second. */
+  private static final int MAX_HOST_BLOCKS_PER_SECOND = 2_000;
+
+  /** The phase difference of ring neighbours, which spreads a large host's syncs over time. */
+  private static final double PHASE_STEP_MILLIS = 1_000.0 / MAX_HOST_BLOCKS_PER_SECOND;
+
+  private final WorkerContext context;
+  private final BlockLog log;
+  private final BlockBuilder builder;
+  private final OpeningLimiter openingLimiter;
+  private final long intervalMillis;
+  private final long phaseMillis;
+  private final long maxPendingBytes;
+  private final Metric acknowledgedFrameCount;
+  private final Metric acknowledgedRecordCount;
+  private final Metric blockCount;
+  private final Metric pendingBytesGauge;
+  private final Metric memoryDeferralCount;
+  private final Metric fullDeferralCount;
+  private final Metric stallDeferralCount;
+  private final Metric openingDeferralCount;
+  private List<AppendListener> openListeners = new ArrayList<>();
+  private long openBytes;
+  private long pendingBytes;
+  private long lastCommitMillis;
+  private boolean commitScheduled;
+
+  public Receiver(WorkerContext context, BlockLog log) {
+    this.context = context;
+    this.log = log;
+    builder = new BlockBuilder(context);
+    openingLimiter = new OpeningLimiter(context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR));
+    intervalMillis = computeIntervalMillis(context);
+    phaseMillis = (long) (log.getRingIndex() * PHASE_STEP_MILLIS);
+    lastCommitMillis = context.getMonotonicMillis() - 2 * intervalMillis;
+    maxPendingBytes = context.getScaledSetting(IngestSettings.MAX_PENDING_BYTES);
+    acknowledgedFrameCount = context.getMetric("ingest_frames_total", "Frames made durable.");
+    acknowledgedRecordCount = context.getMetric("ingest_records_total", "Records made durable.");
+    blockCount = context.getMetric("ingest_blocks_total", "Blocks that this receiver made.");
+    pendingBytesGauge = context.getMetric("ingest_pending_bytes", "Unacknowledged input.");
+    memoryDeferralCount =
+        context.getMetric("ingest_memory_deferrals_total", "Input deferred at the memory bound.");
+    fullDeferralCount =
+        context.getMetric("ingest_log_full_deferrals_total", "Input deferred at the disk bound.");
+    stallDeferralCount =
+        context.getMetric("ingest_stall_deferrals_total", "Input deferred by stalled replication.");
+    openingDeferralCount =
+        context.getMetric(
+            "ingest_opening_deferrals_total", "Input deferred for too many streams or gaps.");
+  }
+
+  long getMaxPendingBytes() {
+    return maxPendingBytes;
+  }
+
+  /** Returns why no input is admitted now, or null. */
+  private @Nullable Deferral checkAvailability() {
+    BlockLog.Status status = log.getStatus();
+    if (status == BlockLog.Status.FULL) {
+      fullDeferralCount.increment();
+      return Deferral.LOG_FULL;
+    }
+    if (status == BlockLog.Status.STALLED) {
+      stallDeferralCount.increment();
+      return Deferral.LOG_STALLED;
+    }
+    if (pendingBytes >= maxPendingBytes) {
+      memoryDeferralCount.increment();
+      return Deferral.OUT_OF_MEMORY;
+    }
+    return null;
+  }
+
+  /** Returns null and later calls {@code listener}, or keeps nothing and returns the reason. */
+  @Nullable Deferral submitFrame(ValidFrame frame, AppendListener listener) {
+    Deferral deferral = checkAvailability();
+    if (deferral == null) {
+      deferral = countDeferral(openingLimiter.admitFrame(frame, context.getMonotonicMillis()));
+    }
+    if (deferral == null) {
+      addFrame(frame, listener);
+    }
+    return deferral;
+  }
+
+  /**
+   * Like {@link #submitFrame} for all of {@code frames} or none; calls {@code listener} for each.
+   */
+  @Nullable Deferral submitFrames(List<ValidFrame> frames, AppendListener listener) {
+    Deferral deferral = checkAvailability();
+    if (deferral == null) {
+      deferral = countDeferral(openingLimiter.admitFrames(frames, context.getMonotonicMillis()));
+    }
+    if (deferral == null) {
+      frames.forEach(frame -> addFrame(frame, listener));
+    }
+    return deferral;
+  }
+
+  private @Nullable Deferral countDeferral(@Nullable Deferral openingDeferral) {
+    if (openingDeferral != null) {
+      openingDeferralCount.increment();
+    }
+    return openingDeferral;
+  }
+
+  private void addFrame(ValidFrame frame, AppendListener listener) {
+    if (!builder.canAddFrame(frame)) {
+      commitBlock();
+    }
+    builder.addFrame(frame);
+    openListeners.add(listener);
+    openBytes += frame.getChargedBytes();
+    pendingBytes += frame.getChargedBytes();
+    if (!commitScheduled) {
+      scheduleCommit();
+    }
+  }
+
+  private void scheduleCommit() {
+    long wallClockMillis = context.environment().getWallClockMillis();
+    boolean idle = context.getMonotonicMillis() - lastCommitMillis >= 2 * intervalMillis;
+    long delayMillis =
+        idle ? 0 : intervalMillis - Math.floorMod(wallClockMillis - phaseMillis, intervalMillis);
+    commitScheduled = true;
+    context
+        .getEventLoop()
+        .schedule(
+            delayMillis,
+            () -> {
+              commitScheduled = false;
+              commitBlock();
+            });
+  }
+
+  private void commitBlock() {
+    List<AppendListener> listeners = openListeners;
+    long chargedBytes = openBytes;
+    int recordCount = builder.getRecordCount();
+    ByteSlice block = builder.finishBlock();
+    openListeners = new ArrayList<>(listeners.size());
+    openBytes = 0;
+    lastCommitMillis = context.getMonotonicMillis();
+    blockCount.increment();
+    pendingBytesGauge.set(pendingBytes);
+    log.appendBlock(
+        block,
+        durable -> {
+          pendingBytes -= chargedBytes;
+          pendingBytesGauge.set(pendingBytes);
+          if (durable) {
+            acknowledgedFrameCount.add(listeners.size());
+            acknowledgedRecordCount.add(recordCount);
+          }
+          listeners.forEach(listener -> listener.handleOutcome(durable));
+        });
+  }
+
+  private static long computeIntervalMillis(WorkerContext context) {
+    long configuredMillis = context.getSetting(IngestSettings.BLOCK_INTERVAL_MILLIS);
+    if (context.cluster().settings().containsKey(IngestSettings.BLOCK_INTERVAL_MILLIS.name())) {
+      return configuredMillis;
+    }
+    long affordableMillis = 1_000L * context.hostWorkerCount() / MAX_HOST_BLOCKS_PER_SECOND;
+    long maxMillis = Math.max(1, context.cluster().batchIntervalMillis() / 2);
+    return Math.min(maxMillis, Math.max(configuredMillis, affordableMillis));
+  }
+}

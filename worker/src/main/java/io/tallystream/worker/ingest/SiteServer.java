@@ -1,0 +1,257 @@
+package io.tallystream.worker.ingest;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.site.SiteCodec;
+import io.tallystream.protocol.site.SiteMessage;
+import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
+import io.tallystream.protocol.site.SiteMessage.DataFrame;
+import io.tallystream.protocol.site.SiteMessage.Hello;
+import io.tallystream.protocol.site.SiteMessage.Refusal;
+import io.tallystream.protocol.site.SiteMessage.RefusalCode;
+import io.tallystream.protocol.site.SiteMessage.RetryLater;
+import io.tallystream.protocol.site.SiteMessage.Welcome;
+import io.tallystream.runtime.Connection;
+import io.tallystream.runtime.ConnectionHandler;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.runtime.Network.Audience;
+import io.tallystream.worker.storage.WorkerContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the site protocol.
+ *
+ * <p>The connections with unanswered frames share half of the receiver's memory equally. One that
+ * exceeds its share is not read until it has answers, which leaves the other half to light senders.
+ */
+public final class SiteServer {
+  private static final long HELLO_TIMEOUT_MILLIS = 10_000;
+
+  /** A site with more unread answers than this is disconnected. */
+  private static final long MAX_QUEUED_ANSWER_BYTES = 4 << 20;
+
+  private static final Deferral TOO_MANY_CONNECTIONS =
+      new Deferral(1_000, true, "this worker has reached max_site_connections");
+
+  private final WorkerContext context;
+  private final Receiver receiver;
+  private final FrameValidator validator;
+  private final ByteSlice encodedWelcome;
+  private final long maxConnectionCount;
+  private final Metric connectionGauge;
+  private final Metric refusalCount;
+  private final Metric suspensionCount;
+  private final Metric droppedConnectionCount;
+  private int connectionCount;
+  private int busyConnectionCount;
+
+  private SiteServer(WorkerContext context, Receiver receiver, Schema schema) {
+    this.context = context;
+    this.receiver = receiver;
+    validator = new FrameValidator(schema);
+    encodedWelcome =
+        SiteCodec.encodeMessage(
+            new Welcome(
+                SiteMessage.VERSION,
+                SiteMessage.MAX_FRAME_RECORDS,
+                Audience.SITES.getMaxMessageBytes(),
+                schema));
+    maxConnectionCount = context.getSetting(IngestSettings.MAX_SITE_CONNECTIONS);
+    connectionGauge = context.getMetric("site_connections", "Open site connections.");
+    refusalCount = context.getMetric("site_refusals_total", "Refused frames and connections.");
+    suspensionCount =
+        context.getMetric("site_read_suspensions_total", "Times a site exceeded its memory share.");
+    droppedConnectionCount =
+        context.getMetric(
+            "site_connections_dropped_total",
+            "Connections closed for the connection limit, no hello, or unread answers.");
+  }
+
+  /** Listens on the worker's site port. */
+  public static void start(WorkerContext context, Receiver receiver, Schema schema) {
+    SiteServer server = new SiteServer(context, receiver, schema);
+    context
+        .environment()
+        .getNetwork()
+        .listen(context.node().getSiteEndpoint(), Audience.SITES, server::acceptConnection);
+  }
+
+  private ConnectionHandler acceptConnection(Connection connection) {
+    Session session = new Session(connection);
+    connectionGauge.set(++connectionCount);
+    if (connectionCount > maxConnectionCount) {
+      session.deferRequest(SiteMessage.CONNECTION_REQUEST_ID, TOO_MANY_CONNECTIONS);
+      session.dropConnection();
+    } else {
+      session.helloTimer =
+          context.getEventLoop().schedule(HELLO_TIMEOUT_MILLIS, session::dropConnection);
+    }
+    return session;
+  }
+
+  private long getMemoryShareBytes() {
+    return receiver.getMaxPendingBytes() / 2 / Math.max(1, busyConnectionCount);
+  }
+
+  /** One site's connection. */
+  private final class Session implements ConnectionHandler {
+    private final Connection connection;
+
+    /** Present until the hello has arrived. */
+    private EventLoop.@Nullable Timer helloTimer;
+
+    private long pendingBytes;
+    private boolean readSuspended;
+    private boolean closed;
+
+    Session(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void handleMessage(ByteSlice encoded) {
+      if (closed) {
+        return;
+      }
+      SiteMessage message;
+      try {
+        message = SiteCodec.decodeMessage(encoded);
+      } catch (MalformedDataException exception) {
+        refuseConnection(RefusalCode.PROTOCOL_ERROR, String.valueOf(exception.getMessage()));
+        return;
+      }
+      if (helloTimer == null && message instanceof DataFrame frame) {
+        handleFrame(frame);
+      } else if (helloTimer != null && message instanceof Hello hello) {
+        handleHello(hello);
+      } else {
+        refuseConnection(
+            RefusalCode.PROTOCOL_ERROR,
+            "message=%s, expected %s"
+                .formatted(
+                    message.getClass().getSimpleName(),
+                    helloTimer == null ? "DataFrame" : "Hello"));
+      }
+    }
+
+    @Override
+    public void handleClose() {
+      closed = true;
+      cancelHelloTimer();
+      connectionGauge.set(--connectionCount);
+    }
+
+    private void handleHello(Hello hello) {
+      cancelHelloTimer();
+      if (hello.version() == SiteMessage.VERSION) {
+        connection.sendMessage(encodedWelcome);
+      } else {
+        refuseConnection(
+            RefusalCode.UNSUPPORTED_VERSION,
+            "protocol version=%d, expected %d".formatted(hello.version(), SiteMessage.VERSION));
+      }
+    }
+
+    private void handleFrame(DataFrame frame) {
+      long requestId = frame.requestId();
+      if (requestId == SiteMessage.CONNECTION_REQUEST_ID) {
+        refuseConnection(RefusalCode.PROTOCOL_ERROR, "request_id must not be 0");
+        return;
+      }
+      if (!connection.getPrincipal().maySendForSite(frame.siteId())) {
+        refuseRequest(
+            requestId,
+            RefusalCode.FORBIDDEN_SITE,
+            "the credential does not cover site_id=" + frame.siteId());
+        return;
+      }
+      ValidFrame validFrame;
+      try {
+        validFrame =
+            validator.validateFrame(
+                frame.siteId(),
+                frame.streamId(),
+                frame.firstSequence(),
+                frame.recordCount(),
+                frame.body());
+      } catch (MalformedDataException exception) {
+        refuseRequest(requestId, RefusalCode.INVALID_FRAME, String.valueOf(exception.getMessage()));
+        return;
+      }
+      submitFrame(requestId, validFrame);
+    }
+
+    private void submitFrame(long requestId, ValidFrame frame) {
+      int chargedBytes = frame.getChargedBytes();
+      Deferral deferral =
+          receiver.submitFrame(frame, durable -> answerFrame(requestId, chargedBytes, durable));
+      if (deferral != null) {
+        deferRequest(requestId, deferral);
+        return;
+      }
+      busyConnectionCount += pendingBytes == 0 ? 1 : 0;
+      pendingBytes += chargedBytes;
+      if (!readSuspended && pendingBytes > getMemoryShareBytes()) {
+        readSuspended = true;
+        suspensionCount.increment();
+        connection.setReadEnabled(false);
+      }
+    }
+
+    private void answerFrame(long requestId, int chargedBytes, boolean durable) {
+      pendingBytes -= chargedBytes;
+      busyConnectionCount -= pendingBytes == 0 ? 1 : 0;
+      if (durable) {
+        sendAnswer(new Acknowledgement(requestId));
+      } else {
+        deferRequest(requestId, Deferral.TIMED_OUT);
+      }
+      if (readSuspended && !closed && pendingBytes <= getMemoryShareBytes()) {
+        readSuspended = false;
+        connection.setReadEnabled(true);
+      }
+    }
+
+    private void deferRequest(long requestId, Deferral deferral) {
+      sendAnswer(
+          new RetryLater(
+              requestId, deferral.delayMillis(), deferral.switchReceiver(), "", deferral.reason()));
+    }
+
+    private void refuseRequest(long requestId, RefusalCode code, String reason) {
+      refusalCount.increment();
+      sendAnswer(new Refusal(requestId, code, reason));
+    }
+
+    private void refuseConnection(RefusalCode code, String reason) {
+      refuseRequest(SiteMessage.CONNECTION_REQUEST_ID, code, reason);
+      closed = true;
+      connection.close();
+    }
+
+    private void sendAnswer(SiteMessage answer) {
+      if (closed) {
+        return;
+      }
+      connection.sendMessage(SiteCodec.encodeMessage(answer));
+      if (connection.getQueuedBytes() > MAX_QUEUED_ANSWER_BYTES) {
+        dropConnection();
+      }
+    }
+
+    private void dropConnection() {
+      droppedConnectionCount.increment();
+      closed = true;
+      connection.close();
+    }
+
+    private void cancelHelloTimer() {
+      if (helloTimer != null) {
+        helloTimer.cancel();
+        helloTimer = null;
+      }
+    }
+  }
+}

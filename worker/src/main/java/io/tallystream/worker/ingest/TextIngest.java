@@ -1,0 +1,166 @@
+package io.tallystream.worker.ingest;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Schema;
+import io.tallystream.formats.RecordReader;
+import io.tallystream.formats.TextFormat;
+import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.worker.storage.BlockLog.AppendListener;
+import io.tallystream.worker.storage.WorkerContext;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ingests CSV or JSON Lines, with any sites and ids in any order. A request is parsed completely
+ * before any of it is logged, on a thread of its own so that it delays neither sites nor batches.
+ */
+public final class TextIngest {
+  /** Records are sorted into runs in chunks of this many, which bounds the parser's memory. */
+  private static final int CHUNK_RECORDS = 1 << 17;
+
+  private static final int MAX_RUN_RECORDS = 4_096;
+  private static final int REQUEST_OVERHEAD_BYTES = 1_024;
+
+  private final WorkerContext context;
+  private final Receiver receiver;
+  private final Schema schema;
+  private final Metric refusalCount;
+  private final Metric deferralCount;
+  private @Nullable TaskExecutor parseExecutor;
+  private long pendingBytes;
+
+  public TextIngest(WorkerContext context, Receiver receiver, Schema schema) {
+    this.context = context;
+    this.receiver = receiver;
+    this.schema = schema;
+    refusalCount = context.getMetric("ingest_request_refusals_total", "Refused HTTP requests.");
+    deferralCount = context.getMetric("ingest_request_deferrals_total", "Deferred HTTP requests.");
+  }
+
+  /** Any thread may call. {@code callback} runs once, on the main event loop. */
+  public void submitRecords(
+      TextFormat format, ByteSlice text, Principal sender, Consumer<IngestResult> callback) {
+    context.getEventLoop().execute(() -> startRequest(format, text, sender, callback));
+  }
+
+  private void startRequest(
+      TextFormat format, ByteSlice text, Principal sender, Consumer<IngestResult> callback) {
+    long chargedBytes = REQUEST_OVERHEAD_BYTES + (long) text.length();
+    Request request = new Request(sender, chargedBytes, callback);
+    boolean fits =
+        pendingBytes == 0 || pendingBytes + chargedBytes <= receiver.getMaxPendingBytes();
+    pendingBytes += chargedBytes;
+    if (!fits) {
+      request.deferRequest(Deferral.OUT_OF_MEMORY);
+      return;
+    }
+    if (parseExecutor == null) {
+      parseExecutor = context.environment().createSerialExecutor("text-ingest");
+    }
+    parseExecutor.submitTask(
+        () -> parseFrames(format, text), request::submitFrames, request::handleParseFailure);
+  }
+
+  private List<ValidFrame> parseFrames(TextFormat format, ByteSlice text) throws IOException {
+    InputStream input = new ByteArrayInputStream(text.array(), text.offset(), text.length());
+    RecordReader reader = new RecordReader(format, input, schema);
+    FrameValidator validator = new FrameValidator(schema);
+    List<ValidFrame> frames = new ArrayList<>();
+    ByteWriter body = new ByteWriter(256);
+    while (true) {
+      RecordReader.Chunk chunk = reader.readChunk(CHUNK_RECORDS, MAX_RUN_RECORDS);
+      if (chunk.runs().isEmpty()) {
+        return frames;
+      }
+      for (RecordReader.Run run : chunk.runs()) {
+        body.clear();
+        chunk.records().writeRows(run.firstRow(), run.rowCount(), body);
+        frames.add(
+            validator.validateFrame(
+                run.siteId(),
+                run.streamId(),
+                run.firstSequence(),
+                run.rowCount(),
+                ByteSlice.wrap(body.asSlice().toByteArray())));
+      }
+    }
+  }
+
+  /** Follows one request until each of its frames has an outcome. */
+  private final class Request implements AppendListener {
+    private final Principal sender;
+    private final long chargedBytes;
+    private final Consumer<IngestResult> callback;
+    private long recordCount;
+    private int remainingFrameCount;
+    private boolean allDurable = true;
+
+    Request(Principal sender, long chargedBytes, Consumer<IngestResult> callback) {
+      this.sender = sender;
+      this.chargedBytes = chargedBytes;
+      this.callback = callback;
+    }
+
+    void submitFrames(List<ValidFrame> frames) {
+      for (ValidFrame frame : frames) {
+        if (!sender.maySendForSite(frame.siteId())) {
+          refusalCount.increment();
+          finishRequest(
+              new IngestResult.Forbidden(
+                  "the credential does not cover site_id=" + frame.siteId()));
+          return;
+        }
+        recordCount += frame.recordCount();
+      }
+      if (frames.isEmpty()) {
+        finishRequest(new IngestResult.Acknowledged(0));
+        return;
+      }
+      remainingFrameCount = frames.size();
+      Deferral deferral = receiver.submitFrames(frames, this);
+      if (deferral != null) {
+        deferRequest(deferral);
+      }
+    }
+
+    void handleParseFailure(Throwable failure) {
+      // Parsing changes no shared state, so no exception that a request causes halts the node.
+      if (failure instanceof Error error) {
+        throw error;
+      }
+      refusalCount.increment();
+      finishRequest(new IngestResult.Malformed(String.valueOf(failure.getMessage())));
+    }
+
+    @Override
+    public void handleOutcome(boolean durable) {
+      allDurable &= durable;
+      if (--remainingFrameCount > 0) {
+        return;
+      }
+      if (allDurable) {
+        finishRequest(new IngestResult.Acknowledged(recordCount));
+      } else {
+        deferRequest(Deferral.TIMED_OUT);
+      }
+    }
+
+    void deferRequest(Deferral deferral) {
+      deferralCount.increment();
+      finishRequest(new IngestResult.Deferred(deferral.delayMillis(), deferral.reason()));
+    }
+
+    private void finishRequest(IngestResult result) {
+      pendingBytes -= chargedBytes;
+      callback.accept(result);
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.protocol.Block;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.worker.storage.WorkerStorage.Reader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's own blocks and its replicas of other workers' blocks, in one log. */
+final class BlockStore implements RecordStore.Owner {
+  private record BlockKey(SegmentId segment, long index) {
+    static final int BYTES = 3 * Long.BYTES;
+
+    static BlockKey decodeKey(ByteSlice encoded) {
+      ByteReader input = new ByteReader(encoded);
+      return new BlockKey(new SegmentId(input.readLong(), input.readLong()), input.readLong());
+    }
+
+    ByteSlice encodeKey() {
+      ByteWriter output = new ByteWriter(BYTES);
+      output.writeLong(segment.high());
+      output.writeLong(segment.low());
+      output.writeLong(index);
+      return output.asSlice();
+    }
+  }
+
+  private static final class SegmentBlocks {
+    /** Includes the blocks that are not synced yet. */
+    final NavigableMap<Long, StoredRecord> recordsByIndex = new TreeMap<>();
+
+    final IntervalSet syncedIndexes = new IntervalSet();
+  }
+
+  /** Long enough that a new leader finds the backlog of an outage in memory. */
+  private static final long RUN_CACHE_AGE_MILLIS = 120_000;
+
+  private final WorkerContext context;
+  private final SegmentId ownSegment;
+  private final Map<SegmentId, SegmentBlocks> segments = new TreeMap<>();
+  private final RecordCache blockCache;
+  private final RecordCache runCache;
+  private final RecordStore store;
+
+  /** Recovers the log. Only blocks of {@code ownSegment} are cached. */
+  BlockStore(WorkerContext context, SegmentId ownSegment) throws IOException {
+    this.context = context;
+    this.ownSegment = ownSegment;
+    long cacheBytes = context.getScaledSetting(StorageSettings.BLOCK_CACHE_BYTES);
+    blockCache = new RecordCache(cacheBytes, context.cluster().batchIntervalMillis() + 1_000);
+    runCache = new RecordCache(cacheBytes / 8, RUN_CACHE_AGE_MILLIS);
+    long syncDelayMillis = context.getSetting(StorageSettings.SYNC_DELAY_MILLIS);
+    store = new RecordStore(context, "block", BlockKey.BYTES, syncDelayMillis, this);
+    store.replayRecords();
+  }
+
+  RecordStore getStore() {
+    return store;
+  }
+
+  /**
+   * Stores a block unless it is stored already. {@code onSynced} runs once the block is synced,
+   * possibly within this call, even if it has been released in the meantime.
+   */
+  void storeBlock(SegmentId segment, long index, ByteSlice block, Runnable onSynced) {
+    SegmentBlocks blocks = segments.computeIfAbsent(segment, id -> new SegmentBlocks());
+    if (blocks.syncedIndexes.containsInterval(index, index + 1)) {
+      onSynced.run();
+      return;
+    }
+    if (blocks.recordsByIndex.containsKey(index)) {
+      store.runAfterSync(onSynced);
+      return;
+    }
+    ByteSlice runs = copyRuns(block);
+    StoredRecord record = store.appendRecord(new BlockKey(segment, index).encodeKey(), block);
+    blocks.recordsByIndex.put(index, record);
+    long nowMillis = context.getMonotonicMillis();
+    runCache.putValue(record, runs, nowMillis);
+    if (segment.equals(ownSegment)) {
+      blockCache.putValue(record, block, nowMillis);
+    }
+    store.runAfterSync(
+        () -> {
+          if (!record.deleted) {
+            blocks.syncedIndexes.addInterval(index, index + 1);
+          }
+          onSynced.run();
+        });
+  }
+
+  /** Returns a block's encoded runs in an array of their own, which does not retain the block. */
+  static ByteSlice copyRuns(ByteSlice block) {
+    return ByteSlice.wrap(Block.decodeBlock(block).encodedRuns().toByteArray());
+  }
+
+  void deleteBlocks(SegmentId segment, long start, long end) {
+    SegmentBlocks blocks = segments.get(segment);
+    if (blocks == null || start >= end) {
+      return;
+    }
+    Map<Long, StoredRecord> records = blocks.recordsByIndex.subMap(start, end);
+    for (StoredRecord record : records.values()) {
+      store.deleteRecord(record);
+      blockCache.removeValue(record);
+      runCache.removeValue(record);
+    }
+    records.clear();
+    blocks.syncedIndexes.removeInterval(start, end);
+    if (blocks.recordsByIndex.isEmpty()) {
+      segments.remove(segment);
+    }
+  }
+
+  List<BlockInterval> listSyncedBlocks() {
+    List<BlockInterval> intervals = new ArrayList<>();
+    segments.forEach(
+        (segment, blocks) ->
+            blocks
+                .syncedIndexes
+                .listIntervals()
+                .forEach(interval -> intervals.add(interval.toBlockInterval(segment))));
+    return intervals;
+  }
+
+  /** Returns the first part of {@code interval} that is not synced here, or null. */
+  @Nullable BlockInterval findMissingBlocks(BlockInterval interval) {
+    SegmentId segment = SegmentId.fromProto(interval.getSegment());
+    SegmentBlocks blocks = segments.getOrDefault(segment, new SegmentBlocks());
+    List<IntervalSet.Interval> missing =
+        blocks.syncedIndexes.listAbsent(interval.getStart(), interval.getEnd());
+    return missing.isEmpty() ? null : missing.get(0).toBlockInterval(segment);
+  }
+
+  /** Returns the synced blocks with which {@code interval} starts, up to the first missing one. */
+  Iterable<StoredRecord> getLeadingRecords(BlockInterval interval) {
+    SegmentBlocks blocks = segments.get(SegmentId.fromProto(interval.getSegment()));
+    if (blocks == null) {
+      return List.of();
+    }
+    BlockInterval missing = findMissingBlocks(interval);
+    long end = missing == null ? interval.getEnd() : missing.getStart();
+    return blocks.recordsByIndex.subMap(interval.getStart(), end).values();
+  }
+
+  @Nullable ByteSlice findCachedRuns(StoredRecord record) {
+    return runCache.findValue(record);
+  }
+
+  Reader createReader(BlockInterval interval) {
+    BlockInterval missing = findMissingBlocks(interval);
+    if (missing == null) {
+      return createReader(getLeadingRecords(interval));
+    }
+    return () -> {
+      throw new IOException(
+          "Block %d of segment %s is not stored on %s"
+              .formatted(
+                  missing.getStart(),
+                  SegmentId.fromProto(missing.getSegment()),
+                  context.node().name()));
+    };
+  }
+
+  Reader createReader(Iterable<StoredRecord> records) {
+    RecordReader reader = new RecordReader(store);
+    records.forEach(record -> reader.addRecord(record, blockCache.findValue(record)));
+    return reader;
+  }
+
+  @Override
+  public void recoverRecord(StoredRecord record) {
+    BlockKey key = BlockKey.decodeKey(record.key);
+    SegmentBlocks blocks = segments.computeIfAbsent(key.segment(), id -> new SegmentBlocks());
+    StoredRecord earlierCopy = blocks.recordsByIndex.put(key.index(), record);
+    if (earlierCopy != null) {
+      store.deleteRecord(earlierCopy);
+    }
+    blocks.syncedIndexes.addInterval(key.index(), key.index() + 1);
+  }
+
+  @Override
+  public void handleDamage(StoredRecord record) {
+    BlockKey key = BlockKey.decodeKey(record.key);
+    deleteBlocks(key.segment(), key.index(), key.index() + 1);
+  }
+}

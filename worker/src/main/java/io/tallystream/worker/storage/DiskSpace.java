@@ -1,0 +1,120 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.runtime.Metrics.Metric;
+import java.io.IOException;
+
+/**
+ * Decides which writes fit. As the disk fills, input is refused first, then replicas, then repair,
+ * and checkpoints last, because only a checkpoint lets the leader release the log.
+ */
+final class DiskSpace {
+  /** The reserve on a file system too small for the configured one. */
+  private static final long MIN_RESERVE_BYTES = 16 << 20;
+
+  private final WorkerContext context;
+  private final RecordStore blockLog;
+  private final CheckpointStore checkpoints;
+  private final long maxLogBytes;
+  private final long maxReserveBytes;
+  private final Metric logBytesGauge;
+  private final Metric checkpointBytesGauge;
+  private final Metric usageGauge;
+
+  /** The usable bytes at the last measurement, plus all that had been written until then. */
+  private long writeLimitBytes;
+
+  private long reserveBytes;
+
+  /** Space for one more checkpoint of every partition copy on this host. */
+  private long checkpointReserveBytes;
+
+  private boolean measuring;
+
+  DiskSpace(WorkerContext context, RecordStore blockLog, CheckpointStore checkpoints)
+      throws IOException {
+    this.context = context;
+    this.blockLog = blockLog;
+    this.checkpoints = checkpoints;
+    maxLogBytes = context.getSetting(StorageSettings.MAX_LOG_BYTES);
+    maxReserveBytes = context.getSetting(StorageSettings.DISK_RESERVE_BYTES);
+    logBytesGauge = context.getMetric("block_log_bytes", "Bytes of retained blocks.");
+    checkpointBytesGauge = context.getMetric("checkpoint_log_bytes", "Bytes of checkpoints held.");
+    usageGauge =
+        context.getMetric("block_log_usage_percent", "At 100, this worker refuses new input.");
+    applyMeasurement(context.environment().getDisk().getUsableBytes(), getWrittenBytes());
+  }
+
+  /** Starts to measure the free space, which other processes also consume. */
+  void measureFreeSpace() {
+    if (measuring) {
+      return;
+    }
+    measuring = true;
+    long writtenBytes = getWrittenBytes();
+    context
+        .environment()
+        .getComputeExecutor()
+        .submitTask(
+            context.environment().getDisk()::getUsableBytes,
+            usableBytes -> {
+              measuring = false;
+              applyMeasurement(usableBytes, writtenBytes);
+            });
+  }
+
+  boolean canAcceptInput() {
+    return getInputHeadroomBytes() > 0;
+  }
+
+  /** Allows a margin past the input bound, so that blocks already admitted can become durable. */
+  boolean canAcceptReplica() {
+    return blockLog.getLiveBytes() < maxLogBytes + maxLogBytes / 8
+        && getFreeBytes() > checkpointReserveBytes + reserveBytes * 3 / 4;
+  }
+
+  boolean canRepairBlocks(long byteCount) {
+    return getFreeBytes() - byteCount > reserveBytes / 2;
+  }
+
+  boolean canWriteCheckpoint(long byteCount) {
+    return getFreeBytes() - byteCount > reserveBytes / 8;
+  }
+
+  boolean isBelowReserve() {
+    return getFreeBytes() <= checkpointReserveBytes + reserveBytes;
+  }
+
+  int getUsagePercent() {
+    long headroomBytes = getInputHeadroomBytes();
+    long logBytes = blockLog.getLiveBytes();
+    return headroomBytes <= 0 ? 100 : (int) (100 * logBytes / (logBytes + headroomBytes));
+  }
+
+  private long getInputHeadroomBytes() {
+    return Math.min(
+        maxLogBytes - blockLog.getLiveBytes(),
+        getFreeBytes() - checkpointReserveBytes - reserveBytes);
+  }
+
+  private long getFreeBytes() {
+    return writeLimitBytes
+        - getWrittenBytes()
+        - blockLog.getUnsyncedBytes()
+        - checkpoints.getStore().getUnsyncedBytes();
+  }
+
+  private long getWrittenBytes() {
+    return blockLog.getWrittenBytes() + checkpoints.getStore().getWrittenBytes();
+  }
+
+  private void applyMeasurement(long measuredBytes, long writtenBytes) {
+    long usableBytes = Math.min(measuredBytes, Long.MAX_VALUE / 4);
+    writeLimitBytes = usableBytes + writtenBytes;
+    long capacityBytes = usableBytes + blockLog.getLiveBytes() * context.hostWorkerCount();
+    reserveBytes = Math.min(maxReserveBytes, Math.max(MIN_RESERVE_BYTES, capacityBytes / 4));
+    checkpointReserveBytes = checkpoints.getLatestCheckpointBytes() * context.hostWorkerCount();
+    logBytesGauge.set(blockLog.getLiveBytes());
+    checkpointBytesGauge.set(checkpoints.getStore().getLiveBytes());
+    usageGauge.set(getUsagePercent());
+  }
+}

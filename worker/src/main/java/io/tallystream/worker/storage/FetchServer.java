@@ -1,0 +1,93 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.Messenger.Lane;
+import io.tallystream.protocol.proto.FetchRequest;
+import io.tallystream.protocol.proto.FetchResponse;
+import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.worker.storage.WorkerStorage.Reader;
+import java.io.IOException;
+import java.util.List;
+
+/** Serves pages of blocks and checkpoints to the workers that copy them. */
+final class FetchServer {
+  private static final int MAX_CONCURRENT_READS = 8;
+
+  private final WorkerContext context;
+  private final BlockStore blocks;
+  private final CheckpointStore checkpoints;
+  private final CheckpointOutbox outbox;
+  private final long pageBytes;
+  private int readCount;
+
+  FetchServer(
+      WorkerContext context,
+      BlockStore blocks,
+      CheckpointStore checkpoints,
+      CheckpointOutbox outbox) {
+    this.context = context;
+    this.blocks = blocks;
+    this.checkpoints = checkpoints;
+    this.outbox = outbox;
+    pageBytes = context.getScaledSetting(StorageSettings.COPY_PAGE_BYTES);
+  }
+
+  void handleRequest(String sender, FetchRequest request) {
+    FetchResponse.Builder response =
+        FetchResponse.newBuilder().setRequestId(request.getRequestId());
+    if (request.hasBlocks()) {
+      List<StoredRecord> page =
+          RecordReader.selectPage(blocks.getLeadingRecords(request.getBlocks()), pageBytes);
+      readAndRespond(sender, response, blocks.createReader(page));
+      return;
+    }
+    List<ByteSlice> offered = outbox.accessChunks(request.getCheckpoint());
+    if (!offered.isEmpty()) {
+      int end = request.getFirstChunk();
+      for (long byteCount = 0; end < offered.size() && byteCount < pageBytes; end++) {
+        byteCount += offered.get(end).length();
+      }
+      response.setChunkCount(offered.size());
+      sendResponse(sender, response, offered.subList(request.getFirstChunk(), end));
+    } else if (checkpoints.containsCheckpoint(request.getCheckpoint())) {
+      List<StoredRecord> chunks = checkpoints.listChunks(request.getCheckpoint());
+      List<StoredRecord> page =
+          RecordReader.selectPage(
+              chunks.subList(request.getFirstChunk(), chunks.size()), pageBytes);
+      readAndRespond(sender, response.setChunkCount(chunks.size()), checkpoints.createReader(page));
+    } else {
+      sendResponse(sender, response, List.of());
+    }
+  }
+
+  private void readAndRespond(String recipient, FetchResponse.Builder response, Reader reader) {
+    if (readCount >= MAX_CONCURRENT_READS) {
+      sendResponse(recipient, response, List.of());
+      return;
+    }
+    readCount++;
+    context
+        .environment()
+        .getComputeExecutor()
+        .<List<ByteSlice>>submitTask(
+            () -> {
+              try {
+                return reader.readAll();
+              } catch (IOException deletedOrDamaged) {
+                return List.of();
+              }
+            },
+            items -> {
+              readCount--;
+              sendResponse(recipient, response, items);
+            });
+  }
+
+  private void sendResponse(
+      String recipient, FetchResponse.Builder response, List<ByteSlice> items) {
+    items.forEach(item -> response.addItems(ByteStrings.wrapSlice(item)));
+    context.sendMessage(
+        recipient, Lane.BULK, StorageMessage.newBuilder().setFetchResponse(response));
+  }
+}

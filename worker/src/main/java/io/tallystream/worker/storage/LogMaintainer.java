@@ -1,0 +1,138 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Metrics.Metric;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The background work of a {@link RecordStore}. Compaction moves long-lived records out of mostly
+ * deleted files, and the scrub rereads records so that damage is repaired before it is needed.
+ */
+final class LogMaintainer {
+  /** The time between calls of {@link #runStep}. */
+  static final long STEP_MILLIS = 500;
+
+  /** Compaction starts when pinned bytes exceed the live bytes plus this many files. */
+  private static final int TOLERATED_FILE_COUNT = 2;
+
+  private final WorkerContext context;
+  private final RecordStore store;
+  private final long toleratedPinnedBytes;
+  private final long scrubBytesPerStep;
+  private final long scrubIntervalMillis;
+  private final Metric compactionCount;
+  private final Metric scrubbedBytes;
+  private final Deque<Long> scrubFileIds = new ArrayDeque<>();
+  private final Deque<StoredRecord> scrubRecords = new ArrayDeque<>();
+  private long scrubCreditBytes;
+  private long nextScrubMillis;
+  private boolean compacting;
+  private boolean scrubbing;
+  private boolean deletingRecycledFiles;
+
+  LogMaintainer(WorkerContext context, RecordStore store) {
+    this.context = context;
+    this.store = store;
+    toleratedPinnedBytes =
+        TOLERATED_FILE_COUNT * context.getScaledSetting(StorageSettings.LOG_FILE_BYTES);
+    scrubBytesPerStep =
+        context.getScaledSetting(StorageSettings.SCRUB_BYTES_PER_SECOND) * STEP_MILLIS / 1_000;
+    scrubIntervalMillis = context.getSetting(StorageSettings.SCRUB_INTERVAL_MILLIS);
+    nextScrubMillis = context.getMonotonicMillis() + scrubIntervalMillis;
+    compactionCount =
+        context.getMetric(
+            store.getName() + "_log_compactions_total", "Files whose live records were moved.");
+    scrubbedBytes =
+        context.getMetric(store.getName() + "_log_scrubbed_bytes_total", "Bytes reread by scrub.");
+  }
+
+  /** Does a bounded amount of work, and frees all that it can if {@code diskSpace} is short. */
+  void runStep(DiskSpace diskSpace) {
+    store.deleteEmptyFiles();
+    if (diskSpace.isBelowReserve() && !deletingRecycledFiles) {
+      deletingRecycledFiles = true;
+      store.deleteRecycledFiles(() -> deletingRecycledFiles = false);
+    }
+    if (!compacting
+        && (diskSpace.isBelowReserve()
+            || store.getFiles().getPinnedBytes() > store.getLiveBytes() + toleratedPinnedBytes)) {
+      compactFile(diskSpace);
+    }
+    if (!scrubbing && scrubBytesPerStep > 0 && context.getMonotonicMillis() >= nextScrubMillis) {
+      scrubNextRecords();
+    }
+  }
+
+  private void compactFile(DiskSpace diskSpace) {
+    List<StoredRecord> records = store.getFiles().listSparsestFileRecords();
+    long byteCount = records.stream().mapToLong(StoredRecord::getStoredBytes).sum();
+    if (records.isEmpty() || !diskSpace.canWriteCheckpoint(byteCount)) {
+      return;
+    }
+    compacting = true;
+    readRecords(
+        records,
+        payloads -> {
+          payloads.forEach(store::rewriteRecord);
+          store.runAfterSync(
+              () -> {
+                compacting = false;
+                compactionCount.increment();
+                runStep(diskSpace);
+              });
+        });
+  }
+
+  private void scrubNextRecords() {
+    if (scrubRecords.isEmpty() && scrubFileIds.isEmpty()) {
+      scrubFileIds.addAll(store.getFiles().listFileIds());
+    }
+    List<StoredRecord> records = new ArrayList<>();
+    scrubCreditBytes = Math.min(scrubCreditBytes, 0) + scrubBytesPerStep;
+    while (scrubCreditBytes > 0 && !(scrubRecords.isEmpty() && scrubFileIds.isEmpty())) {
+      StoredRecord record = scrubRecords.poll();
+      if (record == null) {
+        scrubRecords.addAll(store.getFiles().listRecords(scrubFileIds.remove()));
+      } else if (!record.deleted) {
+        records.add(record);
+        scrubCreditBytes -= record.getStoredBytes();
+        scrubbedBytes.add(record.getStoredBytes());
+      }
+    }
+    if (scrubRecords.isEmpty() && scrubFileIds.isEmpty()) {
+      nextScrubMillis = context.getMonotonicMillis() + scrubIntervalMillis;
+    }
+    if (!records.isEmpty()) {
+      scrubbing = true;
+      readRecords(records, payloads -> scrubbing = false);
+    }
+  }
+
+  /** Passes the payloads of the readable ones among {@code records} to {@code callback}. */
+  private void readRecords(
+      List<StoredRecord> records, Consumer<Map<StoredRecord, ByteSlice>> callback) {
+    context
+        .environment()
+        .getComputeExecutor()
+        .submitTask(
+            () -> {
+              Map<StoredRecord, ByteSlice> payloads = new LinkedHashMap<>();
+              for (StoredRecord record : records) {
+                try {
+                  payloads.put(record, store.readPayload(record));
+                } catch (IOException ignored) {
+                  // The record was deleted, or the store has reported it as damaged.
+                }
+              }
+              return payloads;
+            },
+            callback);
+  }
+}

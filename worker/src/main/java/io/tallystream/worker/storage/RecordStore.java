@@ -1,0 +1,279 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.log.RecordLocation;
+import io.tallystream.runtime.log.RecordLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Individually deletable records on a {@link RecordLog}, written by group commit. A file is deleted
+ * once it has no live record; until then, a deleted record reappears at recovery. A failed write or
+ * sync halts the node. Only {@link #readPayload} may be called off the main event loop.
+ */
+final class RecordStore {
+  /** The index that a store's owner keeps. */
+  interface Owner {
+    /** Receives each intact record at recovery, in append order. A key may occur repeatedly. */
+    void recoverRecord(StoredRecord record);
+
+    /** Reports a live record that cannot be read. The owner deletes it. */
+    void handleDamage(StoredRecord record);
+  }
+
+  private record Write(StoredRecord record, ByteSlice payload) {}
+
+  /** The writes that one sync covers, and the actions that wait for it. */
+  private static final class WriteGroup {
+    final List<Write> writes = new ArrayList<>();
+    final List<Runnable> callbacks = new ArrayList<>();
+    long byteCount;
+    long startMillis;
+
+    boolean isEmpty() {
+      return byteCount == 0;
+    }
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordStore.class);
+
+  /** What a queued write or callback counts as on top of its payload, so that both are bounded. */
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  /** The limit on recycled files, which also never exceed the log's earlier peak size. */
+  private static final int MAX_RECYCLED_FILES = 32;
+
+  /** The pause between file deletions, which hold up appends while they run. */
+  private static final long DELETION_INTERVAL_MILLIS = 10;
+
+  private final WorkerContext context;
+  private final String name;
+  private final long syncDelayMillis;
+  private final Owner owner;
+  private final RecordLog log;
+  private final TaskExecutor writeExecutor;
+  private final FileIndex files = new FileIndex();
+  private final Metric damageCount;
+  private final Metric syncCount;
+  private final Metric writtenBytes;
+  private final Metric deletedFileCount;
+  private WriteGroup openGroup = new WriteGroup();
+  private WriteGroup syncingGroup = new WriteGroup();
+  private boolean openGroupDue;
+  private boolean deletingFile;
+  private long liveBytes;
+
+  /** Recovers the log {@code name}, whose keys have {@code keyBytes} bytes. */
+  RecordStore(WorkerContext context, String name, int keyBytes, long syncDelayMillis, Owner owner)
+      throws IOException {
+    this.context = context;
+    this.name = name;
+    this.syncDelayMillis = syncDelayMillis;
+    this.owner = owner;
+    damageCount =
+        context.getMetric(name + "_log_damage_total", "Damaged records or ranges found on disk.");
+    syncCount = context.getMetric(name + "_log_syncs_total", "Group commits of the log.");
+    writtenBytes = context.getMetric(name + "_log_written_bytes_total", "Bytes appended.");
+    deletedFileCount = context.getMetric(name + "_log_deleted_files_total", "Log files deleted.");
+    NodeEnvironment environment = context.environment();
+    writeExecutor = environment.createSerialExecutor(name + "-log");
+    long fileBytes = context.getScaledSetting(StorageSettings.LOG_FILE_BYTES);
+    log =
+        RecordLog.openLog(
+            environment.getDisk(),
+            new RecordLog.Options(name, fileBytes, MAX_RECYCLED_FILES),
+            environment.getRandom().nextLong(),
+            new RecordLog.Visitor() {
+              @Override
+              public void visitRecord(RecordLocation location, ByteSlice content) {
+                ByteSlice key = ByteSlice.wrap(content.slice(0, keyBytes).toByteArray());
+                StoredRecord record = new StoredRecord(key, content.length() - keyBytes);
+                liveBytes += record.getStoredBytes();
+                files.addCopy(record, location);
+              }
+
+              @Override
+              public void handleDamage(RecordLog.Damage damage) {
+                damageCount.increment();
+                LOGGER.warn("The {} log lost {}; repair will restore it", name, damage);
+              }
+            });
+    log.listFileIds().forEach(files::addFile);
+  }
+
+  /** Passes the recovered records to the owner. Called once, before any other method. */
+  void replayRecords() {
+    for (long fileId : files.listFileIds()) {
+      files.listRecords(fileId).forEach(owner::recoverRecord);
+    }
+  }
+
+  String getName() {
+    return name;
+  }
+
+  FileIndex getFiles() {
+    return files;
+  }
+
+  long getLiveBytes() {
+    return liveBytes;
+  }
+
+  /** Returns a running total of the bytes that were appended and synced. */
+  long getWrittenBytes() {
+    return writtenBytes.value().get();
+  }
+
+  long getUnsyncedBytes() {
+    return openGroup.byteCount + syncingGroup.byteCount;
+  }
+
+  /** Returns how long the oldest unsynced write has waited, or 0. */
+  long getSyncLagMillis() {
+    WriteGroup oldest = syncingGroup.isEmpty() ? openGroup : syncingGroup;
+    return oldest.isEmpty() ? 0 : context.getMonotonicMillis() - oldest.startMillis;
+  }
+
+  StoredRecord appendRecord(ByteSlice key, ByteSlice payload) {
+    StoredRecord record = new StoredRecord(key, payload.length());
+    liveBytes += record.getStoredBytes();
+    rewriteRecord(record, payload);
+    return record;
+  }
+
+  /** Appends another copy of {@code record}, which replaces the current one once it is synced. */
+  void rewriteRecord(StoredRecord record, ByteSlice payload) {
+    openGroup.writes.add(new Write(record, payload));
+    growOpenGroup(payload.length());
+  }
+
+  /** Runs {@code callback}, in a later event, once every earlier append is synced. */
+  void runAfterSync(Runnable callback) {
+    openGroup.callbacks.add(callback);
+    growOpenGroup(0);
+  }
+
+  void deleteRecord(StoredRecord record) {
+    if (!record.deleted) {
+      record.deleted = true;
+      liveBytes -= record.getStoredBytes();
+      files.removeRecord(record);
+    }
+  }
+
+  /** Reads and verifies a synced record, and reports it to the owner if that fails. Blocks. */
+  ByteSlice readPayload(StoredRecord record) throws IOException {
+    RecordLocation location = record.location;
+    if (location == null) {
+      throw new IOException("A record of the %s log is deleted or unsynced".formatted(name));
+    }
+    try {
+      return log.readRecord(location).slice(record.key.length(), record.payloadLength);
+    } catch (IOException failure) {
+      if (!location.equals(record.location)) {
+        return readPayload(record); // It was moved or deleted during the read.
+      }
+      context.getEventLoop().execute(() -> reportDamage(record, location, failure));
+      throw failure;
+    }
+  }
+
+  /** Starts to delete, one at a time, the files that have no live record. */
+  void deleteEmptyFiles() {
+    OptionalLong fileId = deletingFile ? OptionalLong.empty() : files.removeEmptyFile();
+    if (fileId.isEmpty()) {
+      return;
+    }
+    deletingFile = true;
+    writeExecutor.submitTask(
+        () -> {
+          log.deleteFile(fileId.getAsLong());
+          return fileId;
+        },
+        deletedId -> {
+          deletedFileCount.increment();
+          context
+              .getEventLoop()
+              .schedule(
+                  DELETION_INTERVAL_MILLIS,
+                  () -> {
+                    deletingFile = false;
+                    deleteEmptyFiles();
+                  });
+        });
+  }
+
+  /** Returns the space of the recycled files to the file system, then runs {@code callback}. */
+  void deleteRecycledFiles(Runnable callback) {
+    writeExecutor.submitTask(
+        () -> {
+          log.deleteRecycledFiles();
+          return callback;
+        },
+        Runnable::run);
+  }
+
+  private void reportDamage(StoredRecord record, RecordLocation location, IOException failure) {
+    if (location.equals(record.location)) {
+      damageCount.increment();
+      LOGGER.warn("Dropping a record of the {} log for repair: {}", name, failure.toString());
+      owner.handleDamage(record);
+    }
+  }
+
+  private void growOpenGroup(int payloadLength) {
+    if (openGroup.isEmpty()) {
+      openGroup.startMillis = context.getMonotonicMillis();
+      context
+          .getEventLoop()
+          .schedule(
+              syncDelayMillis,
+              () -> {
+                openGroupDue = true;
+                startSync();
+              });
+    }
+    openGroup.byteCount += ENTRY_OVERHEAD_BYTES + (long) payloadLength;
+  }
+
+  private void startSync() {
+    if (!openGroupDue || !syncingGroup.isEmpty()) {
+      return;
+    }
+    WriteGroup group = openGroup;
+    syncingGroup = group;
+    openGroup = new WriteGroup();
+    openGroupDue = false;
+    writeExecutor.submitTask(
+        () -> writeAndSync(group.writes), locations -> finishSync(group, locations));
+  }
+
+  private List<RecordLocation> writeAndSync(List<Write> writes) throws IOException {
+    List<RecordLocation> locations = new ArrayList<>(writes.size());
+    for (Write write : writes) {
+      locations.add(log.appendRecord(write.record().key, write.payload()));
+    }
+    log.sync();
+    return locations;
+  }
+
+  private void finishSync(WriteGroup group, List<RecordLocation> locations) {
+    for (int index = 0; index < locations.size(); index++) {
+      StoredRecord record = group.writes.get(index).record();
+      files.addCopy(record, locations.get(index));
+      writtenBytes.add(record.getStoredBytes());
+    }
+    syncCount.increment();
+    syncingGroup = new WriteGroup();
+    startSync();
+    group.callbacks.forEach(Runnable::run);
+  }
+}

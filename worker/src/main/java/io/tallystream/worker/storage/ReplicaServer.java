@@ -1,0 +1,65 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.Messenger.Lane;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.ReplicaStatus;
+import io.tallystream.protocol.proto.ReplicateBlock;
+import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.runtime.Metrics.Metric;
+
+/** Stores the blocks that other workers replicate to this one. */
+final class ReplicaServer {
+  private final WorkerContext context;
+  private final BlockStore blocks;
+  private final DiskSpace diskSpace;
+  private final long maxUnsyncedBytes;
+  private final long maxSyncLagMillis;
+  private final Metric refusalCount;
+
+  ReplicaServer(WorkerContext context, BlockStore blocks, DiskSpace diskSpace) {
+    this.context = context;
+    this.blocks = blocks;
+    this.diskSpace = diskSpace;
+    maxUnsyncedBytes = context.getScaledSetting(StorageSettings.MAX_UNSYNCED_BYTES);
+    maxSyncLagMillis =
+        context.getSetting(StorageSettings.PEER_TIMEOUT_MILLIS)
+            + context.getSetting(StorageSettings.SYNC_DELAY_MILLIS);
+    refusalCount =
+        context.getMetric("replica_refusals_total", "Replicas refused for lack of disk or memory.");
+  }
+
+  void handleBlock(String sender, ReplicateBlock message) {
+    if (!hasCapacity()) {
+      refusalCount.increment();
+      sendStatus(sender, ReplicaStatus.newBuilder().setAvailable(false));
+      return;
+    }
+    BlockInterval.Builder interval =
+        BlockInterval.newBuilder()
+            .setSegment(message.getSegment())
+            .setStart(message.getIndex())
+            .setEnd(message.getIndex() + 1);
+    blocks.storeBlock(
+        SegmentId.fromProto(message.getSegment()),
+        message.getIndex(),
+        ByteStrings.toSlice(message.getBlock()),
+        () ->
+            sendStatus(
+                sender, ReplicaStatus.newBuilder().setAvailable(true).setSyncedBlocks(interval)));
+  }
+
+  void handleProbe(String sender) {
+    boolean available = hasCapacity() && blocks.getStore().getSyncLagMillis() <= maxSyncLagMillis;
+    sendStatus(sender, ReplicaStatus.newBuilder().setAvailable(available));
+  }
+
+  private boolean hasCapacity() {
+    return diskSpace.canAcceptReplica() && blocks.getStore().getUnsyncedBytes() < maxUnsyncedBytes;
+  }
+
+  private void sendStatus(String writer, ReplicaStatus.Builder status) {
+    context.sendMessage(writer, Lane.DEFAULT, StorageMessage.newBuilder().setReplicaStatus(status));
+  }
+}

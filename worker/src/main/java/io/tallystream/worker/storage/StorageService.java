@@ -1,0 +1,153 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.Messenger.Lane;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.protocol.proto.StorageOrders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Assembles a worker's stores, replication and repair, and routes messages and orders to them. */
+public final class StorageService implements WorkerStorage {
+  private final WorkerContext context;
+  private final SegmentId ownSegment;
+  private final BlockStore blocks;
+  private final CheckpointStore checkpoints;
+  private final DiskSpace diskSpace;
+  private final Replicator replicator;
+  private final ReplicaServer replicaServer;
+  private final RunPageSource runPages;
+  private final CheckpointOutbox outbox;
+  private final FetchServer fetchServer;
+  private final TransferQueue blockTransfers;
+  private final TransferQueue checkpointTransfers;
+  private final List<LogMaintainer> maintainers;
+
+  private StorageService(WorkerContext context) throws IOException {
+    this.context = context;
+    RandomGenerator random = context.environment().getRandom();
+    ownSegment = new SegmentId(random.nextLong(), random.nextLong());
+    blocks = new BlockStore(context, ownSegment);
+    checkpoints = new CheckpointStore(context);
+    diskSpace = new DiskSpace(context, blocks.getStore(), checkpoints);
+    replicator = new Replicator(context, ownSegment, blocks, diskSpace);
+    replicaServer = new ReplicaServer(context, blocks, diskSpace);
+    runPages = new RunPageSource(context, blocks);
+    outbox = new CheckpointOutbox(context);
+    fetchServer = new FetchServer(context, blocks, checkpoints, outbox);
+    blockTransfers = new TransferQueue(context, "block");
+    checkpointTransfers = new TransferQueue(context, "checkpoint");
+    maintainers =
+        List.of(
+            new LogMaintainer(context, blocks.getStore()),
+            new LogMaintainer(context, checkpoints.getStore()));
+  }
+
+  /** Recovers the logs, which blocks, opens a new segment and starts to serve other workers. */
+  public static StorageService start(WorkerContext context) {
+    StorageService service;
+    try {
+      service = new StorageService(context);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "Cannot recover the logs of %s: %s".formatted(context.node().name(), exception),
+          exception);
+    }
+    context
+        .messenger()
+        .setHandler(
+            Envelope.BodyCase.STORAGE,
+            (sender, envelope) -> service.handleMessage(sender, envelope.getStorage()));
+    context.getEventLoop().scheduleRepeating(LogMaintainer.STEP_MILLIS, service::runMaintenance);
+    return service;
+  }
+
+  public BlockLog getBlockLog() {
+    return replicator;
+  }
+
+  @Override
+  public Reader createBlockReader(BlockInterval interval) {
+    return blocks.createReader(interval);
+  }
+
+  @Override
+  public Reader createCheckpointReader(CheckpointRef checkpoint) {
+    return checkpoints.createReader(checkpoint);
+  }
+
+  @Override
+  public void storeCheckpoint(
+      CheckpointRef checkpoint, List<ByteSlice> chunks, List<String> holders) {
+    outbox.offerCheckpoint(checkpoint, chunks, holders);
+  }
+
+  @Override
+  public StorageInventory applyOrders(StorageOrders orders) {
+    for (BlockInterval released : orders.getReleasedBlocksList()) {
+      blocks.deleteBlocks(
+          SegmentId.fromProto(released.getSegment()), released.getStart(), released.getEnd());
+    }
+    for (CheckpointRef obsolete : orders.getObsoleteCheckpointsList()) {
+      checkpointTransfers.cancelTransfer(obsolete);
+      checkpoints.deleteCheckpoint(obsolete);
+    }
+    blockTransfers.setRepairs(
+        orders.getBlockCopiesList().stream()
+            .map(order -> new BlockTransfer(order, blocks, diskSpace))
+            .toList());
+    checkpointTransfers.setRepairs(
+        orders.getCheckpointCopiesList().stream()
+            .map(order -> createTransfer(order.getCheckpoint(), order.getSource()))
+            .toList());
+    return StorageInventory.newBuilder()
+        .setOwnSegment(ownSegment.toProto())
+        .addAllBlocks(blocks.listSyncedBlocks())
+        .addAllCheckpoints(checkpoints.listCheckpoints())
+        .addAllRunPages(runPages.createPages(orders.getRunRequestsList()))
+        .setLogUsagePercent(diskSpace.getUsagePercent())
+        .build();
+  }
+
+  private void handleMessage(String sender, StorageMessage message) {
+    switch (message.getBodyCase()) {
+      case REPLICATE_BLOCK -> replicaServer.handleBlock(sender, message.getReplicateBlock());
+      case REPLICA_PROBE -> replicaServer.handleProbe(sender);
+      case REPLICA_STATUS -> replicator.handleStatus(sender, message.getReplicaStatus());
+      case CHECKPOINT_OFFER ->
+          checkpointTransfers.addOffer(
+              createTransfer(message.getCheckpointOffer().getCheckpoint(), sender));
+      case CHECKPOINT_STORED -> outbox.handleStored(sender, message.getCheckpointStored());
+      case FETCH_REQUEST -> fetchServer.handleRequest(sender, message.getFetchRequest());
+      case FETCH_RESPONSE -> {
+        blockTransfers.handleResponse(message.getFetchResponse());
+        checkpointTransfers.handleResponse(message.getFetchResponse());
+      }
+      case BODY_NOT_SET -> {} // A message type of a later version.
+    }
+  }
+
+  private Transfer createTransfer(CheckpointRef checkpoint, String source) {
+    return new CheckpointTransfer(
+        checkpoint,
+        source,
+        checkpoints,
+        diskSpace,
+        () ->
+            context.sendMessage(
+                source, Lane.DEFAULT, StorageMessage.newBuilder().setCheckpointStored(checkpoint)));
+  }
+
+  private void runMaintenance() {
+    diskSpace.measureFreeSpace();
+    maintainers.forEach(maintainer -> maintainer.runStep(diskSpace));
+    outbox.repeatOffers();
+  }
+}

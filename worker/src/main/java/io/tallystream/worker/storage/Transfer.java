@@ -1,0 +1,31 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.FetchRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Copies one interval of blocks, or one checkpoint, from another worker, a page at a time. */
+interface Transfer {
+  /** Returns a value that is equal for transfers that must not run at the same time. */
+  Object getKey();
+
+  String getSource();
+
+  /** Returns the request for the next page, or null if nothing is missing. */
+  FetchRequest.@Nullable Builder createRequest();
+
+  /**
+   * Stores the answer to {@code request} and runs {@code onSynced} once it is synced.
+   *
+   * @return false if the page cannot be stored, which fails the transfer
+   */
+  boolean storePage(FetchRequest request, List<ByteSlice> items, int chunkCount, Runnable onSynced);
+
+  /** Runs once, last, for a transfer that has started. */
+  default void finishTransfer() {}
+
+  static long sumLengths(List<ByteSlice> items) {
+    return items.stream().mapToLong(ByteSlice::length).sum();
+  }
+}

@@ -1,0 +1,197 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.Messenger.Lane;
+import io.tallystream.protocol.proto.FetchRequest;
+import io.tallystream.protocol.proto.FetchResponse;
+import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.Metrics.Metric;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a few {@link Transfer}s at a time, each with one page in flight. A failed transfer is not
+ * retried here: the leader repeats its orders, and a checkpoint's author its offer.
+ */
+final class TransferQueue {
+  private static final class RunningTransfer {
+    final Transfer transfer;
+    final boolean paced;
+
+    /** The request that awaits its response. */
+    @Nullable FetchRequest request;
+
+    EventLoop.@Nullable Timer timeout;
+    boolean finished;
+
+    RunningTransfer(Transfer transfer, boolean paced) {
+      this.transfer = transfer;
+      this.paced = paced;
+    }
+  }
+
+  /** With the limit per source, three unresponsive sources cannot block all transfers. */
+  private static final int MAX_RUNNING_TRANSFERS = 8;
+
+  private static final int MAX_TRANSFERS_PER_SOURCE = 2;
+  private static final int MAX_QUEUED_OFFERS = 4_096;
+  private static final long FETCH_TIMEOUT_MILLIS = 2_000;
+
+  private final WorkerContext context;
+  private final long repairBytesPerSecond;
+  private final Map<Object, Transfer> queuedOffers = new LinkedHashMap<>();
+  private final Map<Object, Transfer> queuedRepairs = new LinkedHashMap<>();
+  private final Map<Object, RunningTransfer> runningTransfers = new LinkedHashMap<>();
+  private final Metric repairedBytes;
+  private final Metric failureCount;
+  private double nextRepairMillis;
+
+  /** {@code subject} is "block" or "checkpoint", and starts the names of the metrics. */
+  TransferQueue(WorkerContext context, String subject) {
+    this.context = context;
+    repairBytesPerSecond = context.getScaledSetting(StorageSettings.REPAIR_BYTES_PER_SECOND);
+    nextRepairMillis = (double) context.getMonotonicMillis();
+    repairedBytes =
+        context.getMetric(subject + "_repaired_bytes_total", "Bytes fetched on a copy order.");
+    failureCount =
+        context.getMetric(subject + "_transfer_failures_total", "Copies that ended incomplete.");
+    context.messenger().addDisconnectListener(this::failTransfersFrom);
+  }
+
+  /** Queues a new checkpoint, which goes before repairs and is not paced. */
+  void addOffer(Transfer transfer) {
+    if (queuedOffers.size() < MAX_QUEUED_OFFERS) {
+      queuedOffers.putIfAbsent(transfer.getKey(), transfer);
+      startTransfers();
+    }
+  }
+
+  /** Replaces the queued repairs. Running ones continue. */
+  void setRepairs(List<? extends Transfer> transfers) {
+    queuedRepairs.clear();
+    for (Transfer transfer : transfers) {
+      if (transfer.createRequest() != null) {
+        queuedRepairs.putIfAbsent(transfer.getKey(), transfer);
+      }
+    }
+    startTransfers();
+  }
+
+  void cancelTransfer(Object key) {
+    queuedOffers.remove(key);
+    queuedRepairs.remove(key);
+    RunningTransfer running = runningTransfers.get(key);
+    if (running != null) {
+      finishTransfer(running);
+    }
+  }
+
+  void handleResponse(FetchResponse response) {
+    for (RunningTransfer running : runningTransfers.values()) {
+      FetchRequest request = running.request;
+      if (request != null && request.getRequestId() == response.getRequestId()) {
+        storePage(running, request, response);
+        return;
+      }
+    }
+  }
+
+  private void storePage(RunningTransfer running, FetchRequest request, FetchResponse response) {
+    clearRequest(running);
+    List<ByteSlice> items = response.getItemsList().stream().map(ByteStrings::toSlice).toList();
+    if (items.isEmpty()
+        || !running.transfer.storePage(
+            request, items, response.getChunkCount(), () -> continueTransfer(running))) {
+      failTransfer(running);
+    } else if (running.paced) {
+      long byteCount = Transfer.sumLengths(items);
+      repairedBytes.add(byteCount);
+      nextRepairMillis =
+          Math.max(nextRepairMillis, (double) context.getMonotonicMillis())
+              + 1_000.0 * byteCount / repairBytesPerSecond;
+    }
+  }
+
+  private void startTransfers() {
+    while (runningTransfers.size() < MAX_RUNNING_TRANSFERS) {
+      Transfer offer = removeStartableTransfer(queuedOffers);
+      Transfer transfer = offer != null ? offer : removeStartableTransfer(queuedRepairs);
+      if (transfer == null) {
+        return;
+      }
+      RunningTransfer running = new RunningTransfer(transfer, offer == null);
+      runningTransfers.put(transfer.getKey(), running);
+      context.getEventLoop().execute(() -> continueTransfer(running));
+    }
+  }
+
+  private @Nullable Transfer removeStartableTransfer(Map<Object, Transfer> queue) {
+    for (Transfer transfer : queue.values()) {
+      if (!runningTransfers.containsKey(transfer.getKey())
+          && listTransfersFrom(transfer.getSource()).size() < MAX_TRANSFERS_PER_SOURCE) {
+        return queue.remove(transfer.getKey());
+      }
+    }
+    return null;
+  }
+
+  private void continueTransfer(RunningTransfer running) {
+    if (running.finished) {
+      return;
+    }
+    FetchRequest.Builder request = running.transfer.createRequest();
+    long delayMillis = running.paced ? (long) nextRepairMillis - context.getMonotonicMillis() : 0;
+    if (request == null) {
+      finishTransfer(running);
+    } else if (delayMillis > 0) {
+      context.getEventLoop().schedule(delayMillis, () -> continueTransfer(running));
+    } else {
+      running.request = request.setRequestId(context.environment().getRandom().nextLong()).build();
+      running.timeout =
+          context.getEventLoop().schedule(FETCH_TIMEOUT_MILLIS, () -> failTransfer(running));
+      context.sendMessage(
+          running.transfer.getSource(),
+          Lane.BULK,
+          StorageMessage.newBuilder().setFetchRequest(request));
+    }
+  }
+
+  private List<RunningTransfer> listTransfersFrom(String source) {
+    return runningTransfers.values().stream()
+        .filter(running -> running.transfer.getSource().equals(source))
+        .toList();
+  }
+
+  private void failTransfersFrom(String source) {
+    listTransfersFrom(source).stream()
+        .filter(running -> running.request != null)
+        .forEach(this::failTransfer);
+  }
+
+  private void failTransfer(RunningTransfer running) {
+    failureCount.increment();
+    finishTransfer(running);
+  }
+
+  private void finishTransfer(RunningTransfer running) {
+    if (!running.finished) {
+      running.finished = true;
+      clearRequest(running);
+      runningTransfers.remove(running.transfer.getKey());
+      running.transfer.finishTransfer();
+      startTransfers();
+    }
+  }
+
+  private static void clearRequest(RunningTransfer running) {
+    running.request = null;
+    if (running.timeout != null) {
+      running.timeout.cancel();
+      running.timeout = null;
+    }
+  }
+}
