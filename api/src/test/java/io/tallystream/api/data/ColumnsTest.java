@@ -1,0 +1,68 @@
+package io.tallystream.api.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.NumericChars;
+import net.jqwik.api.constraints.StringLength;
+
+class ColumnsTest {
+  private static final Schema SCHEMA = Schema.of(Field.ofInteger("number"), Field.ofString("text"));
+
+  @Property(tries = 2_000, seed = "1")
+  void packsEveryWidthUpToTheEndOfTheArray(@ForAll long base, @ForAll @IntRange(min = 1, max = 64) int width, @ForAll @IntRange(max = 40) int count) {
+    long[] values = new Random(base).longs(count).map(value -> base + (value >>> (64 - width))).toArray();
+    ByteWriter output = new ByteWriter(0);
+    BitPacking.writeColumn(values, 0, count, output);
+    ByteReader input = new ByteReader(ByteSlice.wrap(output.asSlice().toByteArray()));
+    long[] decoded = new long[count];
+    BitPacking.readColumn(input, decoded, 0, count);
+
+    assertThat(decoded).isEqualTo(values);
+    assertThat(input.getRemaining()).isZero();
+  }
+
+  @Property(tries = 200, seed = "1")
+  void roundTripsStrings(@ForAll List<@StringLength(max = 20) String> texts) {
+    Columns columns = new Columns(SCHEMA, 0);
+    for (String text : texts) {
+      int rowIndex = columns.addRows(1);
+      columns.setLong(0, rowIndex, text.length());
+      columns.setString(1, rowIndex, text);
+    }
+    ByteWriter output = new ByteWriter(0);
+    columns.writeRows(0, texts.size(), output);
+    Columns decoded = new Columns(SCHEMA, 0);
+    decoded.readRows(new ByteReader(output.asSlice()), texts.size());
+
+    for (int rowIndex = 0; rowIndex < texts.size(); rowIndex++) {
+      assertThat(decoded.getString(1, rowIndex)).isEqualTo(texts.get(rowIndex));
+      assertThat(decoded.getLong(0, rowIndex)).isEqualTo(texts.get(rowIndex).length());
+    }
+  }
+
+  @Property(tries = 5_000, seed = "1")
+  void decodesOrRefusesArbitraryBytes(@ForAll byte[] bytes, @ForAll @IntRange(max = 9) int rowCount) {
+    Columns columns = new Columns(SCHEMA, 0);
+    try {
+      columns.readRows(new ByteReader(ByteSlice.wrap(Arrays.copyOf(bytes, bytes.length))), rowCount);
+      assertThat(columns.getRowCount()).isEqualTo(rowCount);
+    } catch (MalformedDataException refusal) {
+      assertThat(refusal).hasMessageMatching("(expected|column width|varint).*");
+    }
+  }
+
+  @Property(tries = 1_000, seed = "1")
+  void keepsLeadingZerosOfDigits(@ForAll @NumericChars @StringLength(min = 1, max = 18) String text) {
+    long encoded = Digits.encodeDigits(text);
+
+    assertThat(Digits.isValid(encoded)).isTrue();
+    assertThat(Digits.isValid(encoded * 2)).isFalse();
+    assertThat(Digits.decodeDigits(encoded)).isEqualTo(text);
+  }
+}

@@ -1,0 +1,64 @@
+package io.tallystream.coordinator;
+
+import io.tallystream.coordinator.log.MetadataLog;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One coordinator's view of the cluster.
+ *
+ * @param leaderStatus present only on the leader
+ */
+public record ClusterStatus(
+    MetadataLog.Status log,
+    long plannedBatch,
+    long releasedBatch,
+    Optional<LeaderStatus> leaderStatus) {
+  /**
+   * What only the leader knows.
+   *
+   * @param publishedBatch the latest batch known to be published on every shard
+   * @param pendingRecordCount stored records, resends included, that the leader knows of and that
+   *     are not published
+   * @param lineageBatchCount the most batches that the recovery of a partition would replay
+   * @param checkpointAgeMillis the time since the cut of the first of those batches
+   * @param waitingFor one sentence that says what the next batch needs
+   * @param alarms conditions that need an operator
+   * @param batches the latest batches of this epoch, oldest first
+   */
+  public record LeaderStatus(
+      long epoch,
+      long publishedBatch,
+      boolean fullyReplicated,
+      long pendingRecordCount,
+      long lineageBatchCount,
+      long checkpointAgeMillis,
+      String waitingFor,
+      List<String> alarms,
+      List<WorkerStatus> workers,
+      List<BatchTimeline> batches) {}
+
+  /** A worker as the leader sees it. */
+  public record WorkerStatus(
+      String name, String domain, boolean live, int attemptCount, int logUsagePercent) {}
+
+  /**
+   * When a batch passed each stage, in milliseconds after its cut; -1 if it has not. The leader
+   * sees the map and reduce stages end in polls, so those two are upper bounds.
+   *
+   * @param retryCount map tasks that were launched again
+   * @param speculativeAttemptCount attempts started beside another one while this batch was next
+   */
+  public record BatchTimeline(
+      long batch,
+      long cutTimeMillis,
+      long recordCount,
+      long duplicateCount,
+      long plannedMillis,
+      long mappedMillis,
+      long reducedMillis,
+      long committedMillis,
+      long publishedMillis,
+      int retryCount,
+      int speculativeAttemptCount) {}
+}

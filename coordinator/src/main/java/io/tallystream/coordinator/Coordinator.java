@@ -1,0 +1,124 @@
+package io.tallystream.coordinator;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.coordinator.leader.Leader;
+import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.log.MetadataLog;
+import io.tallystream.coordinator.log.RaftMetadataLog;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator: applies the metadata log, and runs a {@link Leader} while it leads. Used on the
+ * main event loop.
+ */
+public final class Coordinator implements MetadataLog.StateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
+
+  private final NodeEnvironment environment;
+  private final ClusterSpec cluster;
+  private final Messenger messenger;
+  private final MetadataLog log;
+  private Metadata metadata = new Metadata();
+  private @Nullable Leader leader;
+
+  private Coordinator(
+      NodeEnvironment environment, ClusterSpec cluster, Messenger messenger, MetadataLog log) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.messenger = messenger;
+    this.log = log;
+  }
+
+  public static Coordinator start(
+      NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
+    MetadataLog log = new RaftMetadataLog(environment, cluster, nodeName, messenger);
+    Coordinator coordinator = new Coordinator(environment, cluster, messenger, log);
+    messenger.setHandler(
+        Envelope.BodyCase.WORKER_REPORT,
+        (sender, envelope) ->
+            coordinator
+                .getLeader()
+                .ifPresent(leader -> leader.handleReport(sender, envelope.getWorkerReport())));
+    messenger.setHandler(
+        Envelope.BodyCase.SHARD_STATUS,
+        (sender, envelope) ->
+            coordinator
+                .getLeader()
+                .ifPresent(leader -> leader.handleShardStatus(sender, envelope.getShardStatus())));
+    messenger.addDisconnectListener(
+        peer -> coordinator.getLeader().ifPresent(leader -> leader.handleDisconnect(peer)));
+    log.start(coordinator);
+    return coordinator;
+  }
+
+  public ClusterStatus getStatus() {
+    return new ClusterStatus(
+        log.getStatus(),
+        metadata.getPlannedBatch(),
+        metadata.getReleasedBatch(),
+        getLeader().map(Leader::getStatus));
+  }
+
+  /** Returns the applied metadata, which the caller must not modify. */
+  public Metadata getMetadata() {
+    return metadata;
+  }
+
+  /**
+   * Puts {@code command} into the next batch. {@code onResult} receives that batch once it is
+   * planned, or nothing if this node does not lead or is busy; the command may then be sent again.
+   */
+  public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
+    getLeader()
+        .ifPresentOrElse(
+            current -> current.submitCommand(command, onResult),
+            () -> onResult.accept(OptionalLong.empty()));
+  }
+
+  @Override
+  public void applyEntry(ByteSlice entry) {
+    metadata.applyEntry(entry);
+  }
+
+  @Override
+  public List<ByteSlice> writeSnapshot() {
+    return metadata.writeSnapshot();
+  }
+
+  @Override
+  public void restoreSnapshot(List<ByteSlice> chunks) {
+    stopLeading();
+    metadata = Metadata.readSnapshot(chunks);
+  }
+
+  @Override
+  public void startLeading(long epoch) {
+    LOGGER.info("Leading epoch={} from plannedBatch={}", epoch, metadata.getPlannedBatch());
+    leader = Leader.start(new LeaderContext(environment, cluster, messenger, log, metadata, epoch));
+  }
+
+  @Override
+  public void stopLeading() {
+    if (leader != null) {
+      LOGGER.info("Stopped leading at plannedBatch={}", metadata.getPlannedBatch());
+      leader.stop();
+      leader = null;
+    }
+  }
+
+  private Optional<Leader> getLeader() {
+    return Optional.ofNullable(leader);
+  }
+}

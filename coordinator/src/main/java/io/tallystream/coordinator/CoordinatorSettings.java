@@ -1,0 +1,113 @@
+package io.tallystream.coordinator;
+
+import io.tallystream.protocol.config.Setting;
+import java.util.List;
+
+/** The leader's tuning parameters. */
+public final class CoordinatorSettings {
+  public static final Setting POLL_INTERVAL =
+      new Setting(
+          "worker_poll_interval_millis",
+          100,
+          10,
+          60_000,
+          "Time between the leader's polls of a worker; at least 0.5 ms per worker.");
+  public static final Setting WORKER_TIMEOUT =
+      new Setting(
+          "worker_timeout_millis",
+          300,
+          20,
+          600_000,
+          "Time without an answer to a poll after which a worker's tasks also run elsewhere; at least two poll intervals.");
+  public static final Setting REPAIR_DELAY =
+      new Setting(
+          "repair_delay_millis",
+          10_000,
+          0,
+          3_600_000,
+          "Time after which the third copies and the attempts of an unreachable worker are given up.");
+  public static final Setting MAX_BATCH_RECORDS =
+      new Setting(
+          "max_batch_records",
+          24_000_000,
+          1,
+          1_000_000_000,
+          "Records after which a backlog continues in the next batch. Unpublished batches hold at most about twice as many.");
+  public static final Setting MAX_BATCH_RUNS =
+      new Setting(
+          "max_batch_runs",
+          250_000,
+          1,
+          1_000_000,
+          "Frames after which a backlog continues in the next batch.");
+  public static final Setting MAX_RANGE_RECORDS =
+      new Setting(
+          "max_range_records",
+          300_000,
+          1,
+          4_000_000,
+          "Records after which a map task's input continues in the next range.");
+  public static final Setting MAX_UNPUBLISHED_BATCHES =
+      new Setting(
+          "max_unpublished_batches", 8, 1, 64, "Planned batches that may await publication.");
+  public static final Setting REPLAY_WINDOW_RECORDS =
+      new Setting(
+          "replay_window_records",
+          16_000_000,
+          1,
+          1_000_000_000,
+          "Shuffled records that may await their reducers on one worker.");
+  public static final Setting CHECKPOINT_INTERVAL =
+      new Setting(
+          "checkpoint_interval_millis",
+          30_000,
+          100,
+          86_400_000,
+          "Time in which every changed partition is checkpointed once.");
+  public static final Setting CHECKPOINT_RECORDS =
+      new Setting(
+          "checkpoint_interval_records",
+          150_000_000,
+          1,
+          Long.MAX_VALUE,
+          "Records in which every partition is checkpointed once, if they arrive sooner than the interval.");
+  public static final Setting STRAGGLER_TIMEOUT =
+      new Setting(
+          "straggler_timeout_millis",
+          400,
+          10,
+          600_000,
+          "Least time after which a late task is attempted again; at least twice the recent batch duration.");
+  public static final Setting STANDBY_PERCENT =
+      new Setting(
+          "standby_partition_percent",
+          0,
+          0,
+          100,
+          "Share of partitions that two workers always compute, so that the ledger rejects one attempt of each batch.");
+  public static final Setting RELAY_WORKER_COUNT =
+      new Setting(
+          "relay_worker_count",
+          48,
+          2,
+          1_000_000,
+          "Least number of destination workers for which the shuffle goes through the relay grid.");
+
+  public static final List<Setting> ALL =
+      List.of(
+          POLL_INTERVAL,
+          WORKER_TIMEOUT,
+          REPAIR_DELAY,
+          MAX_BATCH_RECORDS,
+          MAX_BATCH_RUNS,
+          MAX_RANGE_RECORDS,
+          MAX_UNPUBLISHED_BATCHES,
+          REPLAY_WINDOW_RECORDS,
+          CHECKPOINT_INTERVAL,
+          CHECKPOINT_RECORDS,
+          STRAGGLER_TIMEOUT,
+          STANDBY_PERCENT,
+          RELAY_WORKER_COUNT);
+
+  private CoordinatorSettings() {}
+}

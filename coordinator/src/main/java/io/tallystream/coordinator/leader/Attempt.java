@@ -1,0 +1,55 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.protocol.proto.AttemptProgress;
+import io.tallystream.protocol.proto.AttemptSpec;
+
+/**
+ * One worker's computation of one partition. A partition may have several; the ledger picks each
+ * batch's winner.
+ */
+final class Attempt {
+  final WorkerView worker;
+  final AttemptSpec spec;
+  final int partition;
+
+  /** The first version of the worker's assignment that lists this attempt. */
+  final long assignmentVersion;
+
+  /** The latest planned batch when the attempt was added. */
+  final long startPlannedBatch;
+
+  AttemptProgress progress;
+
+  /** The last batch whose map tasks were told to send to this attempt. */
+  long launchedBatch;
+
+  /** The latest fence that had been sent when {@code progress.committed_batch} last changed. */
+  long committedRequestNumber;
+
+  Attempt(WorkerView worker, AttemptSpec spec, AttemptProgress progress, long startPlannedBatch) {
+    this.startPlannedBatch = startPlannedBatch;
+    this.worker = worker;
+    this.spec = spec;
+    this.progress = progress;
+    partition = spec.getPartition();
+    assignmentVersion = worker.assignmentVersion;
+    launchedBatch = progress.getAppliedBatch();
+  }
+
+  long getAppliedBatch() {
+    return progress.getAppliedBatch();
+  }
+
+  boolean hasCommitted(long batch) {
+    return hasApplied(batch) && progress.getCommittedBatch() >= batch;
+  }
+
+  /** Returns whether the attempt has finished recovering. */
+  boolean isEstablished() {
+    return hasCommitted(startPlannedBatch);
+  }
+
+  boolean hasApplied(long batch) {
+    return worker.live && !progress.getLoading() && getAppliedBatch() >= batch;
+  }
+}

@@ -1,0 +1,87 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.leader.CheckpointDirectory.Copy;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.proto.AttemptSpec;
+import io.tallystream.protocol.proto.CheckpointRef;
+import java.util.Comparator;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the worker and the checkpoint of a new attempt. An attempt always starts where its
+ * checkpoint is stored.
+ */
+final class AttemptPlacer {
+  private static final Comparator<Copy> PREFERENCE =
+      Comparator.comparing((Copy copy) -> !copy.holder().isEligible())
+          .thenComparingLong(copy -> -copy.getBatch())
+          .thenComparingInt(copy -> copy.holder().attempts.size());
+
+  private final Metadata metadata;
+  private final WorkerRegistry workers;
+  private final CheckpointDirectory checkpoints;
+  private final ShardRegistry shards;
+  private final AttemptTable attempts;
+
+  AttemptPlacer(
+      Metadata metadata,
+      WorkerRegistry workers,
+      CheckpointDirectory checkpoints,
+      ShardRegistry shards,
+      AttemptTable attempts) {
+    this.metadata = metadata;
+    this.workers = workers;
+    this.checkpoints = checkpoints;
+    this.shards = shards;
+    this.attempts = attempts;
+  }
+
+  /**
+   * Starts an attempt on a live worker that {@code filter} accepts and that has none of {@code
+   * partition}. Returns false if no such worker holds a usable checkpoint.
+   */
+  boolean startAttempt(int partition, Predicate<WorkerView> filter, boolean preferred) {
+    ShardView shard = shards.getShard(partition);
+    if (!shard.fenced || attempts.isBackingOff(partition)) {
+      return false;
+    }
+    long committedBatch = shards.getCommittedBatch(partition);
+    boolean seed = committedBatch < 0;
+    long minBatch = metadata.getReleasedCheckpointBatch(partition);
+    long maxBatch = seed ? metadata.getLatestReleasedCheckpointBatch() : committedBatch;
+    Stream<Copy> candidates = checkpoints.getCopies(partition).stream();
+    if (minBatch == 0) {
+      candidates =
+          Stream.concat(
+              candidates,
+              workers.getWorkers().stream()
+                  .map(worker -> new Copy(worker, CheckpointRef.getDefaultInstance())));
+    }
+    Copy source =
+        candidates
+            .filter(copy -> copy.getBatch() >= minBatch && copy.getBatch() <= maxBatch)
+            .filter(
+                copy ->
+                    copy.holder().live
+                        && !copy.holder().attempts.containsKey(partition)
+                        && filter.test(copy.holder()))
+            .min(PREFERENCE)
+            .orElse(null);
+    if (source == null) {
+      return false;
+    }
+    // The last committed batch is sent again, so that the ledger compares the rebuilt state's hash.
+    AttemptSpec.Builder spec =
+        AttemptSpec.newBuilder()
+            .setPartition(partition)
+            .setGeneration(shard.status.getGeneration())
+            .setCommitAfterBatch(Math.max(0, committedBatch - 1))
+            .setSeed(seed);
+    if (source.getBatch() > 0) {
+      spec.setCheckpoint(source.checkpoint());
+    }
+    attempts.startAttempt(source.holder(), spec, preferred);
+    return true;
+  }
+}

@@ -1,0 +1,195 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.proto.ShardStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps an attempt running for every partition. Recovery and speculation are one mechanism: a
+ * second attempt starts beside a missing or late one, and whichever is not needed later is removed.
+ */
+final class AttemptScheduler {
+  /**
+   * How long a leader that found no state waits for all workers, so that the first assignment is
+   * even.
+   */
+  private static final long COLD_START_GRACE_MILLIS = 5_000;
+
+  /**
+   * How long many workers must be silent before the cause is taken to be theirs, and not overload.
+   */
+  private static final long MASS_FAILURE_GRACE_MILLIS = 3_000;
+
+  private static final long SPECULATION_INTERVAL_MILLIS = 5_000;
+
+  private final LeaderContext context;
+  private final WorkerRegistry workers;
+  private final ShardRegistry shards;
+  private final Publisher publisher;
+  private final AttemptTable attempts;
+  private final AttemptPlacer placer;
+  private final Timelines timelines;
+  private final long startMillis;
+  private final long standbyPercent;
+
+  private long lastSpeculationMillis;
+  private boolean started;
+
+  AttemptScheduler(
+      LeaderContext context,
+      WorkerRegistry workers,
+      ShardRegistry shards,
+      Publisher publisher,
+      AttemptTable attempts,
+      AttemptPlacer placer,
+      Timelines timelines) {
+    this.context = context;
+    this.workers = workers;
+    this.shards = shards;
+    this.publisher = publisher;
+    this.attempts = attempts;
+    this.placer = placer;
+    this.timelines = timelines;
+    startMillis = context.getMonotonicMillis();
+    lastSpeculationMillis = startMillis;
+    standbyPercent = context.getSetting(CoordinatorSettings.STANDBY_PERCENT);
+  }
+
+  void scheduleAttempts() {
+    long nowMillis = context.getMonotonicMillis();
+    int unreachableCount = workers.countUnreachable();
+    long graceMillis =
+        attempts.hasAdoptedAny() ? workers.getTimeoutMillis() : COLD_START_GRACE_MILLIS;
+    started |= unreachableCount == 0 || nowMillis - startMillis > graceMillis;
+    if (!started || !publisher.hasFencedAll()) {
+      return;
+    }
+    boolean massFailure = unreachableCount > Math.max(2, workers.getWorkers().size() / 4);
+    long latestReleasedBatch = context.metadata.getLatestReleasedCheckpointBatch();
+    for (int partition = 0; partition < context.cluster.partitionCount(); partition++) {
+      ShardView shard = shards.getShard(partition);
+      if (shard.fenced
+          && (shard.status.getReseeding()
+              || shard.status.getPublishedBatch() >= latestReleasedBatch)) {
+        attempts.removeAttempts(partition, attempt -> isUseless(attempt, shard.status));
+        removeSurplusAttempts(partition);
+        addMissingAttempt(partition, massFailure, nowMillis);
+      }
+    }
+    speculateOnStragglers(nowMillis);
+  }
+
+  /** Returns whether {@code attempt} can never supply the next commit that its shard needs. */
+  private boolean isUseless(Attempt attempt, ShardStatus status) {
+    boolean commitsLost =
+        status.getRequestNumber() > attempt.committedRequestNumber
+            && attempt.progress.getCommittedBatch() > shards.getCommittedBatch(attempt.partition);
+    if (commitsLost) {
+      context
+          .getMetric(
+              "attempts_redriven_total",
+              "Attempts restarted because the ledger lost their commits.")
+          .increment();
+    }
+    return commitsLost
+        || attempt.spec.getGeneration() != status.getGeneration()
+        || attempt.getAppliedBatch() < context.metadata.getReleasedBatch();
+  }
+
+  /** Removes attempts once enough preferred ones have passed the point at which any was added. */
+  private void removeSurplusAttempts(int partition) {
+    List<Attempt> partitionAttempts = attempts.getAttempts(partition);
+    long requiredBatch = publisher.getPublishedBatch();
+    for (Attempt attempt : partitionAttempts) {
+      requiredBatch = Math.max(requiredBatch, attempt.startPlannedBatch);
+    }
+    int caughtUpCount = 0;
+    for (int index = 0; index < partitionAttempts.size(); index++) {
+      Attempt attempt = partitionAttempts.get(index);
+      if (caughtUpCount >= getExpectedAttemptCount(partition)) {
+        attempts.removeAttempt(partitionAttempts.get(index--));
+      } else if (attempt.hasCommitted(requiredBatch)) {
+
+        caughtUpCount++;
+      }
+    }
+    if (caughtUpCount > 0 && partitionAttempts.size() > 1) {
+      attempts.removeAttempts(partition, attempt -> !workers.isRecentlyLive(attempt.worker));
+    }
+  }
+
+  private void addMissingAttempt(int partition, boolean massFailure, long nowMillis) {
+    int runningCount = 0;
+    for (Attempt attempt : attempts.getAttempts(partition)) {
+      WorkerView worker = attempt.worker;
+      if (worker.live
+          || (massFailure
+              && !worker.disconnected
+              && nowMillis - worker.livenessChangeMillis < MASS_FAILURE_GRACE_MILLIS)) {
+        runningCount++;
+      }
+    }
+    if (runningCount >= getExpectedAttemptCount(partition)) {
+      return;
+    }
+    if (placer.startAttempt(partition, worker -> true, false)) {
+      if (runningCount == 0 && context.metadata.getPlannedBatch() > 0) {
+        context
+            .getMetric(
+                "partition_recoveries_total", "Partitions rebuilt from a checkpoint and lineage.")
+            .increment();
+      }
+    } else if (runningCount == 0 && !attempts.isBackingOff(partition) && workers.isStable()) {
+      context.alarms.raiseAlarm(
+          Alarms.Kind.CHECKPOINT_MISSING,
+          "Partition %d cannot be rebuilt: its checkpoint of batch %d is missing on every worker."
+              .formatted(partition, context.metadata.getReleasedCheckpointBatch(partition)));
+    }
+  }
+
+  /**
+   * Adds attempts for partitions that have their input and still hold up a late batch. If many
+   * partitions are late, the cause is load, which more attempts would raise.
+   */
+  private void speculateOnStragglers(long nowMillis) {
+    if (publisher.getWaitMillis() < timelines.getStragglerTimeoutMillis()
+        || nowMillis - lastSpeculationMillis < SPECULATION_INTERVAL_MILLIS
+        || !publisher.isLedgerCaughtUp()) {
+      return;
+    }
+    long batch = publisher.getPublishedBatch() + 1;
+    List<Attempt> stragglers = new ArrayList<>();
+    for (int partition = 0; partition < context.cluster.partitionCount(); partition++) {
+      List<Attempt> partitionAttempts = attempts.getAttempts(partition);
+      if (shards.getCommittedBatch(partition) < batch && partitionAttempts.size() == 1) {
+        stragglers.add(partitionAttempts.get(0));
+      }
+    }
+    if (stragglers.stream().map(attempt -> attempt.worker).distinct().count()
+        > Math.max(1, workers.getWorkers().size() / 8)) {
+      return;
+    }
+    for (Attempt straggler : stragglers) {
+      if (straggler.isEstablished()
+          && placer.startAttempt(straggler.partition, WorkerView::isEligible, false)) {
+        lastSpeculationMillis = nowMillis;
+        timelines.recordSpeculativeAttempt(batch);
+        context
+            .getMetric(
+                "speculative_attempts_total",
+                "Attempts started beside a late attempt on a live worker.")
+            .increment();
+      }
+    }
+  }
+
+  /**
+   * A standby attempt removes the replay from a partition's recovery, but doubles its reduce CPU,
+   * memory and ledger writes, so the default is none. Use it where recovery from lineage is too
+   * slow, such as with an expensive map function. See journal/recovery.md.
+   */
+  private int getExpectedAttemptCount(int partition) {
+    return partition * 100L < standbyPercent * context.cluster.partitionCount() ? 2 : 1;
+  }
+}

@@ -1,0 +1,98 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.MetadataEntry;
+
+/** Decides when to cut a batch, and commits the cut. It never waits long for a worker. */
+final class BatchCutter {
+  private final LeaderContext context;
+  private final WorkerPoller poller;
+  private final Publisher publisher;
+  private final CutBuilder cutBuilder;
+  private final CommandQueue commands;
+  private final Timelines timelines;
+  private boolean cutDue = true;
+  private boolean cutting;
+
+  BatchCutter(
+      LeaderContext context,
+      WorkerPoller poller,
+      Publisher publisher,
+      CutBuilder cutBuilder,
+      CommandQueue commands,
+      Timelines timelines) {
+    this.context = context;
+    this.poller = poller;
+    this.publisher = publisher;
+    this.cutBuilder = cutBuilder;
+    this.commands = commands;
+    this.timelines = timelines;
+  }
+
+  /** Makes a cut due every batch interval after {@code previousMillis}, and runs {@code onDue}. */
+  void scheduleCuts(long previousMillis, Runnable onDue) {
+    long nowMillis = context.getMonotonicMillis();
+    long dueMillis = Math.max(previousMillis + context.cluster.batchIntervalMillis(), nowMillis);
+    context.schedule(
+        dueMillis - nowMillis,
+        () -> {
+          cutDue = true;
+          onDue.run();
+          scheduleCuts(dueMillis, onDue);
+        });
+  }
+
+  /** Starts a cut if one is due and the window allows it; {@code onFinished} runs at its end. */
+  void cutIfDue(Runnable onFinished) {
+    if (!cutDue || cutting || !publisher.hasFencedAll() || isWindowFull()) {
+      return;
+    }
+    cutting = true;
+    cutDue = false;
+    long startMillis = context.getMonotonicMillis();
+    poller.collectReports(
+        () ->
+            commitCut(
+                startMillis,
+                () -> {
+                  cutting = false;
+                  onFinished.run();
+                }));
+  }
+
+  private boolean isWindowFull() {
+    long publishedBatch = publisher.getPublishedBatch();
+    long plannedBatch = context.metadata.getPlannedBatch();
+    return plannedBatch - publishedBatch
+            >= context.getSetting(CoordinatorSettings.MAX_UNPUBLISHED_BATCHES)
+        || context.metadata.countRecords(publishedBatch, plannedBatch)
+            >= 2 * context.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS);
+  }
+
+  private void commitCut(long startMillis, Runnable onFinished) {
+    CutBuilder.Selection selection = cutBuilder.selectBlocks();
+    BatchCut cut =
+        BatchCut.newBuilder()
+            .setPreviousPlanHash(context.metadata.getLastHeader().getPlanHash())
+            .setCutTimeMillis(context.environment.getWallClockMillis())
+            .addAllRanges(selection.ranges())
+            .addAllCommands(commands.listNextCommands())
+            .build();
+    if (cut.getRangesCount() == 0 && cut.getCommandsCount() == 0) {
+      onFinished.run();
+      return;
+    }
+    cutDue |= selection.capped();
+    long batch = context.metadata.getPlannedBatch() + 1;
+    context.appendEntry(
+        MetadataEntry.newBuilder().setCut(cut),
+        () -> {
+          if (context.metadata.hasPlan(batch)) {
+            timelines.recordPlan(context.metadata.getPlan(batch).getManifest(), startMillis);
+          }
+          commands.completePlanned();
+          onFinished.run();
+        });
+  }
+}

@@ -1,0 +1,116 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.BlockDirectory.SegmentView;
+import io.tallystream.coordinator.leader.BlockDirectory.Span;
+import io.tallystream.coordinator.leader.RunCollector.PendingBlock;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.CutRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** Selects the durable, unplanned blocks of one batch and groups them into ranges. */
+final class CutBuilder {
+  /**
+   * The input of a batch.
+   *
+   * @param capped whether a limit left a backlog for the next batch
+   */
+  record Selection(List<CutRange> ranges, boolean capped) {}
+
+  /** A segment's candidate blocks, of which the first {@code selectedCount} are in the batch. */
+  private static final class Candidates {
+    final SegmentId segment;
+    final List<PendingBlock> blocks = new ArrayList<>();
+
+    /** The indexes at which the live holders change so that none has the preceding blocks too. */
+    final List<Long> rangeBoundaries = new ArrayList<>();
+
+    int selectedCount;
+
+    Candidates(SegmentId segment) {
+      this.segment = segment;
+    }
+  }
+
+  private final LeaderContext context;
+  private final BlockDirectory directory;
+  private final RunCollector runs;
+
+  CutBuilder(LeaderContext context, BlockDirectory directory, RunCollector runs) {
+    this.context = context;
+    this.directory = directory;
+    this.runs = runs;
+  }
+
+  Selection selectBlocks() {
+    List<Candidates> segments =
+        directory.getSegments().stream()
+            .map(this::findCandidates)
+            .filter(candidates -> !candidates.blocks.isEmpty())
+            .toList();
+    long recordBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS);
+    long runBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_RUNS);
+    // Segments take turns, from a rotating start, so that a capped batch is fair to all of them.
+    Queue<Candidates> rotation = new ArrayDeque<>();
+    for (int offset = 0; offset < segments.size(); offset++) {
+      rotation.add(
+          segments.get((int) ((context.metadata.getPlannedBatch() + offset) % segments.size())));
+    }
+    while (!rotation.isEmpty() && recordBudget > 0 && runBudget > 0) {
+      Candidates candidates = rotation.remove();
+      PendingBlock block = candidates.blocks.get(candidates.selectedCount++);
+      recordBudget -= block.recordCount();
+      runBudget -= block.runCount();
+      if (candidates.selectedCount < candidates.blocks.size()) {
+        rotation.add(candidates);
+      }
+    }
+    List<CutRange> ranges = new ArrayList<>();
+    segments.forEach(candidates -> addRanges(candidates, ranges));
+    return new Selection(ranges, !rotation.isEmpty() || runs.hasBacklog());
+  }
+
+  private Candidates findCandidates(SegmentView segment) {
+    Candidates candidates = new Candidates(segment.id);
+    int durableDomainCount = context.cluster.getDurableDomainCount();
+    List<WorkerView> commonHolders = new ArrayList<>();
+    for (Span span : segment.listSpans(context.metadata.getPlannedBlocks().getBlocks(segment.id))) {
+      List<WorkerView> holders = span.listLiveHolders();
+      if (WorkerRegistry.countDomains(holders) >= durableDomainCount) {
+        commonHolders.retainAll(holders);
+        if (WorkerRegistry.countDomains(commonHolders) < durableDomainCount) {
+          commonHolders = new ArrayList<>(holders);
+          candidates.rangeBoundaries.add(span.start());
+        }
+        candidates.blocks.addAll(runs.listPending(segment.id, span.start(), span.end()));
+      }
+    }
+    return candidates;
+  }
+
+  private void addRanges(Candidates candidates, List<CutRange> ranges) {
+    long maxRecordCount = context.getSetting(CoordinatorSettings.MAX_RANGE_RECORDS);
+    int position = 0;
+    while (position < candidates.selectedCount) {
+      CutRange.Builder range = CutRange.newBuilder();
+      long start = candidates.blocks.get(position).index();
+      long end = start;
+      long recordCount = 0;
+      do {
+        PendingBlock block = candidates.blocks.get(position++);
+        range.addBlockRuns(block.encodedRuns());
+        recordCount += block.recordCount();
+        end++;
+      } while (position < candidates.selectedCount
+          && candidates.blocks.get(position).index() == end
+          && recordCount < maxRecordCount
+          && !candidates.rangeBoundaries.contains(end));
+      ranges.add(
+          range.setBlocks(new Interval(start, end).toBlockInterval(candidates.segment)).build());
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.protocol.proto.WorkerReport;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Leads one epoch. Events only update views; {@link #reconcile} then compares the views with the
+ * metadata and sends whatever is missing, so a lost message and a failover need no code of their
+ * own.
+ */
+public final class Leader {
+  private static final long TICK_MILLIS = 50;
+
+  private final LeaderContext context;
+  private final WorkerRegistry workers;
+  private final BlockDirectory blocks = new BlockDirectory();
+  private final CheckpointDirectory checkpoints;
+  private final ShardRegistry shards;
+  private final Publisher publisher;
+  private final RunCollector runs;
+  private final WorkerPoller poller;
+  private final CommandQueue commands;
+  private final BatchCutter cutter;
+  private final AttemptTable attempts;
+  private final AttemptScheduler attemptScheduler;
+  private final MapScheduler mapScheduler;
+  private final CheckpointScheduler checkpointScheduler;
+  private final Rebalancer rebalancer;
+  private final Repairer repairer;
+  private final StatusReporter statusReporter;
+  private boolean reconcileScheduled;
+
+  private Leader(LeaderContext context) {
+    this.context = context;
+    Timelines timelines = new Timelines(context);
+    workers = new WorkerRegistry(context);
+    checkpoints = new CheckpointDirectory(context.cluster.partitionCount());
+    shards = new ShardRegistry(context);
+    publisher = new Publisher(context, shards, timelines);
+    runs = new RunCollector(context, blocks);
+    poller = new WorkerPoller(context, workers, runs, publisher);
+    commands = new CommandQueue(context.metadata);
+    cutter =
+        new BatchCutter(
+            context, poller, publisher, new CutBuilder(context, blocks, runs), commands, timelines);
+    attempts = new AttemptTable(context, shards);
+    AttemptPlacer placer =
+        new AttemptPlacer(context.metadata, workers, checkpoints, shards, attempts);
+    attemptScheduler =
+        new AttemptScheduler(context, workers, shards, publisher, attempts, placer, timelines);
+    mapScheduler = new MapScheduler(context, workers, blocks, timelines);
+    checkpointScheduler =
+        new CheckpointScheduler(context, workers, checkpoints, shards, publisher, attempts);
+    rebalancer =
+        new Rebalancer(
+            context, workers, publisher, attempts, placer, checkpoints, checkpointScheduler);
+    repairer = new Repairer(context, workers, blocks, checkpoints);
+    statusReporter =
+        new StatusReporter(
+            context,
+            workers,
+            shards,
+            publisher,
+            attempts,
+            runs,
+            repairer,
+            checkpointScheduler,
+            timelines);
+  }
+
+  public static Leader start(LeaderContext context) {
+    Leader leader = new Leader(context);
+    context.getMetric("epochs_led_total", "Times that this node became the leader.").increment();
+    leader.cutter.scheduleCuts(context.getMonotonicMillis(), leader::reconcile);
+    leader.runTick();
+    return leader;
+  }
+
+  public void stop() {
+    context.stop();
+    commands.failAll();
+  }
+
+  public LeaderStatus getStatus() {
+    return statusReporter.getStatus();
+  }
+
+  public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
+    commands.submitCommand(command, onResult);
+  }
+
+  public void handleReport(String sender, WorkerReport report) {
+    WorkerView worker = workers.findWorker(sender);
+    if (worker == null) {
+      return;
+    }
+    WorkerReport previous = worker.report;
+    boolean wasLive = worker.live;
+    if (!workers.acceptReport(worker, report)) {
+      return;
+    }
+    StorageInventory inventory = report.getStorage();
+    blocks.replaceInventory(worker, previous.getStorage(), inventory);
+    checkpoints.replaceInventory(
+        worker, previous.getStorage().getCheckpointsList(), inventory.getCheckpointsList());
+    inventory.getRunPagesList().forEach(runs::addPage);
+    if (previous.getReportNumber() == 0 || previous.getIncarnation() != report.getIncarnation()) {
+      attempts.adoptAttempts(worker);
+      repairer.invalidate();
+    } else {
+      attempts.updateProgress(worker);
+    }
+    report.getRecordLookupsList().forEach(lookup -> mapScheduler.forwardLookup(worker, lookup));
+    poller.handleReport(worker);
+    if (!wasLive || report.getPollNumber() == previous.getPollNumber()) {
+      scheduleReconcile();
+    }
+  }
+
+  public void handleShardStatus(String sender, ShardStatus status) {
+    shards.handleStatus(sender, status);
+    publisher.advancePublication(this::reconcile);
+    cutter.cutIfDue(this::reconcile);
+  }
+
+  public void handleDisconnect(String peer) {
+    shards.handleDisconnect(peer);
+    WorkerView worker = workers.findWorker(peer);
+    if (worker != null && !worker.disconnected) {
+      workers.handleDisconnect(worker);
+      scheduleReconcile();
+    }
+  }
+
+  private void runTick() {
+    // A tick counts as its nominal length, so a pause of this node does not make workers look
+    // silent.
+    workers.detectFailures(TICK_MILLIS);
+    shards.fenceIfDue();
+    repairer.repairIfDue();
+    checkpointScheduler.checkpointIfDue();
+    rebalancer.rebalanceIfDue();
+    poller.pollIfDue();
+    reconcile();
+    context.schedule(TICK_MILLIS, this::runTick);
+  }
+
+  private void scheduleReconcile() {
+    if (!reconcileScheduled) {
+      reconcileScheduled = true;
+      context.schedule(
+          2,
+          () -> {
+            reconcileScheduled = false;
+            reconcile();
+          });
+    }
+  }
+
+  private void reconcile() {
+    runs.removePlanned();
+    publisher.advancePublication(this::reconcile);
+    attemptScheduler.scheduleAttempts();
+    poller.sendChangedAssignments();
+    if (publisher.hasFencedAll()) {
+      mapScheduler.scheduleMaps();
+    }
+    cutter.cutIfDue(this::reconcile);
+  }
+}

@@ -1,0 +1,250 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.Discard;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.Publish;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Publishes batches in order, and brings a shard that lost data back to the published batch. */
+final class Publisher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Publisher.class);
+  private static final long REQUEST_TIMEOUT_MILLIS = 500;
+  private static final long DISCARD_DELAY_MILLIS = 5_000;
+
+  private final LeaderContext context;
+  private final Metadata metadata;
+  private final ShardRegistry shards;
+  private final Timelines timelines;
+  private long publishedBatch;
+  private long progressMillis;
+  private boolean fencedAll;
+  private boolean loggingIntent;
+
+  Publisher(LeaderContext context, ShardRegistry shards, Timelines timelines) {
+    this.context = context;
+    this.shards = shards;
+    this.timelines = timelines;
+    metadata = context.metadata;
+    publishedBatch =
+        Math.max(metadata.getIntentBatch() - 1, metadata.getLatestReleasedCheckpointBatch());
+    progressMillis = context.getMonotonicMillis();
+  }
+
+  /** Returns the latest batch that every shard has published, even if one has lost it since. */
+  long getPublishedBatch() {
+    return publishedBatch;
+  }
+
+  /** Returns how long the next batch has been both planned and next. */
+  long getWaitMillis() {
+    return context.getMonotonicMillis() - progressMillis;
+  }
+
+  /** Returns whether every shard has been fenced in this epoch, and agreed with the log. */
+  boolean hasFencedAll() {
+    return fencedAll;
+  }
+
+  /** Returns whether every shard is reachable and has the published batch. */
+  boolean isLedgerCaughtUp() {
+    return shards.getShards().stream()
+        .allMatch(
+            shard ->
+                shards.isReachable(shard)
+                    && !shard.status.getReseeding()
+                    && shard.status.getPublishedBatch() >= publishedBatch);
+  }
+
+  /** Returns whether the commits that {@code shard} lacks cannot be recomputed from lineage. */
+  boolean needsReseed(ShardView shard) {
+    return !shard.status.getReseeding()
+        && shard.status.getPublishedBatch() < metadata.getLatestReleasedCheckpointBatch();
+  }
+
+  void advancePublication(Runnable onProgress) {
+    if (publishedBatch == metadata.getPlannedBatch()) {
+      progressMillis = context.getMonotonicMillis();
+    }
+    if (!shards.getShards().stream().allMatch(shard -> shard.fenced)) {
+      return;
+    }
+    fencedAll = true;
+    long leastBatch =
+        shards.getShards().stream()
+            .mapToLong(shard -> shard.status.getReseeding() ? 0 : shard.status.getPublishedBatch())
+            .min()
+            .orElseThrow();
+    if (leastBatch > publishedBatch) {
+      publishedBatch = leastBatch;
+      progressMillis = context.getMonotonicMillis();
+      timelines.recordStage(publishedBatch, Timelines.Stage.PUBLISHED);
+    }
+    boolean recovering = false;
+    for (ShardView shard : shards.getShards()) {
+      recovering |= recoverShard(shard);
+    }
+    if (!recovering && leastBatch < metadata.getPlannedBatch()) {
+      publishBatch(leastBatch + 1, onProgress);
+    }
+  }
+
+  /** Returns whether {@code shard} cannot take part in publishing yet. */
+  private boolean recoverShard(ShardView shard) {
+    if (!shard.status.getConflict().isEmpty()) {
+      context.alarms.raiseAlarm(
+          Alarms.Kind.CHECKSUM_CONFLICT,
+          "Two attempts produced different output, so the job is not deterministic or a worker's memory is faulty: "
+              + shard.status.getConflict());
+      if (getWaitMillis() > DISCARD_DELAY_MILLIS && !shard.status.hasNextTotals()) {
+        discardCommits(shard, shard.status.getReseeding());
+        progressMillis = context.getMonotonicMillis();
+      }
+    }
+    if (needsReseed(shard)) {
+      discardCommits(shard, true);
+      return true;
+    }
+    if (shard.status.getReseeding()) {
+      // Seeds come from checkpoints up to this batch, and the archive reaches at least as far.
+      long batch = metadata.getLatestReleasedCheckpointBatch();
+      if (metadata.hasPlan(batch)
+          && shard.status.getCommittedBatchesList().stream()
+              .allMatch(committed -> committed >= batch)) {
+        sendPublish(shard, batch, List.of());
+      }
+      return true;
+    }
+    return false;
+  }
+
+  private void publishBatch(long batch, Runnable onProgress) {
+    List<ShardView> pending =
+        shards.getShards().stream()
+            .filter(shard -> shard.status.getPublishedBatch() < batch)
+            .toList();
+    if (!pending.stream().allMatch(shard -> shard.status.hasNextTotals())) {
+      return;
+    }
+    timelines.recordStage(batch, Timelines.Stage.COMMITTED);
+    // If a shard has published the batch, its totals were checked before and are no longer
+    // reported.
+    List<ControlTotals> totals =
+        pending.size() < shards.getShards().size()
+            ? List.of()
+            : pending.stream().map(shard -> shard.status.getNextTotals()).toList();
+    if (!totals.isEmpty() && !checkTotals(metadata.getPlan(batch).getManifest(), totals)) {
+      if (getWaitMillis() > DISCARD_DELAY_MILLIS) {
+        pending.forEach(shard -> discardCommits(shard, false));
+        progressMillis = context.getMonotonicMillis();
+      }
+    } else if (batch <= metadata.getIntentBatch()) {
+      pending.forEach(shard -> sendPublish(shard, batch, totals));
+    } else if (!loggingIntent) {
+      loggingIntent = true;
+      reportSequenceConflicts(batch, sumTotals(totals, ControlTotals::getConflicts));
+      context.appendEntry(
+          MetadataEntry.newBuilder().setPublishIntent(batch),
+          () -> {
+            loggingIntent = false;
+            onProgress.run();
+          });
+    }
+  }
+
+  private boolean checkTotals(Manifest manifest, List<ControlTotals> totals) {
+    long accountedCount =
+        sumTotals(
+            totals, total -> total.getProcessed() + total.getFiltered() + total.getRejected());
+    long emittedCount = sumTotals(totals, ControlTotals::getEmittedRows);
+    long consumedCount = sumTotals(totals, ControlTotals::getConsumedRows);
+    if (accountedCount == manifest.getRecordCount() && emittedCount == consumedCount) {
+      return true;
+    }
+    context.alarms.raiseAlarm(
+        Alarms.Kind.CONTROL_TOTALS,
+        "Batch %d is not published, because its outputs account for %d of %d records and consumed %d of %d shuffled rows; the job may not be deterministic."
+            .formatted(
+                manifest.getHeader().getBatch(),
+                accountedCount,
+                manifest.getRecordCount(),
+                consumedCount,
+                emittedCount));
+    return false;
+  }
+
+  private void reportSequenceConflicts(long batch, long conflictCount) {
+    context
+        .getMetric(
+            "sequence_conflicts_total",
+            "Records that reused an id, in batches that this node published.")
+        .add(conflictCount);
+    if (conflictCount > 0) {
+      context.alarms.raiseAlarm(
+          Alarms.Kind.SEQUENCE_CONFLICT,
+          "A site reused record ids: batch %d has %d rejects with reason sequence_conflict."
+              .formatted(batch, conflictCount));
+    }
+  }
+
+  private static long sumTotals(List<ControlTotals> totals, ToLongFunction<ControlTotals> field) {
+    return totals.stream().mapToLong(field).sum();
+  }
+
+  private void sendPublish(ShardView shard, long batch, List<ControlTotals> totals) {
+    if (startRequest(shard, batch)) {
+      context.sendMessage(
+          shard.name,
+          Envelope.newBuilder()
+              .setPublish(
+                  Publish.newBuilder()
+                      .setEpoch(context.epoch)
+                      .setGeneration(shard.status.getGeneration())
+                      .setManifest(metadata.getPlan(batch).getManifest())
+                      .addAllShardTotals(totals)));
+    }
+  }
+
+  private void discardCommits(ShardView shard, boolean reseed) {
+    if (startRequest(shard, 0)) {
+      LOGGER.warn(
+          "Discarding unpublished commits on {}: reseed={}, publishedBatch={}",
+          shard.name,
+          reseed,
+          shard.status.getPublishedBatch());
+      (reseed
+              ? context.getMetric(
+                  "ledger_reseed_requests_total",
+                  "Requests to rebuild a ledger shard from checkpoints.")
+              : context.getMetric(
+                  "ledger_discard_requests_total",
+                  "Requests to drop a shard's unpublished commits."))
+          .increment();
+      context.sendMessage(
+          shard.name,
+          Envelope.newBuilder()
+              .setDiscard(
+                  Discard.newBuilder()
+                      .setEpoch(context.epoch)
+                      .setGeneration(shard.status.getGeneration())
+                      .setReseed(reseed)));
+    }
+  }
+
+  /** Returns false if the same request was sent recently. */
+  private boolean startRequest(ShardView shard, long batch) {
+    long nowMillis = context.getMonotonicMillis();
+    if (shard.requestedBatch == batch && nowMillis - shard.requestMillis < REQUEST_TIMEOUT_MILLIS) {
+      return false;
+    }
+    shard.requestedBatch = batch;
+    shard.requestMillis = nowMillis;
+    return true;
+  }
+}

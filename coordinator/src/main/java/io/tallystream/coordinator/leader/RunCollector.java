@@ -1,0 +1,158 @@
+package io.tallystream.coordinator.leader;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.BlockDirectory.SegmentView;
+import io.tallystream.coordinator.leader.BlockDirectory.Span;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.RunPage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Fetches the runs of unplanned blocks from their holders, and keeps them until they are planned.
+ */
+final class RunCollector {
+  /** The runs of one unplanned block. */
+  record PendingBlock(long index, ByteString encodedRuns, int runCount, long recordCount) {}
+
+  private static final int BACKLOG_BLOCK_COUNT = 32;
+
+  private final LeaderContext context;
+  private final BlockDirectory blocks;
+  private final Map<SegmentId, TreeMap<Long, PendingBlock>> pendingBySegment = new TreeMap<>();
+  private long pendingRecordCount;
+
+  RunCollector(LeaderContext context, BlockDirectory blocks) {
+    this.context = context;
+    this.blocks = blocks;
+  }
+
+  long getPendingRecordCount() {
+    return pendingRecordCount;
+  }
+
+  /** Returns the fetched blocks of {@code segment} from {@code start} up to {@code end}. */
+  List<PendingBlock> listPending(SegmentId segment, long start, long end) {
+    TreeMap<Long, PendingBlock> pending = pendingBySegment.get(segment);
+    return pending == null ? List.of() : new ArrayList<>(pending.subMap(start, end).values());
+  }
+
+  void addPage(RunPage page) {
+    SegmentId segment = SegmentId.fromProto(page.getBlocks().getSegment());
+    IntervalSet planned = context.metadata.getPlannedBlocks().getBlocks(segment);
+    TreeMap<Long, PendingBlock> pending =
+        pendingBySegment.computeIfAbsent(segment, key -> new TreeMap<>());
+    long index = page.getBlocks().getStart();
+    for (ByteString encodedRuns : page.getBlockRunsList()) {
+      if (!planned.containsInterval(index, index + 1) && !pending.containsKey(index)) {
+        RunList runs = RunList.decodeRuns(encodedRuns);
+        long recordCount = 0;
+        for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
+          recordCount += runs.getCount(runIndex);
+        }
+        pending.put(index, new PendingBlock(index, encodedRuns, runs.getRunCount(), recordCount));
+        pendingRecordCount += recordCount;
+      }
+      index++;
+    }
+  }
+
+  void removePlanned() {
+    pendingBySegment.forEach(
+        (segment, pending) -> {
+          for (Interval planned :
+              context.metadata.getPlannedBlocks().getBlocks(segment).listIntervals()) {
+            Map<Long, PendingBlock> removed = pending.subMap(planned.start(), planned.end());
+            removed.values().forEach(block -> pendingRecordCount -= block.recordCount());
+            removed.clear();
+          }
+        });
+    pendingBySegment.values().removeIf(Map::isEmpty);
+  }
+
+  /** Adds run requests to the next polls. */
+  void requestRuns() {
+    // The bound is per segment, so that blocks without a live holder cannot starve the others.
+    long runLimit =
+        4
+            * context.getSetting(CoordinatorSettings.MAX_BATCH_RUNS)
+            / Math.max(1, pendingBySegment.size());
+    for (SegmentView segment : blocks.getSegments()) {
+      if (countPlannableRuns(segment) <= runLimit) {
+        requestRuns(segment);
+      }
+    }
+  }
+
+  /** Returns whether more blocks await fetching than a live writer adds between two polls. */
+  boolean hasBacklog() {
+    return blocks.getSegments().stream()
+        .anyMatch(
+            segment ->
+                findUnfetched(segment, getKnownBlocks(segment))
+                    .filter(
+                        span ->
+                            segment.findLiveWriter() == null
+                                || span.end() - span.start() > BACKLOG_BLOCK_COUNT)
+                    .isPresent());
+  }
+
+  private void requestRuns(SegmentView segment) {
+    IntervalSet known = getKnownBlocks(segment);
+    long knownEnd = known.listIntervals().stream().mapToLong(Interval::end).max().orElse(0);
+    WorkerView writer = segment.findLiveWriter();
+    if (writer != null) {
+      requestInterval(writer, segment, knownEnd, Long.MAX_VALUE);
+    }
+    findUnfetched(segment, known)
+        .filter(span -> span.start() != knownEnd || !span.listLiveHolders().contains(writer))
+        .ifPresent(
+            span ->
+                requestInterval(span.listLiveHolders().get(0), segment, span.start(), span.end()));
+  }
+
+  private long countPlannableRuns(SegmentView segment) {
+    long runCount = 0;
+    for (Span span : segment.listSpans(context.metadata.getPlannedBlocks().getBlocks(segment.id))) {
+      if (!span.listLiveHolders().isEmpty()) {
+        runCount +=
+            listPending(segment.id, span.start(), span.end()).stream()
+                .mapToLong(PendingBlock::runCount)
+                .sum();
+      }
+    }
+    return runCount;
+  }
+
+  /** Returns the blocks that are planned or fetched. */
+  private IntervalSet getKnownBlocks(SegmentView segment) {
+    IntervalSet known = new IntervalSet();
+    context
+        .metadata
+        .getPlannedBlocks()
+        .getBlocks(segment.id)
+        .listIntervals()
+        .forEach(planned -> known.addInterval(planned.start(), planned.end()));
+    listPending(segment.id, 0, Long.MAX_VALUE)
+        .forEach(block -> known.addInterval(block.index(), block.index() + 1));
+    return known;
+  }
+
+  private static Optional<Span> findUnfetched(SegmentView segment, IntervalSet known) {
+    return segment.listSpans(known).stream()
+        .filter(span -> !span.listLiveHolders().isEmpty())
+        .findFirst();
+  }
+
+  private static void requestInterval(
+      WorkerView holder, SegmentView segment, long start, long end) {
+    holder.nextStorageOrders.addRunRequests(new Interval(start, end).toBlockInterval(segment.id));
+  }
+}

@@ -1,0 +1,148 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.ShardStatus;
+import java.util.List;
+import java.util.Optional;
+
+/** Fences the ledger shards and tracks their status. */
+final class ShardRegistry {
+  private static final long FENCE_INTERVAL_MILLIS = 200;
+  private static final long STATUS_TIMEOUT_MILLIS = 2_000;
+
+  private final LeaderContext context;
+  private final List<ShardView> shards;
+  private long requestNumber;
+  private long lastFenceMillis = Long.MIN_VALUE / 2;
+  private Optional<String> contradiction = Optional.empty();
+
+  ShardRegistry(LeaderContext context) {
+    this.context = context;
+    shards =
+        context.cluster.getNodes(Role.LEDGER).stream()
+            .map(node -> new ShardView(node.name()))
+            .toList();
+  }
+
+  List<ShardView> getShards() {
+    return shards;
+  }
+
+  ShardView getShard(int partition) {
+    return shards.get(ClusterSpec.getShardIndex(partition, shards.size()));
+  }
+
+  /**
+   * Returns the last batch that the fenced shard of {@code partition} has of it; -1 if it needs a
+   * seed.
+   */
+  long getCommittedBatch(int partition) {
+    return getShard(partition).status.getCommittedBatches(partition / shards.size());
+  }
+
+  /**
+   * Returns the number of the latest fence; a status that echoes a later one was read after now.
+   */
+  long getRequestNumber() {
+    return requestNumber;
+  }
+
+  boolean isReachable(ShardView shard) {
+    return shard.fenced
+        && context.getMonotonicMillis() - shard.statusMillis < STATUS_TIMEOUT_MILLIS;
+  }
+
+  void fenceIfDue() {
+    contradiction.ifPresent(
+        message -> context.alarms.raiseAlarm(Alarms.Kind.METADATA_LOST, message));
+    if (context.getMonotonicMillis() - lastFenceMillis >= FENCE_INTERVAL_MILLIS) {
+      lastFenceMillis = context.getMonotonicMillis();
+      shards.forEach(this::sendFence);
+    }
+  }
+
+  void handleDisconnect(String name) {
+    shards.stream()
+        .filter(shard -> shard.name.equals(name))
+        .forEach(shard -> shard.statusMillis = Long.MIN_VALUE / 2);
+  }
+
+  void handleStatus(String name, ShardStatus status) {
+    shards.stream()
+        .filter(shard -> shard.name.equals(name))
+        .forEach(shard -> handleStatus(shard, status));
+  }
+
+  private void handleStatus(ShardView shard, ShardStatus status) {
+    if (status.getStartNonce() == shard.status.getStartNonce()
+        && status.getStatusNumber() <= shard.status.getStatusNumber()) {
+      return;
+    }
+    shard.status = status;
+    shard.statusMillis = context.getMonotonicMillis();
+    Optional<String> found = findContradiction(shard);
+    boolean confirmed = status.getStartNonce() == shard.confirmedNonce;
+    shard.fenced =
+        confirmed
+            && status.getFenced()
+            && status.getEpoch() == context.epoch
+            && found.isEmpty()
+            && contradiction.isEmpty();
+    if ((confirmed && found.isEmpty()) || shard.confirming) {
+      return;
+    }
+    // A deposed leader also sees a ledger that is ahead of it, but cannot confirm its quorum.
+    shard.confirming = true;
+    context.confirmLeadership(
+        leading -> {
+          shard.confirming = false;
+          if (leading && found.isPresent()) {
+            contradiction = found;
+          } else if (leading) {
+            shard.confirmedNonce = status.getStartNonce();
+            sendFence(shard);
+          }
+        });
+  }
+
+  private Optional<String> findContradiction(ShardView shard) {
+    Metadata metadata = context.metadata;
+    ShardStatus status = shard.status;
+    long batch = status.getPublishedBatch();
+    boolean planDiffers =
+        metadata.hasPlan(batch)
+            && metadata.getPlan(batch).getManifest().getHeader().getPlanHash()
+                != status.getPublishedPlanHash();
+    if (status.getEpoch() <= context.epoch && batch <= metadata.getIntentBatch() && !planDiffers) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("The ledger is ahead of the metadata log, so the cluster has stopped: %s has epoch=%d and published batch=%d, but the log has epoch=%d and batch=%d%s."
+                + " The coordinators' data is missing; restore their data directories.")
+            .formatted(
+                shard.name,
+                status.getEpoch(),
+                batch,
+                context.epoch,
+                metadata.getIntentBatch(),
+                planDiffers ? " with other plans" : ""));
+  }
+
+  private void sendFence(ShardView shard) {
+    if (contradiction.isEmpty()) {
+      context.sendMessage(
+          shard.name,
+          Envelope.newBuilder()
+              .setFence(
+                  Fence.newBuilder()
+                      .setEpoch(context.epoch)
+                      .setStartNonce(shard.confirmedNonce)
+                      .setLoggedBatch(context.metadata.getIntentBatch())
+                      .setRequestNumber(++requestNumber)));
+    }
+  }
+}

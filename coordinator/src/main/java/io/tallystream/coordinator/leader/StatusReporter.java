@@ -1,0 +1,129 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
+import io.tallystream.coordinator.metadata.Metadata;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Describes the leader's view for operators. */
+record StatusReporter(
+    LeaderContext context,
+    WorkerRegistry workers,
+    ShardRegistry shards,
+    Publisher publisher,
+    AttemptTable attempts,
+    RunCollector runs,
+    Repairer repairer,
+    CheckpointScheduler checkpoints,
+    Timelines timelines) {
+  LeaderStatus getStatus() {
+    Metadata metadata = context.metadata;
+    long publishedBatch = publisher.getPublishedBatch();
+    long checkpointBatch =
+        Math.max(metadata.getReleasedBatch(), checkpoints.findOldestCheckpointBatch());
+    long checkpointAgeMillis =
+        metadata.hasPlan(checkpointBatch + 1)
+            ? Math.max(
+                0,
+                context.environment.getWallClockMillis()
+                    - metadata
+                        .getPlan(checkpointBatch + 1)
+                        .getManifest()
+                        .getHeader()
+                        .getCutTimeMillis())
+            : 0;
+    boolean fullyReplicated =
+        repairer.isComplete()
+            && publisher.isLedgerCaughtUp()
+            && context.getLogStatus().laggingMembers().isEmpty()
+            && hasAllPartitions();
+    List<WorkerStatus> workerStatuses =
+        workers.getWorkers().stream()
+            .map(
+                worker ->
+                    new WorkerStatus(
+                        worker.name,
+                        worker.domain,
+                        worker.live,
+                        worker.attempts.size(),
+                        worker.report.getStorage().getLogUsagePercent()))
+            .toList();
+    return new LeaderStatus(
+        context.epoch,
+        publishedBatch,
+        fullyReplicated,
+        runs.getPendingRecordCount()
+            + metadata.countRecords(publishedBatch, metadata.getPlannedBatch()),
+        Math.max(0, metadata.getPlannedBatch() - checkpointBatch),
+        checkpointAgeMillis,
+        describeWait(publishedBatch + 1),
+        context.alarms.listMessages(),
+        workerStatuses,
+        timelines.listTimelines());
+  }
+
+  private boolean hasAllPartitions() {
+    for (int partition = 0; partition < context.cluster.partitionCount(); partition++) {
+      if (attempts.getAttempts(partition).stream().noneMatch(Attempt::isEstablished)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private String describeWait(long batch) {
+    for (ShardView shard : shards.getShards()) {
+      if (!shards.isReachable(shard)) {
+        return "Batch %d is waiting for %s, which is unreachable or not fenced."
+            .formatted(batch, shard.name);
+      }
+      if (shard.status.getReseeding() || shard.status.getPublishedBatch() < batch - 1) {
+        return "Batch %d is waiting for %s, which lost data and is being rebuilt."
+            .formatted(batch, shard.name);
+      }
+    }
+    if (batch > context.metadata.getPlannedBatch()) {
+      return runs.getPendingRecordCount() == 0
+          ? "Batch %d is waiting for input.".formatted(batch)
+          : "Batch %d is waiting for its cut, with %d records received."
+              .formatted(batch, runs.getPendingRecordCount());
+    }
+    List<Integer> uncommitted =
+        IntStream.range(0, context.cluster.partitionCount())
+            .filter(partition -> shards.getCommittedBatch(partition) < batch)
+            .boxed()
+            .toList();
+    return uncommitted.isEmpty()
+        ? "Batch %d is waiting for the ledger to publish it.".formatted(batch)
+        : "Batch %d is waiting for %d of %d partitions; partition %d %s."
+            .formatted(
+                batch,
+                uncommitted.size(),
+                context.cluster.partitionCount(),
+                uncommitted.get(0),
+                describePartition(uncommitted.get(0), batch));
+  }
+
+  private String describePartition(int partition, long batch) {
+    Attempt attempt =
+        attempts.getAttempts(partition).stream()
+            .filter(candidate -> candidate.worker.live)
+            .findFirst()
+            .orElse(null);
+    if (attempt == null) {
+      return "has no live worker with its checkpoint";
+    }
+    String activity;
+    if (attempt.progress.getLoading()) {
+      activity = "is loading its checkpoint";
+    } else if (attempt.getAppliedBatch() < batch - 1) {
+      activity = "is replaying batch " + (attempt.getAppliedBatch() + 1);
+    } else if (attempt.getAppliedBatch() >= batch) {
+      activity = "is committing";
+    } else {
+      activity = attempt.progress.getAwaitingInput() ? "awaits map output" : "is reducing";
+    }
+    return activity + " on " + attempt.worker.name;
+  }
+}

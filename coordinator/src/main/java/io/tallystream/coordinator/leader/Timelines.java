@@ -1,0 +1,130 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.proto.Manifest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+
+/** When the latest batches passed each stage, and how long a batch usually takes. */
+final class Timelines {
+  /** The stages after the cut, in order. */
+  enum Stage {
+    PLANNED,
+    MAPPED,
+    REDUCED,
+    COMMITTED,
+    PUBLISHED
+  }
+
+  private static final int RETAINED_COUNT = 120;
+  private static final int MEDIAN_WINDOW = 9;
+
+  private static final class Timeline {
+    final long cutTimeMillis;
+    final long recordCount;
+    final long duplicateCount;
+    final long startMillis;
+    final long[] stageMillis = {-1, -1, -1, -1, -1};
+    int retryCount;
+    int speculativeAttemptCount;
+
+    Timeline(Manifest manifest, long startMillis) {
+      cutTimeMillis = manifest.getHeader().getCutTimeMillis();
+      recordCount = manifest.getRecordCount();
+      duplicateCount = manifest.getDuplicateCount();
+      this.startMillis = startMillis;
+    }
+  }
+
+  private final LeaderContext context;
+  private final TreeMap<Long, Timeline> timelines = new TreeMap<>();
+  private final long[] recentDurationsMillis = new long[MEDIAN_WINDOW];
+  private long medianDurationMillis;
+
+  Timelines(LeaderContext context) {
+    this.context = context;
+  }
+
+  void recordPlan(Manifest manifest, long startMillis) {
+    timelines.put(manifest.getHeader().getBatch(), new Timeline(manifest, startMillis));
+    if (timelines.size() > RETAINED_COUNT) {
+      timelines.pollFirstEntry();
+    }
+    recordStage(manifest.getHeader().getBatch(), Stage.PLANNED);
+    context
+        .getMetric("planned_records_total", "Records in the manifests that this node planned.")
+        .add(manifest.getRecordCount());
+    context
+        .getMetric("duplicate_records_total", "Resent records that this node's plans excluded.")
+        .add(manifest.getDuplicateCount());
+  }
+
+  /**
+   * Records that every batch up to {@code lastBatch} has passed {@code stage} and all before it.
+   */
+  @SuppressWarnings("EnumOrdinal") // Stage is declared in chronological order.
+  void recordStage(long lastBatch, Stage stage) {
+    for (Timeline timeline : timelines.headMap(lastBatch, true).descendingMap().values()) {
+      if (timeline.stageMillis[stage.ordinal()] >= 0) {
+        return;
+      }
+      long elapsedMillis = context.getMonotonicMillis() - timeline.startMillis;
+      for (int index = stage.ordinal(); index >= 0 && timeline.stageMillis[index] < 0; index--) {
+        timeline.stageMillis[index] = elapsedMillis;
+      }
+      if (stage == Stage.COMMITTED) {
+        recentDurationsMillis[(int) (lastBatch % MEDIAN_WINDOW)] = elapsedMillis;
+        medianDurationMillis =
+            Arrays.stream(recentDurationsMillis).sorted().toArray()[MEDIAN_WINDOW / 2];
+      }
+    }
+  }
+
+  void recordRetries(long batch, int count) {
+    context.getMetric("map_retries_total", "Map tasks that were launched again.").add(count);
+    Timeline timeline = timelines.get(batch);
+    if (timeline != null) {
+      timeline.retryCount += count;
+    }
+  }
+
+  void recordSpeculativeAttempt(long batch) {
+    Timeline timeline = timelines.get(batch);
+    if (timeline != null) {
+      timeline.speculativeAttemptCount++;
+    }
+  }
+
+  /**
+   * Returns the time after which a task counts as late. It grows with load, so overload cannot feed
+   * itself.
+   */
+  long getStragglerTimeoutMillis() {
+    return Math.max(
+        context.getSetting(CoordinatorSettings.STRAGGLER_TIMEOUT), 2 * medianDurationMillis);
+  }
+
+  List<BatchTimeline> listTimelines() {
+    return timelines.entrySet().stream()
+        .map(
+            entry -> {
+              Timeline timeline = entry.getValue();
+              long[] stages = timeline.stageMillis;
+              return new BatchTimeline(
+                  entry.getKey(),
+                  timeline.cutTimeMillis,
+                  timeline.recordCount,
+                  timeline.duplicateCount,
+                  stages[0],
+                  stages[1],
+                  stages[2],
+                  stages[3],
+                  stages[4],
+                  timeline.retryCount,
+                  timeline.speculativeAttemptCount);
+            })
+        .toList();
+  }
+}

@@ -1,0 +1,183 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.WorkerReport;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The workers and their liveness. A wrong suspicion costs work, never correctness. */
+final class WorkerRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistry.class);
+
+  private final LeaderContext context;
+  private final Map<String, WorkerView> workersByName = new LinkedHashMap<>();
+  private long lastChangeMillis;
+  private long lastFailureMillis = Long.MIN_VALUE;
+
+  WorkerRegistry(LeaderContext context) {
+    this.context = context;
+    lastChangeMillis = context.getMonotonicMillis();
+    for (NodeSpec node : context.cluster.getNodes(Role.WORKER)) {
+      workersByName.put(node.name(), new WorkerView(node.name(), node.domain(), lastChangeMillis));
+    }
+  }
+
+  Collection<WorkerView> getWorkers() {
+    return workersByName.values();
+  }
+
+  @Nullable WorkerView findWorker(String name) {
+    return workersByName.get(name);
+  }
+
+  List<WorkerView> listEligible() {
+    return getWorkers().stream().filter(WorkerView::isEligible).toList();
+  }
+
+  int countUnreachable() {
+    return (int) getWorkers().stream().filter(worker -> !worker.live).count();
+  }
+
+  /** Returns when a worker last became live or unreachable. */
+  long getLastChangeMillis() {
+    return lastChangeMillis;
+  }
+
+  long getLastFailureMillis() {
+    return lastFailureMillis;
+  }
+
+  /** Returns whether every worker has been live for long enough to trust that data is missing. */
+  boolean isStable() {
+    return countUnreachable() == 0 && context.getMonotonicMillis() - lastChangeMillis > 2_000;
+  }
+
+  long getPollIntervalMillis() {
+    return Math.max(
+        context.getSetting(CoordinatorSettings.POLL_INTERVAL), workersByName.size() / 2);
+  }
+
+  long getTimeoutMillis() {
+    return Math.max(
+        context.getSetting(CoordinatorSettings.WORKER_TIMEOUT), 2 * getPollIntervalMillis());
+  }
+
+  /** Returns whether {@code report} is newer than the last one, which it then replaces. */
+  boolean acceptReport(WorkerView worker, WorkerReport report) {
+    boolean isNewer =
+        report.getIncarnation() == worker.report.getIncarnation()
+            ? report.getReportNumber() > worker.report.getReportNumber()
+            : report.getPollNumber() > worker.report.getPollNumber();
+    if (report.getEpoch() != context.epoch || !isNewer) {
+      return false;
+    }
+    worker.report = report;
+    worker.silenceMillis = 0;
+    worker.disconnected = false;
+    setLive(worker, true);
+    return true;
+  }
+
+  void handleDisconnect(WorkerView worker) {
+    worker.disconnected = true;
+    setLive(worker, false);
+  }
+
+  /**
+   * Adds {@code elapsedMillis} to the silence of workers that owe an answer, and suspects the late.
+   */
+  void detectFailures(long elapsedMillis) {
+    long timeoutMillis = getTimeoutMillis();
+    for (WorkerView worker : getWorkers()) {
+      if (worker.sentPollNumber > worker.report.getPollNumber()) {
+        worker.silenceMillis += elapsedMillis;
+      }
+      if (worker.silenceMillis > timeoutMillis) {
+        setLive(worker, false);
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code worker} is live or has been unreachable for less than the repair delay.
+   */
+  boolean isRecentlyLive(WorkerView worker) {
+    return worker.live
+        || context.getMonotonicMillis() - worker.livenessChangeMillis
+            < context.getSetting(CoordinatorSettings.REPAIR_DELAY);
+  }
+
+  /** Returns the number of copies that the eligible workers can hold in distinct domains. */
+  int getAchievableCopyCount() {
+    return Math.min(ClusterSpec.TARGET_COPY_COUNT, countDomains(listEligible()));
+  }
+
+  static int countDomains(Collection<WorkerView> workers) {
+    Set<String> domains = new HashSet<>();
+    workers.forEach(worker -> domains.add(worker.domain));
+    return domains.size();
+  }
+
+  /**
+   * Returns eligible workers that, added to {@code holders}, cover {@code copyCount} domains. The
+   * choice is a rendezvous hash of {@code key}, so it is stable while the workers are.
+   */
+  List<WorkerView> chooseAdditionalHolders(
+      Collection<WorkerView> holders, int copyCount, long key) {
+    Set<String> domains = new HashSet<>();
+    holders.forEach(holder -> domains.add(holder.domain));
+    List<WorkerView> chosen = new ArrayList<>();
+    while (domains.size() < copyCount) {
+      WorkerView best = null;
+      for (WorkerView worker : getWorkers()) {
+        if (worker.isEligible()
+            && !domains.contains(worker.domain)
+            && (best == null || computeRank(worker, key) > computeRank(best, key))) {
+          best = worker;
+        }
+      }
+      if (best == null) {
+        break;
+      }
+      chosen.add(best);
+      domains.add(best.domain);
+    }
+    return chosen;
+  }
+
+  private static long computeRank(WorkerView worker, long key) {
+    return HashCommon.murmurHash3(key * 0x9E3779B97F4A7C15L + worker.name.hashCode());
+  }
+
+  private void setLive(WorkerView worker, boolean live) {
+    if (worker.live == live) {
+      return;
+    }
+    worker.live = live;
+    lastChangeMillis = context.getMonotonicMillis();
+    worker.livenessChangeMillis = lastChangeMillis;
+    if (!live) {
+      lastFailureMillis = lastChangeMillis;
+      LOGGER.warn(
+          "Worker {} is unreachable: disconnected={}, silenceMillis={}",
+          worker.name,
+          worker.disconnected,
+          worker.silenceMillis);
+      context
+          .getMetric("worker_suspicions_total", "Times that a live worker became unreachable.")
+          .increment();
+    }
+  }
+}

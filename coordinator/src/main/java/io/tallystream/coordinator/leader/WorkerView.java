@@ -1,0 +1,57 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.protocol.proto.WorkerReport;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What the leader knows about one worker, and the orders for its next poll. */
+final class WorkerView implements Comparable<WorkerView> {
+  final String name;
+  final String domain;
+
+  /** This worker's attempts, by partition. */
+  final Map<Integer, Attempt> attempts = new TreeMap<>();
+
+  /** The latest accepted report; its report number is 0 before the first. */
+  WorkerReport report = WorkerReport.getDefaultInstance();
+
+  boolean live;
+
+  /** Whether its connection closed since its last report, which suggests a crash. */
+  boolean disconnected;
+
+  /** When {@link #live} last changed. */
+  long livenessChangeMillis;
+
+  /** How long a poll has been unanswered, not counting the leader's own pauses. */
+  long silenceMillis;
+
+  long sentPollNumber;
+  long assignmentVersion = 1;
+  long sentAssignmentVersion;
+  long sentRoutesVersion;
+  WorkerPoll.Builder nextPoll = WorkerPoll.newBuilder();
+  StorageOrders.Builder nextStorageOrders = StorageOrders.newBuilder();
+
+  WorkerView(String name, String domain, long nowMillis) {
+    this.name = name;
+    this.domain = domain;
+    livenessChangeMillis = nowMillis;
+  }
+
+  boolean hasReported() {
+    return report.getReportNumber() > 0;
+  }
+
+  /** Returns whether new attempts and copies may be placed here. */
+  boolean isEligible() {
+    return live;
+  }
+
+  @Override
+  public int compareTo(WorkerView other) {
+    return name.compareTo(other.name);
+  }
+}

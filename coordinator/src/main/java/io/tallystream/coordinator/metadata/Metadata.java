@@ -1,0 +1,254 @@
+package io.tallystream.coordinator.metadata;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.Release;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * What the metadata log says: plans, the publish intent and the release. Leader and followers apply
+ * the same entries.
+ */
+public final class Metadata {
+  private static final int FORMAT_VERSION = 1;
+  private static final int SNAPSHOT_RUNS_PER_CHUNK = 1 << 16;
+  private static final int REMEMBERED_COMMAND_COUNT = 4096;
+
+  /** A plan, its encoding, and the records of all retained plans up to and including it. */
+  private record RetainedPlan(BatchPlan plan, ByteSlice encoded, long cumulativeRecordCount) {}
+
+  private final SequenceIndex sequenceIndex = new SequenceIndex();
+  private final SegmentBlocks plannedBlocks = new SegmentBlocks();
+  private final SegmentBlocks releasedBlocks = new SegmentBlocks();
+  private final Map<String, Long> batchesByCommandId = new LinkedHashMap<>();
+
+  /** Holds the last released plan too, whose manifest a reseeded shard may need. */
+  private final TreeMap<Long, RetainedPlan> plans = new TreeMap<>();
+
+  private Release release = Release.getDefaultInstance();
+  private long releasedBatch;
+  private long intentBatch;
+
+  public static ByteSlice encodeEntry(MetadataEntry.Builder entry) {
+    return ByteSlice.wrap(entry.setFormatVersion(FORMAT_VERSION).build().toByteArray());
+  }
+
+  public void applyEntry(ByteSlice encoded) {
+    MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
+    checkVersion(entry.getFormatVersion());
+    switch (entry.getBodyCase()) {
+      case CUT -> applyCut(entry.getCut(), computeHash(encoded));
+      case PUBLISH_INTENT -> intentBatch = Math.max(intentBatch, entry.getPublishIntent());
+      case RELEASE -> applyRelease(entry.getRelease());
+      case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
+    }
+  }
+
+  /** Returns the latest plan's header, or a header of batch 0. */
+  public BatchHeader getLastHeader() {
+    return plans.isEmpty()
+        ? BatchHeader.getDefaultInstance()
+        : plans.lastEntry().getValue().plan().getManifest().getHeader();
+  }
+
+  public long getPlannedBatch() {
+    return plans.isEmpty() ? 0 : plans.lastKey();
+  }
+
+  public long getIntentBatch() {
+    return intentBatch;
+  }
+
+  public long getReleasedBatch() {
+    return releasedBatch;
+  }
+
+  /** Returns the batch of the checkpoint that the release names for {@code partition}, or 0. */
+  public long getReleasedCheckpointBatch(int partition) {
+    return releasedBatch == 0 ? 0 : release.getCheckpointBatches(partition);
+  }
+
+  /** Returns the latest batch of any checkpoint that the release names, or 0. */
+  public long getLatestReleasedCheckpointBatch() {
+    return releasedBatch == 0 ? 0 : Collections.max(release.getCheckpointBatchesList());
+  }
+
+  public boolean hasPlan(long batch) {
+    return plans.containsKey(batch);
+  }
+
+  public BatchPlan getPlan(long batch) {
+    RetainedPlan retained = plans.get(batch);
+    if (retained == null) {
+      throw new IllegalStateException(
+          "batch=%d is not retained: releasedBatch=%d, plannedBatch=%d"
+              .formatted(batch, releasedBatch, getPlannedBatch()));
+    }
+    return retained.plan();
+  }
+
+  /**
+   * Returns the records, resends included, of the unreleased batches in (afterBatch, lastBatch].
+   */
+  public long countRecords(long afterBatch, long lastBatch) {
+    return getCumulativeRecordCount(lastBatch) - getCumulativeRecordCount(afterBatch);
+  }
+
+  public SegmentBlocks getPlannedBlocks() {
+    return plannedBlocks;
+  }
+
+  public SegmentBlocks getReleasedBlocks() {
+    return releasedBlocks;
+  }
+
+  public long getSequenceIntervalCount() {
+    return sequenceIndex.getIntervalCount();
+  }
+
+  /** Returns the batch of a recently planned command. */
+  public OptionalLong findCommandBatch(String commandId) {
+    Long batch = batchesByCommandId.get(commandId);
+    return batch == null ? OptionalLong.empty() : OptionalLong.of(batch);
+  }
+
+  public List<ByteSlice> writeSnapshot() {
+    MetadataSnapshot.Builder snapshot =
+        MetadataSnapshot.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setIntentBatch(intentBatch)
+            .setRelease(release)
+            .addAllPlannedBlocks(plannedBlocks.listBlocks())
+            .addAllReleasedBlocks(releasedBlocks.listBlocks())
+            .setPlanCount(plans.size());
+    batchesByCommandId.forEach(
+        (id, batch) ->
+            snapshot.addPlannedCommands(
+                MetadataSnapshot.PlannedCommand.newBuilder().setId(id).setBatch(batch)));
+    List<ByteSlice> chunks =
+        new ArrayList<>(List.of(ByteSlice.wrap(snapshot.build().toByteArray())));
+    plans.values().forEach(retained -> chunks.add(retained.encoded()));
+    for (RunList page : sequenceIndex.exportIntervals(SNAPSHOT_RUNS_PER_CHUNK)) {
+      chunks.add(ByteStrings.toSlice(page.encodeRuns()));
+    }
+    return chunks;
+  }
+
+  public static Metadata readSnapshot(List<ByteSlice> chunks) {
+    MetadataSnapshot snapshot = ByteStrings.parseMessage(MetadataSnapshot.parser(), chunks.get(0));
+    checkVersion(snapshot.getFormatVersion());
+    int planCount = snapshot.getPlanCount();
+    if (planCount < 0 || planCount >= chunks.size()) {
+      throw new MalformedDataException(
+          "snapshot has planCount=%d but chunkCount=%d".formatted(planCount, chunks.size()));
+    }
+    Metadata metadata = new Metadata();
+    metadata.intentBatch = snapshot.getIntentBatch();
+    metadata.release = snapshot.getRelease();
+    metadata.releasedBatch = getLeastBatch(snapshot.getRelease());
+    snapshot.getPlannedBlocksList().forEach(metadata.plannedBlocks::addBlocks);
+    snapshot.getReleasedBlocksList().forEach(metadata.releasedBlocks::addBlocks);
+    snapshot
+        .getPlannedCommandsList()
+        .forEach(command -> metadata.batchesByCommandId.put(command.getId(), command.getBatch()));
+    chunks.subList(1, 1 + planCount).forEach(metadata::retainPlan);
+    for (ByteSlice page : chunks.subList(1 + planCount, chunks.size())) {
+      metadata.sequenceIndex.importIntervals(RunList.decodeRuns(ByteStrings.wrapSlice(page)));
+    }
+    return metadata;
+  }
+
+  private void applyCut(BatchCut cut, long planHash) {
+    BatchHeader previous = getLastHeader();
+    if (cut.getPreviousPlanHash() != previous.getPlanHash()) {
+      return;
+    }
+    BatchHeader header =
+        BatchHeader.newBuilder()
+            .setBatch(previous.getBatch() + 1)
+            .setCutTimeMillis(Math.max(previous.getCutTimeMillis(), cut.getCutTimeMillis()))
+            .setRangeCount(cut.getRangesCount())
+            .addAllCommands(cut.getCommandsList())
+            .setPlanHash(planHash)
+            .build();
+    retainPlan(ByteSlice.wrap(PlanBuilder.buildPlan(cut, header, sequenceIndex).toByteArray()));
+    cut.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
+    for (ControlCommand command : cut.getCommandsList()) {
+      batchesByCommandId.put(command.getId(), header.getBatch());
+      if (batchesByCommandId.size() > REMEMBERED_COMMAND_COUNT) {
+        batchesByCommandId.remove(batchesByCommandId.keySet().iterator().next());
+      }
+    }
+  }
+
+  /** Keeps the plan as a view of its encoding, so that a snapshot does not copy it. */
+  private void retainPlan(ByteSlice encoded) {
+    BatchPlan plan = ByteStrings.parseMessage(BatchPlan.parser(), encoded);
+    long batch = plan.getManifest().getHeader().getBatch();
+    long recordCount = plan.getManifest().getRecordCount() + plan.getManifest().getDuplicateCount();
+    plans.put(
+        batch, new RetainedPlan(plan, encoded, getCumulativeRecordCount(batch) + recordCount));
+  }
+
+  private void applyRelease(Release next) {
+    // A release that was proposed before another one was applied must not name older checkpoints.
+    for (int partition = 0; partition < next.getCheckpointBatchesCount(); partition++) {
+      if (next.getCheckpointBatches(partition) < getReleasedCheckpointBatch(partition)) {
+        return;
+      }
+    }
+    long nextBatch = getLeastBatch(next);
+    for (RetainedPlan retained : plans.subMap(releasedBatch, false, nextBatch, true).values()) {
+      for (PlanRange range : retained.plan().getRangesList()) {
+        releasedBlocks.addBlocks(range.getBlocks());
+      }
+    }
+    plans.headMap(nextBatch).clear();
+    release = next;
+    releasedBatch = nextBatch;
+  }
+
+  private long getCumulativeRecordCount(long batch) {
+    Map.Entry<Long, RetainedPlan> entry = plans.floorEntry(Math.max(batch, releasedBatch));
+    return entry == null ? 0 : entry.getValue().cumulativeRecordCount();
+  }
+
+  private static long getLeastBatch(Release release) {
+    return release.getCheckpointBatchesList().stream().mapToLong(Long::longValue).min().orElse(0);
+  }
+
+  private static void checkVersion(int version) {
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "metadata format version=%d, expected %d".formatted(version, FORMAT_VERSION));
+    }
+  }
+
+  private static long computeHash(ByteSlice encoded) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(encoded.array(), encoded.offset(), encoded.length());
+      return ByteBuffer.wrap(digest.digest()).getLong();
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.tallystream.coordinator.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.CutRange;
+import io.tallystream.protocol.proto.Exclusion;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.Release;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MetadataTest {
+  private static final SegmentId SEGMENT = new SegmentId(1, 2);
+
+  private final Metadata metadata = new Metadata();
+
+  @Test
+  void excludesResentRecordsAndFlagsLaterEventTimes() {
+    metadata.applyEntry(createCut(0, 10, 100));
+    metadata.applyEntry(createCut(6, 10, 200));
+
+    BatchPlan plan = metadata.getPlan(2);
+    assertThat(plan.getManifest().getRecordCount()).isEqualTo(6);
+    assertThat(plan.getManifest().getDuplicateCount()).isEqualTo(4);
+    assertThat(plan.getRanges(0).getExclusionsList()).containsExactly(Exclusion.newBuilder().setRecordCount(4).setConflictAfterMillis(100).build());
+  }
+
+  @Test
+  void ignoresCutThatDoesNotFollowTheLatestPlan() {
+    ByteSlice first = createCut(0, 10, 0);
+    ByteSlice competing = createCut(50, 10, 0);
+    metadata.applyEntry(first);
+    metadata.applyEntry(competing);
+    metadata.applyEntry(first);
+
+    assertThat(metadata.getPlannedBatch()).isEqualTo(1);
+  }
+
+  @Test
+  void releasesBlocksUpToTheOldestNamedCheckpointOnly() {
+    for (int index = 0; index < 4; index++) {
+      metadata.applyEntry(createCut(index * 10, 10, 0));
+    }
+    metadata.applyEntry(createRelease(3, 2));
+    metadata.applyEntry(createRelease(4, 1));
+
+    assertThat(metadata.getReleasedBlocks().getBlocks(SEGMENT).listIntervals()).containsExactly(new Interval(0, 2));
+    assertThat(metadata.getReleasedCheckpointBatch(0)).isEqualTo(3);
+    assertThat(metadata.hasPlan(1)).isFalse();
+    assertThat(metadata.countRecords(2, 4)).isEqualTo(20);
+  }
+
+  @Test
+  void snapshotKeepsTheIndexOfReleasedBatches() {
+    metadata.applyEntry(createCut(0, 10, 0));
+    metadata.applyEntry(createCut(10, 10, 0));
+    metadata.applyEntry(createRelease(2, 2));
+    Metadata restored = Metadata.readSnapshot(metadata.writeSnapshot());
+    ByteSlice resend = createCut(0, 25, 0);
+    metadata.applyEntry(resend);
+    restored.applyEntry(resend);
+
+    assertThat(restored.getPlan(3)).isEqualTo(metadata.getPlan(3));
+    assertThat(restored.getPlan(3).getManifest().getRecordCount()).isEqualTo(5);
+  }
+
+  /** Returns the next batch: one block with one run. */
+  private ByteSlice createCut(long firstSequence, long count, long maxEventTime) {
+    RunList runs = new RunList();
+    runs.addRun(1, 1, firstSequence, count, maxEventTime);
+    long blockIndex = metadata.getPlannedBatch();
+    CutRange.Builder range = CutRange.newBuilder().setBlocks(new Interval(blockIndex, blockIndex + 1).toBlockInterval(SEGMENT)).addBlockRuns(runs.encodeRuns());
+    return Metadata.encodeEntry(MetadataEntry.newBuilder().setCut(BatchCut.newBuilder().setPreviousPlanHash(metadata.getLastHeader().getPlanHash()).addRanges(range)));
+  }
+
+  private static ByteSlice createRelease(long firstBatch, long secondBatch) {
+    return Metadata.encodeEntry(MetadataEntry.newBuilder().setRelease(Release.newBuilder().addAllCheckpointBatches(List.of(firstBatch, secondBatch))));
+  }
+}

@@ -1,0 +1,220 @@
+package io.tallystream.worker.execution;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.BatchLaunch;
+import io.tallystream.protocol.proto.CheckpointOrder;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Envelope.BodyCase;
+import io.tallystream.protocol.proto.ReceivedRanges;
+import io.tallystream.protocol.proto.RecordLookup;
+import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.worker.storage.WorkerStorage;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The worker's side of scheduling: follows the leader of the highest epoch, and keeps its state
+ * when leaders change.
+ */
+public final class Executor {
+  /** Retries run at every poll; this timer covers the time without a leader. */
+  private static final long TICK_MILLIS = 1_000;
+
+  private final ExecutorContext context;
+  private final long incarnation;
+  private final AttemptSet attempts;
+  private final ShuffleInbox inbox = new ShuffleInbox();
+  private final MapRunner mapRunner;
+  private final ReduceRunner reduceRunner;
+  private final LedgerWriter ledgerWriter;
+  private final RejectFetcher rejectFetcher;
+  private String leader = "";
+  private long epoch;
+  private long pollNumber;
+  private long assignmentVersion;
+  private long reportNumber;
+  private long publishedBatch;
+  private boolean advanceScheduled;
+
+  private Executor(ExecutorContext context, ClusterSpec cluster) {
+    this.context = context;
+    incarnation = context.environment().getRandom().nextLong();
+    attempts = new AttemptSet(context);
+    mapRunner = new MapRunner(context);
+    reduceRunner = new ReduceRunner(context, attempts, inbox, this::scheduleAdvance);
+    ledgerWriter =
+        new LedgerWriter(
+            context, attempts, cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList());
+    rejectFetcher = new RejectFetcher(attempts);
+  }
+
+  public static Executor start(
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      Messenger messenger,
+      CompiledJob job,
+      WorkerStorage storage) {
+    Executor executor =
+        new Executor(new ExecutorContext(environment, messenger, job, storage), cluster);
+    executor.registerHandlers(messenger);
+    environment.getEventLoop().scheduleRepeating(TICK_MILLIS, executor::runTick);
+    return executor;
+  }
+
+  private void registerHandlers(Messenger messenger) {
+    Relay relay = new Relay(context);
+    messenger.setHandler(
+        BodyCase.WORKER_POLL, (sender, envelope) -> handlePoll(sender, envelope.getWorkerPoll()));
+    messenger.setHandler(
+        BodyCase.BATCH_LAUNCH, (sender, envelope) -> handleLaunch(envelope.getBatchLaunch()));
+    messenger.setHandler(
+        BodyCase.RELAY_SLICE, (sender, envelope) -> relay.addSlice(envelope.getRelaySlice()));
+    messenger.setHandler(
+        BodyCase.RECORD_LOOKUP,
+        (sender, envelope) -> mapRunner.answerLookup(envelope.getRecordLookup()));
+    messenger.setHandler(
+        BodyCase.SLICE,
+        (sender, envelope) -> {
+          if (inbox.addSlice(envelope.getSlice(), context.getMonotonicMillis())) {
+            scheduleAdvance();
+          }
+        });
+    messenger.setHandler(
+        BodyCase.RECORD_LOOKUP_RESULT,
+        (sender, envelope) -> {
+          rejectFetcher.handleResult(envelope.getRecordLookupResult());
+          scheduleAdvance();
+        });
+    messenger.setHandler(
+        BodyCase.COMMIT_RESPONSE,
+        (sender, envelope) -> {
+          ledgerWriter.handleResponse(envelope.getCommitResponse());
+          scheduleAdvance();
+        });
+    messenger.addDisconnectListener(ledgerWriter::handleDisconnect);
+  }
+
+  private void handlePoll(String sender, WorkerPoll poll) {
+    if (poll.getEpoch() < epoch
+        || (poll.getEpoch() == epoch && poll.getPollNumber() <= pollNumber)) {
+      return;
+    }
+    if (poll.getEpoch() > epoch) {
+      epoch = poll.getEpoch();
+      leader = sender;
+      assignmentVersion = 0;
+    }
+    pollNumber = poll.getPollNumber();
+    publishedBatch = Math.max(publishedBatch, poll.getPublishedBatch());
+    if (poll.hasAssignment() && poll.getAssignment().getIncarnation() == incarnation) {
+      assignmentVersion = poll.getAssignment().getVersion();
+      attempts.applyAssignment(poll.getAssignment());
+      ledgerWriter.setEpoch(epoch);
+    }
+    for (CheckpointOrder order : poll.getCheckpointOrdersList()) {
+      PartitionAttempt attempt = attempts.findAttempt(order.getPartition());
+      if (attempt != null) {
+        attempt.checkpointHolders = order.getHoldersList();
+      }
+    }
+    sendReport(poll.getStorage(), List.of());
+    scheduleAdvance();
+  }
+
+  private void handleLaunch(BatchLaunch launch) {
+    if (launch.getEpoch() >= epoch) {
+      inbox.addHeader(launch.getHeader(), context.getMonotonicMillis());
+      mapRunner.runMaps(launch);
+      scheduleAdvance();
+    }
+  }
+
+  private void runTick() {
+    long leastAppliedBatch =
+        attempts.getAttempts().stream()
+            .mapToLong(attempt -> attempt.appliedBatch)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    inbox.removeExpired(
+        partition -> {
+          PartitionAttempt attempt = attempts.findAttempt(partition);
+          return attempt == null ? Long.MAX_VALUE : attempt.appliedBatch;
+        },
+        leastAppliedBatch,
+        context.getMonotonicMillis());
+    context
+        .getMetric("partition_attempts", "Partitions that this worker computes.")
+        .set(attempts.getAttempts().size());
+    advanceAttempts();
+  }
+
+  /** Lets the events of one loop iteration share one pass over the attempts. */
+  private void scheduleAdvance() {
+    if (!advanceScheduled) {
+      advanceScheduled = true;
+      context
+          .environment()
+          .getEventLoop()
+          .execute(
+              () -> {
+                advanceScheduled = false;
+                advanceAttempts();
+              });
+    }
+  }
+
+  private void advanceAttempts() {
+    ledgerWriter.sendWrites();
+    reduceRunner.startTasks();
+    reduceRunner.storeCheckpoints(publishedBatch);
+    List<RecordLookup> lookups = rejectFetcher.takeDueLookups(context.getMonotonicMillis());
+    if (!lookups.isEmpty()) {
+      sendReport(StorageOrders.getDefaultInstance(), lookups);
+    }
+  }
+
+  private void sendReport(StorageOrders orders, List<RecordLookup> lookups) {
+    WorkerReport.Builder report =
+        WorkerReport.newBuilder()
+            .setEpoch(epoch)
+            .setPollNumber(pollNumber)
+            .setIncarnation(incarnation)
+            .setReportNumber(++reportNumber)
+            .setStorage(context.storage().applyOrders(orders))
+            .setAssignmentVersion(assignmentVersion)
+            .addAllRecordLookups(lookups)
+            .setPendingMapCount(mapRunner.getPendingCount());
+    Map<Long, BitSet> receivedByBatch = new TreeMap<>();
+    for (PartitionAttempt attempt : attempts.getAttempts()) {
+      long nextBatch = attempt.appliedBatch + 1;
+      boolean awaitingInput = !attempt.busy && !inbox.isComplete(attempt.partition, nextBatch);
+      report.addAttempts(attempt.getProgress(awaitingInput));
+      if (awaitingInput) {
+        receivedByBatch.merge(
+            nextBatch,
+            inbox.getReceivedRanges(attempt.partition, nextBatch),
+            (common, received) -> {
+              common.and(received);
+              return common;
+            });
+      }
+    }
+    receivedByBatch.forEach(
+        (batch, ranges) ->
+            report.addReceived(
+                ReceivedRanges.newBuilder()
+                    .setBatch(batch)
+                    .setRanges(ByteString.copyFrom(ranges.toByteArray()))));
+    context.messenger().sendMessage(leader, Envelope.newBuilder().setWorkerReport(report));
+  }
+}

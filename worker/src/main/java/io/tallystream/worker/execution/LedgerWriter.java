@@ -1,0 +1,149 @@
+package io.tallystream.worker.execution;
+
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.CommitRequest;
+import io.tallystream.protocol.proto.CommitResponse;
+import io.tallystream.protocol.proto.CommitResult;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.PartitionCommit;
+import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.SeedRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Sends outputs and seeds to the ledger until it confirms them. */
+final class LedgerWriter {
+  private static final long RESPONSE_TIMEOUT_MILLIS = 1_000;
+  private static final long RETRY_DELAY_MILLIS = 100;
+  private static final long SEED_TIMEOUT_MILLIS = 3_000;
+  private static final int MAX_BACKOFF_EXPONENT = 2;
+  private static final long MAX_REQUEST_BYTES = 4 << 20;
+
+  private record RequestKey(String shard, long generation) {}
+
+  private static final class Request {
+    final CommitRequest.Builder builder = CommitRequest.newBuilder();
+    long byteCount;
+  }
+
+  private final ExecutorContext context;
+  private final AttemptSet attempts;
+  private final List<String> shardNames;
+  private long epoch;
+
+  LedgerWriter(ExecutorContext context, AttemptSet attempts, List<String> shardNames) {
+    this.context = context;
+    this.attempts = attempts;
+    this.shardNames = shardNames;
+  }
+
+  /** Writes under {@code newEpoch} from now on, beginning with everything unconfirmed. */
+  void setEpoch(long newEpoch) {
+    if (epoch != newEpoch) {
+      epoch = newEpoch;
+      attempts.getAttempts().forEach(attempt -> resendAfter(attempt, 0));
+    }
+  }
+
+  void handleDisconnect(String peer) {
+    attempts.getAttempts().stream()
+        .filter(attempt -> getShardName(attempt).equals(peer))
+        .forEach(attempt -> resendAfter(attempt, 2 * RETRY_DELAY_MILLIS));
+  }
+
+  /** Sends whatever is new or overdue. */
+  void sendWrites() {
+    long nowMillis = context.getMonotonicMillis();
+    Map<RequestKey, Request> requests = new LinkedHashMap<>();
+    for (PartitionAttempt attempt : attempts.getAttempts()) {
+      sendSeed(attempt, nowMillis);
+      for (PendingOutput pending : attempt.outputs) {
+        PartitionOutput output = pending.getOutput();
+        if (output == null) {
+          break;
+        }
+        if (pending.dueMillis <= nowMillis) {
+          pending.dueMillis =
+              nowMillis
+                  + (RESPONSE_TIMEOUT_MILLIS
+                      << Math.min(pending.sendCount++, MAX_BACKOFF_EXPONENT));
+          RequestKey key = new RequestKey(getShardName(attempt), attempt.spec.getGeneration());
+          Request request = requests.computeIfAbsent(key, unused -> new Request());
+          request.builder.addCommits(
+              PartitionCommit.newBuilder().setAttempt(attempt.spec.getAttempt()).setOutput(output));
+          request.byteCount += output.getSerializedSize();
+          if (request.byteCount >= MAX_REQUEST_BYTES) {
+            requests.remove(key);
+            sendRequest(key, request);
+          }
+        }
+      }
+    }
+    requests.forEach(this::sendRequest);
+  }
+
+  void handleResponse(CommitResponse response) {
+    for (CommitResult result : response.getResultsList()) {
+      PartitionAttempt attempt = attempts.findAttempt(result.getPartition(), result.getAttempt());
+      if (attempt == null) {
+        continue;
+      }
+      switch (result.getStatus()) {
+        case COMMIT_STATUS_COMMITTED, COMMIT_STATUS_DUPLICATE -> confirmWrite(attempt, result);
+        case COMMIT_STATUS_CHECKSUM_CONFLICT ->
+            attempts.failAttempt(
+                attempt, "the ledger holds different output for batch=" + result.getBatch());
+        case COMMIT_STATUS_STALE_EPOCH -> resendAfter(attempt, RESPONSE_TIMEOUT_MILLIS);
+        case COMMIT_STATUS_RETRY, UNRECOGNIZED -> resendAfter(attempt, RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  private static void confirmWrite(PartitionAttempt attempt, CommitResult result) {
+    if (result.getSeed() && attempt.isSeeding()) {
+      attempt.seedChunks = List.of();
+      attempt.committedBatch = attempt.appliedBatch;
+    } else if (!result.getSeed() && result.getBatch() > attempt.committedBatch) {
+      // The hash chain makes the confirmation of a batch cover the earlier ones.
+      attempt.outputs.removeIf(pending -> pending.batch <= result.getBatch());
+      attempt.committedBatch = result.getBatch();
+    }
+  }
+
+  private void resendAfter(PartitionAttempt attempt, long delayMillis) {
+    long dueMillis = context.getMonotonicMillis() + delayMillis;
+    attempt.seedDueMillis = Math.min(attempt.seedDueMillis, dueMillis + RESPONSE_TIMEOUT_MILLIS);
+    for (PendingOutput pending : attempt.outputs) {
+      pending.dueMillis = Math.min(pending.dueMillis, dueMillis);
+    }
+  }
+
+  private void sendSeed(PartitionAttempt attempt, long nowMillis) {
+    if (!attempt.seedChunks.isEmpty() && attempt.seedDueMillis <= nowMillis) {
+      attempt.seedDueMillis = nowMillis + SEED_TIMEOUT_MILLIS;
+      for (SeedRequest chunk : attempt.seedChunks) {
+        context
+            .messenger()
+            .sendMessage(
+                getShardName(attempt),
+                Messenger.Lane.BULK,
+                Envelope.newBuilder().setSeedRequest(chunk.toBuilder().setEpoch(epoch)).build());
+      }
+    }
+  }
+
+  private void sendRequest(RequestKey key, Request request) {
+    context
+        .messenger()
+        .sendMessage(
+            key.shard(),
+            Envelope.newBuilder()
+                .setCommitRequest(request.builder.setEpoch(epoch).setGeneration(key.generation())));
+  }
+
+  private String getShardName(PartitionAttempt attempt) {
+    return shardNames.get(ClusterSpec.getShardIndex(attempt.partition, shardNames.size()));
+  }
+}

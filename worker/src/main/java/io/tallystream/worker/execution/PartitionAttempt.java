@@ -1,0 +1,69 @@
+package io.tallystream.worker.execution;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.engine.PartitionState;
+import io.tallystream.protocol.proto.AttemptProgress;
+import io.tallystream.protocol.proto.AttemptSpec;
+import io.tallystream.protocol.proto.SeedRequest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This worker's computation of one partition. Its fields belong to the main event loop. */
+final class PartitionAttempt {
+  /** A checkpoint that is stored once its batch is published with this attempt's output. */
+  record CheckpointImage(long batch, List<ByteSlice> chunks) {}
+
+  final AttemptSpec spec;
+  final int partition;
+
+  /** Outputs that the ledger has not confirmed, in batch order. */
+  final Deque<PendingOutput> outputs = new ArrayDeque<>();
+
+  /** Null while the checkpoint is loading; a task owns it while {@link #busy}. */
+  @Nullable PartitionState state;
+
+  boolean busy;
+  long appliedBatch;
+
+  /** The last batch that needs no commit from this attempt; -1 until its seed is confirmed. */
+  long committedBatch;
+
+  long inputBytes;
+
+  /** The chunks of the seed while it awaits confirmation, and when they are next sent. */
+  List<SeedRequest> seedChunks = List.of();
+
+  long seedDueMillis;
+
+  /** The holders of an ordered checkpoint; empty if none is ordered. */
+  List<String> checkpointHolders = List.of();
+
+  @Nullable CheckpointImage checkpointImage;
+
+  PartitionAttempt(AttemptSpec spec) {
+    this.spec = spec;
+    partition = spec.getPartition();
+    appliedBatch = spec.getCheckpoint().getBatch();
+    committedBatch = spec.getSeed() ? -1 : Math.max(appliedBatch, spec.getCommitAfterBatch());
+  }
+
+  boolean isSeeding() {
+    return committedBatch < 0;
+  }
+
+  AttemptProgress getProgress(boolean awaitingInput) {
+    return AttemptProgress.newBuilder()
+        .setAttempt(spec.getAttempt())
+        .setPartition(partition)
+        .setGeneration(spec.getGeneration())
+        .setAppliedBatch(appliedBatch)
+        .setCommittedBatch(committedBatch)
+        .setLoading(state == null || isSeeding())
+        .setAwaitingInput(awaitingInput)
+        .setInputBytes(inputBytes)
+        .setCheckpointing(!checkpointHolders.isEmpty())
+        .build();
+  }
+}

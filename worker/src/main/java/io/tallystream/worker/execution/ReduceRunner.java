@@ -1,0 +1,232 @@
+package io.tallystream.worker.execution;
+
+import io.tallystream.engine.PartitionState;
+import io.tallystream.protocol.proto.AttemptSpec;
+import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.SeedRequest;
+import io.tallystream.worker.execution.PartitionAttempt.CheckpointImage;
+import io.tallystream.worker.execution.ShuffleInbox.BatchInput;
+import io.tallystream.worker.storage.WorkerStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/**
+ * Runs the tasks that use a partition's state, one at a time for each attempt: load, seed, reduce
+ * and checkpoint.
+ */
+final class ReduceRunner {
+  /**
+   * Small partitions share a task, and so a thread wake-up and a commit message, up to this much
+   * input.
+   */
+  private static final long TASK_INPUT_BYTES = 512 << 10;
+
+  private static final int MAX_PENDING_OUTPUTS = 8;
+  private static final int MAX_CONCURRENT_SEEDS = 4;
+
+  /** Consecutive batches for one attempt. */
+  private record Work(PartitionAttempt attempt, PartitionState state, List<BatchInput> inputs) {}
+
+  private final ExecutorContext context;
+  private final AttemptSet attempts;
+  private final ShuffleInbox inbox;
+  private final Runnable onProgress;
+
+  /** {@code onProgress} runs after every task. */
+  ReduceRunner(
+      ExecutorContext context, AttemptSet attempts, ShuffleInbox inbox, Runnable onProgress) {
+    this.context = context;
+    this.attempts = attempts;
+    this.inbox = inbox;
+    this.onProgress = onProgress;
+  }
+
+  /** Starts the next task of every idle attempt that has one. */
+  void startTasks() {
+    long seedCount =
+        attempts.getAttempts().stream()
+            .filter(
+                attempt ->
+                    attempt.isSeeding()
+                        && attempt.state != null
+                        && (attempt.busy || !attempt.seedChunks.isEmpty()))
+            .count();
+    List<Work> group = new ArrayList<>();
+    long groupBytes = 0;
+    for (PartitionAttempt attempt : attempts.getAttempts()) {
+      PartitionState state = attempt.state;
+      if (attempt.busy) {
+        continue;
+      }
+      if (state == null) {
+        loadState(attempt);
+      } else if (attempt.isSeeding()) {
+        if (attempt.seedChunks.isEmpty() && seedCount++ < MAX_CONCURRENT_SEEDS) {
+          submitTask(
+              List.of(attempt),
+              () -> createSeed(attempt.spec, state),
+              chunks -> attempt.seedChunks = chunks);
+        }
+      } else if (!attempt.checkpointHolders.isEmpty() && attempt.checkpointImage == null) {
+        submitTask(
+            List.of(attempt),
+            () -> new CheckpointImage(state.getBatch(), state.writeCheckpoint()),
+            image -> attempt.checkpointImage = image);
+      } else {
+        List<BatchInput> inputs = takeInputs(attempt);
+        if (!inputs.isEmpty()) {
+          group.add(new Work(attempt, state, inputs));
+          groupBytes += inputs.stream().mapToLong(BatchInput::byteCount).sum();
+        }
+        if (groupBytes >= TASK_INPUT_BYTES) {
+          reduceGroup(group);
+          group = new ArrayList<>();
+          groupBytes = 0;
+        }
+      }
+    }
+    if (!group.isEmpty()) {
+      reduceGroup(group);
+    }
+  }
+
+  /**
+   * Stores the checkpoints whose batch is published and was confirmed to match this attempt's
+   * output, so that no stored checkpoint holds state that the ledger may still discard.
+   */
+  void storeCheckpoints(long publishedBatch) {
+    for (PartitionAttempt attempt : attempts.getAttempts()) {
+      CheckpointImage image = attempt.checkpointImage;
+      if (image != null && image.batch() <= Math.min(publishedBatch, attempt.committedBatch)) {
+        if (image.batch() > 0) {
+          CheckpointRef checkpoint =
+              CheckpointRef.newBuilder()
+                  .setPartition(attempt.partition)
+                  .setBatch(image.batch())
+                  .setImageId(context.environment().getRandom().nextLong())
+                  .build();
+          context.storage().storeCheckpoint(checkpoint, image.chunks(), attempt.checkpointHolders);
+          context
+              .getMetric(
+                  "checkpoints_taken_total", "Checkpoints that this worker sent to their holders.")
+              .increment();
+        }
+        attempt.checkpointImage = null;
+        attempt.checkpointHolders = List.of();
+      }
+    }
+  }
+
+  private void loadState(PartitionAttempt attempt) {
+    if (!attempt.spec.hasCheckpoint()) {
+      attempt.state = context.job().createState(attempt.partition);
+      context.environment().getEventLoop().execute(onProgress);
+      return;
+    }
+    WorkerStorage.Reader reader =
+        context.storage().createCheckpointReader(attempt.spec.getCheckpoint());
+    submitTask(
+        List.of(attempt),
+        () -> context.job().readCheckpoint(reader.readAll()),
+        state -> {
+          attempt.state = state;
+          context
+              .getMetric("checkpoints_loaded_total", "Attempts that started from a checkpoint.")
+              .increment();
+        });
+  }
+
+  private static List<SeedRequest> createSeed(AttemptSpec spec, PartitionState state) {
+    List<EncodedRows> chunks = state.exportRows();
+    List<SeedRequest> requests = new ArrayList<>();
+    for (EncodedRows rows : chunks) {
+      requests.add(
+          SeedRequest.newBuilder()
+              .setGeneration(spec.getGeneration())
+              .setAttempt(spec.getAttempt())
+              .setPartition(spec.getPartition())
+              .setBatch(state.getBatch())
+              .setOutputHash(state.getOutputHash())
+              .setChunkIndex(requests.size())
+              .setChunkCount(chunks.size())
+              .setRows(rows)
+              .build());
+    }
+    return requests;
+  }
+
+  private List<BatchInput> takeInputs(PartitionAttempt attempt) {
+    List<BatchInput> inputs = new ArrayList<>();
+    for (long batch = attempt.appliedBatch + 1;
+        batch <= attempt.committedBatch + MAX_PENDING_OUTPUTS;
+        batch++) {
+      BatchInput input = inbox.takeInput(attempt.partition, batch);
+      if (input == null) {
+        break;
+      }
+      inputs.add(input);
+      attempt.inputBytes +=
+          attempt.inputBytes == 0
+              ? input.byteCount()
+              : (input.byteCount() - attempt.inputBytes) / 8;
+    }
+    return inputs;
+  }
+
+  private void reduceGroup(List<Work> group) {
+    submitTask(
+        group.stream().map(Work::attempt).toList(),
+        () -> group.stream().map(ReduceRunner::applyInputs).toList(),
+        results -> {
+          for (int index = 0; index < group.size(); index++) {
+            Work work = group.get(index);
+            work.attempt().appliedBatch += work.inputs().size();
+            work.attempt().outputs.addAll(results.get(index));
+            context
+                .getMetric(
+                    "replayed_batches_total",
+                    "Partition batches recomputed from lineage without output.")
+                .add(work.inputs().size() - results.get(index).size());
+          }
+        });
+  }
+
+  private static List<PendingOutput> applyInputs(Work work) {
+    List<PendingOutput> outputs = new ArrayList<>();
+    for (BatchInput input : work.inputs()) {
+      long batch = input.header().getBatch();
+      if (batch <= work.attempt().spec.getCommitAfterBatch()) {
+        work.state().replayBatch(input.header(), input.sections());
+      } else {
+        outputs.add(
+            new PendingOutput(batch, work.state().applyBatch(input.header(), input.sections())));
+      }
+    }
+    return outputs;
+  }
+
+  /**
+   * Runs {@code task}, which owns the states of {@code owners}; if it throws, they are discarded.
+   */
+  private <T> void submitTask(
+      List<PartitionAttempt> owners, Callable<T> task, Consumer<T> onSuccess) {
+    owners.forEach(attempt -> attempt.busy = true);
+    context
+        .environment()
+        .getComputeExecutor()
+        .submitTask(
+            task,
+            result -> {
+              owners.forEach(attempt -> attempt.busy = false);
+              onSuccess.accept(result);
+              onProgress.run();
+            },
+            failure -> {
+              owners.forEach(attempt -> attempts.failAttempt(attempt, failure.toString()));
+              onProgress.run();
+            });
+  }
+}

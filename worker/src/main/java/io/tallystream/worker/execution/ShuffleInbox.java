@@ -1,0 +1,127 @@
+package io.tallystream.worker.execution;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.Slice;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Map output that awaits its reducer. A section depends only on its plan, range and partition, so
+ * any sender's copy is valid and a repeated one replaces the first.
+ */
+final class ShuffleInbox {
+  /** How long input that no attempt needs is kept, in case its assignment is still on the way. */
+  private static final long EXPIRY_MILLIS = 2_000;
+
+  /** The complete input of one partition for one batch. */
+  record BatchInput(BatchHeader header, List<ByteSlice> sections, long byteCount) {}
+
+  private static final class PartitionInput {
+    final List<ByteSlice> sections = new ArrayList<>();
+    final BitSet receivedRanges = new BitSet();
+    int receivedCount;
+    long byteCount;
+
+    void addSection(int rangeIndex, ByteSlice section) {
+      if (!receivedRanges.get(rangeIndex)) {
+        while (sections.size() <= rangeIndex) {
+          sections.add(ByteSlice.EMPTY);
+        }
+        sections.set(rangeIndex, section);
+        receivedRanges.set(rangeIndex);
+        receivedCount++;
+        byteCount += section.length();
+      }
+    }
+  }
+
+  private static final class Batch {
+    final Int2ObjectMap<PartitionInput> inputs = new Int2ObjectLinkedOpenHashMap<>();
+    @Nullable BatchHeader header;
+    long updateMillis;
+
+    PartitionInput getInput(int partition) {
+      return inputs.computeIfAbsent(partition, key -> new PartitionInput());
+    }
+  }
+
+  private final Map<Long, Batch> batches = new TreeMap<>();
+
+  void addHeader(BatchHeader header, long nowMillis) {
+    touchBatch(header.getBatch(), nowMillis).header = header;
+  }
+
+  /** Returns whether {@code slice} completed the input of a partition. */
+  boolean addSlice(Slice slice, long nowMillis) {
+    Batch batch = touchBatch(slice.getBatch(), nowMillis);
+    int rangeCount = batch.header == null ? Integer.MAX_VALUE : batch.header.getRangeCount();
+    boolean[] completed = {false};
+    Sections.decodeSections(
+        slice.getSections(),
+        (rangeIndex, partition, section) -> {
+          PartitionInput input = batch.getInput(partition);
+          input.addSection(rangeIndex, section);
+          completed[0] |= input.receivedCount == rangeCount;
+        });
+    return completed[0];
+  }
+
+  boolean isComplete(int partition, long batchNumber) {
+    Batch batch = batches.get(batchNumber);
+    return batch != null
+        && batch.header != null
+        && batch.getInput(partition).receivedCount == batch.header.getRangeCount();
+  }
+
+  /** Removes and returns the input if it is complete. */
+  @Nullable BatchInput takeInput(int partition, long batchNumber) {
+    Batch batch = batches.get(batchNumber);
+    if (batch == null || batch.header == null || !isComplete(partition, batchNumber)) {
+      return null;
+    }
+    PartitionInput input = batch.inputs.remove(partition);
+    return new BatchInput(batch.header, input.sections, input.byteCount);
+  }
+
+  BitSet getReceivedRanges(int partition, long batchNumber) {
+    Batch batch = batches.get(batchNumber);
+    return batch == null ? new BitSet() : (BitSet) batch.getInput(partition).receivedRanges.clone();
+  }
+
+  /**
+   * Drops expired input.
+   *
+   * @param appliedBatches by partition; {@link Long#MAX_VALUE} if it has no attempt here
+   */
+  void removeExpired(IntToLongFunction appliedBatches, long leastAppliedBatch, long nowMillis) {
+    batches
+        .entrySet()
+        .removeIf(
+            entry -> {
+              if (nowMillis - entry.getValue().updateMillis < EXPIRY_MILLIS) {
+                return false;
+              }
+              entry
+                  .getValue()
+                  .inputs
+                  .keySet()
+                  .removeIf(
+                      (int partition) -> appliedBatches.applyAsLong(partition) >= entry.getKey());
+              return entry.getKey() <= leastAppliedBatch;
+            });
+  }
+
+  private Batch touchBatch(long batchNumber, long nowMillis) {
+    Batch batch = batches.computeIfAbsent(batchNumber, key -> new Batch());
+    batch.updateMillis = nowMillis;
+    return batch;
+  }
+}
