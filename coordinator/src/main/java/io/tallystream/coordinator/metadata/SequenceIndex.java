@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The exact set of record ids that plans have accepted, as intervals per stream. */
@@ -22,7 +23,8 @@ final class SequenceIndex {
   /** Both ends are inclusive, because a sequence may be {@link Long#MAX_VALUE}. */
   private record Interval(long first, long last, long maxEventTime) {}
 
-  private final Map<StreamKey, TreeMap<Long, Interval>> intervalsByStream = new LinkedHashMap<>();
+  private final Map<StreamKey, NavigableMap<Long, Interval>> intervalsByStream =
+      new LinkedHashMap<>();
   private long intervalCount;
 
   long getIntervalCount() {
@@ -31,7 +33,7 @@ final class SequenceIndex {
 
   /** Adds run {@code runIndex} of {@code runs} and tells {@code visitor} which parts were new. */
   void insertRun(RunList runs, int runIndex, RunVisitor visitor) {
-    TreeMap<Long, Interval> intervals = getIntervals(runs, runIndex);
+    NavigableMap<Long, Interval> intervals = getIntervals(runs, runIndex);
     long first = runs.getFirstSequence(runIndex);
     long count = runs.getCount(runIndex);
     long last = first + count - 1;
@@ -108,7 +110,7 @@ final class SequenceIndex {
     }
   }
 
-  private TreeMap<Long, Interval> getIntervals(RunList runs, int runIndex) {
+  private NavigableMap<Long, Interval> getIntervals(RunList runs, int runIndex) {
     return intervalsByStream.computeIfAbsent(
         new StreamKey(runs.getSiteId(runIndex), runs.getStreamId(runIndex)),
         stream -> new TreeMap<>());
