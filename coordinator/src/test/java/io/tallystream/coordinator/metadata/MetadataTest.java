@@ -28,7 +28,9 @@ class MetadataTest {
     BatchPlan plan = metadata.getPlan(2);
     assertThat(plan.getManifest().getRecordCount()).isEqualTo(6);
     assertThat(plan.getManifest().getDuplicateCount()).isEqualTo(4);
-    assertThat(plan.getRanges(0).getExclusionsList()).containsExactly(Exclusion.newBuilder().setRecordCount(4).setConflictAfterMillis(100).build());
+    assertThat(plan.getRanges(0).getExclusionsList())
+        .containsExactly(
+            Exclusion.newBuilder().setRecordCount(4).setConflictAfterMillis(100).build());
   }
 
   @Test
@@ -45,12 +47,13 @@ class MetadataTest {
   @Test
   void releasesBlocksUpToTheOldestNamedCheckpointOnly() {
     for (int index = 0; index < 4; index++) {
-      metadata.applyEntry(createCut(index * 10, 10, 0));
+      metadata.applyEntry(createCut(index * 10L, 10, 0));
     }
     metadata.applyEntry(createRelease(3, 2));
     metadata.applyEntry(createRelease(4, 1));
 
-    assertThat(metadata.getReleasedBlocks().getBlocks(SEGMENT).listIntervals()).containsExactly(new Interval(0, 2));
+    assertThat(metadata.getReleasedBlocks().getBlocks(SEGMENT).listIntervals())
+        .containsExactly(new Interval(0, 2));
     assertThat(metadata.getReleasedCheckpointBatch(0)).isEqualTo(3);
     assertThat(metadata.hasPlan(1)).isFalse();
     assertThat(metadata.countRecords(2, 4)).isEqualTo(20);
@@ -75,11 +78,22 @@ class MetadataTest {
     RunList runs = new RunList();
     runs.addRun(1, 1, firstSequence, count, maxEventTime);
     long blockIndex = metadata.getPlannedBatch();
-    CutRange.Builder range = CutRange.newBuilder().setBlocks(new Interval(blockIndex, blockIndex + 1).toBlockInterval(SEGMENT)).addBlockRuns(runs.encodeRuns());
-    return Metadata.encodeEntry(MetadataEntry.newBuilder().setCut(BatchCut.newBuilder().setPreviousPlanHash(metadata.getLastHeader().getPlanHash()).addRanges(range)));
+    CutRange.Builder range =
+        CutRange.newBuilder()
+            .setBlocks(new Interval(blockIndex, blockIndex + 1).toBlockInterval(SEGMENT))
+            .addBlockRuns(runs.encodeRuns());
+    return Metadata.encodeEntry(
+        MetadataEntry.newBuilder()
+            .setCut(
+                BatchCut.newBuilder()
+                    .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
+                    .addRanges(range)));
   }
 
   private static ByteSlice createRelease(long firstBatch, long secondBatch) {
-    return Metadata.encodeEntry(MetadataEntry.newBuilder().setRelease(Release.newBuilder().addAllCheckpointBatches(List.of(firstBatch, secondBatch))));
+    return Metadata.encodeEntry(
+        MetadataEntry.newBuilder()
+            .setRelease(
+                Release.newBuilder().addAllCheckpointBatches(List.of(firstBatch, secondBatch))));
   }
 }
