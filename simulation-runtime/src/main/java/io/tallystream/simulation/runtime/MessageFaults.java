@@ -1,6 +1,7 @@
 package io.tallystream.simulation.runtime;
 
 import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -132,6 +133,16 @@ public final class MessageFaults {
     @Override
     public void addDisconnectListener(Consumer<String> listener) {
       delegate.addDisconnectListener(listener);
+    }
+
+    @Override
+    public void addPeer(NodeSpec node) {
+      delegate.addPeer(node);
+    }
+
+    @Override
+    public void removePeer(String peerName) {
+      delegate.removePeer(peerName);
     }
 
     void callHandler(Message message) {

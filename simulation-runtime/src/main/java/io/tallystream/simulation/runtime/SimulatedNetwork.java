@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The links between hosts. As with TCP, a blocked link delays a connection's messages until it is
- * unblocked, and only a closed connection loses any.
+ * unblocked or the delivery timeout closes the connection, and only a closed connection loses any.
  */
 public final class SimulatedNetwork {
   /** One direction between two hosts. */

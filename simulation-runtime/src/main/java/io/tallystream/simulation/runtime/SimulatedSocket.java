@@ -28,6 +28,7 @@ final class SimulatedSocket implements Connection {
   private @Nullable ConnectionHandler handler;
   private long outboundBytes;
   private long retransmissionMicros = MIN_RETRANSMISSION_MICROS;
+  private long undeliverableMicros;
   private boolean transmitting;
   private boolean awaitingRead;
   private boolean readEnabled = true;
@@ -161,11 +162,10 @@ final class SimulatedSocket implements Connection {
       return;
     }
     if (outboundLink.blockCount > 0 || !remoteHost.isPoweredOn()) {
-      simulator.scheduleAt(
-          simulator.getNowMicros() + retransmissionMicros, null, this::transmitPacket);
-      retransmissionMicros = Math.min(MAX_RETRANSMISSION_MICROS, 2 * retransmissionMicros);
+      scheduleRetransmission();
       return;
     }
+    undeliverableMicros = 0;
     retransmissionMicros = MIN_RETRANSMISSION_MICROS;
     if (receiver.closed) {
       // The remote kernel answers with a reset, which follows what the peer had already sent.
@@ -179,6 +179,24 @@ final class SimulatedSocket implements Connection {
       awaitingRead = true;
       receiver.process.getEventLoop().dispatchAction(() -> deliverPacket(receiver));
     }
+  }
+
+  /** Backs off as TCP does, and gives up without telling the peer after the delivery timeout. */
+  private void scheduleRetransmission() {
+    long remainingMicros = audience.getDeliveryTimeoutMillis() * 1000L - undeliverableMicros;
+    if (remainingMicros <= 0) {
+      simulator.countOccurrence("delivery_timeout");
+      outbound.clear();
+      outboundBytes = 0;
+      undeliverableMicros = 0;
+      transmitting = false;
+      markClosed();
+      return;
+    }
+    long delayMicros = Math.min(remainingMicros, retransmissionMicros);
+    undeliverableMicros += delayMicros;
+    retransmissionMicros = Math.min(MAX_RETRANSMISSION_MICROS, 2 * retransmissionMicros);
+    simulator.scheduleAt(simulator.getNowMicros() + delayMicros, null, this::transmitPacket);
   }
 
   /** Runs on the receiver's main event loop. */

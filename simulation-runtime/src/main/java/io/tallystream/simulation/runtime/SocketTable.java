@@ -13,8 +13,6 @@ import java.util.function.Function;
 
 /** One process's listeners and connections. */
 final class SocketTable implements Network {
-  private static final long CONNECT_TIMEOUT_MILLIS = 1_000;
-
   private final Simulator simulator;
   private final SimulatedProcess process;
   private final Map<Integer, Function<Connection, ConnectionHandler>> acceptorsByPort =
@@ -72,7 +70,7 @@ final class SocketTable implements Network {
       return;
     }
     if (!client.isReachable() || !target.isPoweredOn()) {
-      simulator.schedule(CONNECT_TIMEOUT_MILLIS, client::resetConnection);
+      simulator.schedule(audience.getConnectTimeoutMillis(), client::resetConnection);
       return;
     }
     Function<Connection, ConnectionHandler> acceptor =

@@ -35,11 +35,21 @@ class SimulatorTest {
     for (int length = 1; length <= 3; length++) {
       connection.sendMessage(ByteSlice.wrap(new byte[length]));
     }
-    simulator.runFor(5_000);
+    simulator.runFor(1_000);
     assertThat(serverEvents).isEmpty();
     simulator.getNetwork().healNetwork();
     simulator.runFor(5_000);
     assertThat(serverEvents).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void deliveryTimeoutClosesOnlySendingEnd() {
+    Connection connection = connectToServer();
+    simulator.getNetwork().blockLink(client, server);
+    connection.sendMessage(ByteSlice.EMPTY);
+    simulator.runFor(Audience.NODES.getDeliveryTimeoutMillis() + 100);
+    assertThat(clientEvents).containsExactly(CLOSED);
+    assertThat(serverEvents).isEmpty();
   }
 
   @Test

@@ -1,0 +1,77 @@
+package io.tallystream.simulation.workload;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.metering.UsageRecord;
+import java.util.List;
+
+/** One usage record that a site produced, and what has become of it. */
+public final class SentRecord {
+  /** A record's id. */
+  public record Id(long siteId, long streamId, long sequence) {}
+
+  /** The fields of {@link UsageRecord#SCHEMA}, in order and as stored. */
+  public record Usage(
+      long subscriberId, long eventTime, long ratingGroup, long uplinkBytes, long downlinkBytes) {
+    public List<Long> listValues() {
+      return List.of(subscriberId, eventTime, ratingGroup, uplinkBytes, downlinkBytes);
+    }
+  }
+
+  private final Id id;
+  private final Usage usage;
+  private boolean sent;
+  private boolean acknowledged;
+  private long batch;
+
+  SentRecord(Id id, Usage usage) {
+    this.id = id;
+    this.usage = usage;
+  }
+
+  public Id getId() {
+    return id;
+  }
+
+  public Usage getUsage() {
+    return usage;
+  }
+
+  /** Returns whether the record has been handed to a client; a site may hold it back. */
+  public boolean isSent() {
+    return sent;
+  }
+
+  public boolean isAcknowledged() {
+    return acknowledged;
+  }
+
+  /** Returns the first batch that holds the record or rejects it as a conflict, or 0. */
+  public long getBatch() {
+    return batch;
+  }
+
+  public void setBatch(long newBatch) {
+    batch = newBatch;
+  }
+
+  @Override
+  public String toString() {
+    return id + " " + usage;
+  }
+
+  void markSent() {
+    sent = true;
+  }
+
+  void markAcknowledged() {
+    acknowledged = true;
+  }
+
+  void appendTo(Columns columns) {
+    int rowIndex = columns.addRows(1);
+    List<Long> values = usage.listValues();
+    for (int fieldIndex = 0; fieldIndex < values.size(); fieldIndex++) {
+      columns.setLong(fieldIndex, rowIndex, values.get(fieldIndex));
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.tallystream.simulation.workload;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.client.ClientOptions;
+import io.tallystream.client.Frame;
+import io.tallystream.client.FrameListener;
+import io.tallystream.client.SendException;
+import io.tallystream.client.SiteClient;
+import io.tallystream.metering.UsageRecord;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import io.tallystream.simulation.runtime.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * A cell site with two production clients, so that a resend can take another receiver. Its records
+ * survive its process, as a spool would, and are resent in differently cut frames after a restart.
+ */
+final class SimulatedSite {
+  /** The records of one stream, in sequence order. */
+  private record Stream(long streamId, long firstSequence, List<SentRecord> records) {}
+
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final RecordHistory history;
+  private final SimulatedHost host;
+  private final long siteId;
+  private final List<SiteClient> clients = new ArrayList<>();
+  private final List<Stream> streams = new ArrayList<>();
+  private final List<Stream> reusableStreams = new ArrayList<>();
+  private Stream currentStream;
+
+  SimulatedSite(Simulator simulator, RecordHistory history, ClientOptions options, int siteIndex) {
+    this.simulator = simulator;
+    this.random = simulator.getRandom();
+    this.history = history;
+    this.host = simulator.createHost("site-" + siteIndex);
+    this.siteId = random.nextBoolean() ? siteIndex : Long.MAX_VALUE - siteIndex;
+    this.currentStream = createStream();
+    host.startProcess(
+        environment -> {
+          clients.clear();
+          clients.add(new SiteClient(environment, options, siteIndex));
+          clients.add(new SiteClient(environment, options, siteIndex + 1L));
+          environment.getEventLoop().execute(this::resendUnacknowledged);
+        });
+  }
+
+  SimulatedHost getHost() {
+    return host;
+  }
+
+  int getPendingFrameCount() {
+    return clients.stream().mapToInt(SiteClient::getPendingFrameCount).sum();
+  }
+
+  /** Appends records to the current stream and sends them as one frame after the delay. */
+  void produceFrame(List<SentRecord.Usage> usages, long delayMillis) {
+    List<SentRecord> frameRecords = appendRecords(currentStream, usages);
+    if (delayMillis == 0) {
+      sendFrame(0, frameRecords);
+    } else {
+      simulator.schedule(delayMillis, () -> sendFrame(random.nextInt(2), frameRecords));
+    }
+  }
+
+  /** Sends an arbitrary range again, usually a recent one. It may include held-back records. */
+  void resendRange(int maxRecordCount) {
+    List<SentRecord> records =
+        (simulator.drawChance(0.8) ? currentStream : streams.get(random.nextInt(streams.size())))
+            .records;
+    if (!records.isEmpty()) {
+      simulator.countOccurrence("site_resend");
+      int start = records.size() - (int) simulator.drawLogUniform(1, records.size());
+      int end = Math.min(records.size(), start + random.nextInt(1, maxRecordCount + 1));
+      sendFrame(random.nextInt(2), List.copyOf(records.subList(start, end)));
+    }
+  }
+
+  void startNewStream() {
+    reusableStreams.add(currentStream);
+    currentStream = createStream();
+  }
+
+  /**
+   * Restarts the sequence of an ended stream with new records. Only a stream that is wholly in
+   * batches qualifies: otherwise either of two records with one id could rightly be the first.
+   */
+  void reuseIds(List<SentRecord.Usage> usages) {
+    for (Stream ended : reusableStreams) {
+      if (ended.records.size() >= usages.size()
+          && ended.records.stream().allMatch(record -> record.getBatch() > 0)) {
+        simulator.countOccurrence("site_id_reuse");
+        reusableStreams.remove(ended);
+        Stream restarted = new Stream(ended.streamId, ended.firstSequence, new ArrayList<>());
+        streams.add(restarted);
+        sendFrame(0, appendRecords(restarted, usages));
+        return;
+      }
+    }
+  }
+
+  private Stream createStream() {
+    long firstSequence =
+        switch (random.nextInt(3)) {
+          case 0 -> 0;
+          case 1 -> random.nextLong(1L << 40);
+          default -> Long.MAX_VALUE - 1_000_000;
+        };
+    Stream stream = new Stream(random.nextLong(Long.MAX_VALUE), firstSequence, new ArrayList<>());
+    streams.add(stream);
+    return stream;
+  }
+
+  private List<SentRecord> appendRecords(Stream stream, List<SentRecord.Usage> usages) {
+    List<SentRecord> added = new ArrayList<>();
+    for (SentRecord.Usage usage : usages) {
+      long sequence = stream.firstSequence + stream.records.size() + added.size();
+      added.add(history.addRecord(new SentRecord.Id(siteId, stream.streamId, sequence), usage));
+    }
+    stream.records.addAll(added);
+    return added;
+  }
+
+  private void resendUnacknowledged() {
+    for (Stream stream : streams) {
+      List<SentRecord> frameRecords = new ArrayList<>();
+      for (SentRecord record : stream.records) {
+        if (!record.isAcknowledged()) {
+          frameRecords.add(record);
+        }
+        if (record.isAcknowledged() || simulator.drawChance(0.05)) {
+          sendFrame(0, frameRecords);
+          frameRecords = new ArrayList<>();
+        }
+      }
+      sendFrame(0, frameRecords);
+    }
+  }
+
+  private void sendFrame(int clientIndex, List<SentRecord> records) {
+    if (records.isEmpty() || !host.isRunning()) {
+      return;
+    }
+    Columns columns = new Columns(UsageRecord.SCHEMA, records.size());
+    for (SentRecord record : records) {
+      record.appendTo(columns);
+      record.markSent();
+    }
+    SentRecord.Id id = records.get(0).getId();
+    Frame frame = Frame.encodeFrames(siteId, id.streamId(), id.sequence(), columns).get(0);
+    SiteClient client = clients.get(clientIndex);
+    FrameListener listener =
+        new FrameListener() {
+          @Override
+          public void handleAcknowledgement() {
+            history.acknowledgeRecords(records);
+          }
+
+          @Override
+          public void handleFailure(SendException failure) {
+            throw new AssertionError("The valid frame from " + id + " failed", failure);
+          }
+        };
+    host.getEnvironment().getEventLoop().execute(() -> client.sendFrame(frame, listener));
+  }
+}

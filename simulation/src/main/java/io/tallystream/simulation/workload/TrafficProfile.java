@@ -1,0 +1,41 @@
+package io.tallystream.simulation.workload;
+
+import io.tallystream.simulation.runtime.Simulator;
+import java.util.random.RandomGenerator;
+
+/**
+ * The kind of traffic of one run. Probabilities apply per frame, except {@code poisonProbability},
+ * which applies per record.
+ *
+ * @param delayProbability that a frame is held back, so that later ones overtake it
+ * @param restartProbability that a site starts a new stream; it may then reuse the old one's ids
+ * @param overflowing whether one subscriber gets enough volume to overflow its total
+ */
+public record TrafficProfile(
+    int siteCount,
+    int subscriberCount,
+    int maxFrameRecords,
+    long frameIntervalMillis,
+    double resendProbability,
+    double delayProbability,
+    double restartProbability,
+    double poisonProbability,
+    boolean overflowing) {
+  public static TrafficProfile drawProfile(Simulator simulator, long batchIntervalMillis) {
+    RandomGenerator random = simulator.getRandom();
+    return new TrafficProfile(
+        random.nextInt(1, 5),
+        (int) simulator.drawLogUniform(1, 60),
+        (int) simulator.drawLogUniform(1, 24),
+        random.nextLong(batchIntervalMillis / 3, batchIntervalMillis + 1),
+        drawProbability(random, 0.4),
+        drawProbability(random, 0.2),
+        drawProbability(random, 0.05),
+        drawProbability(random, 0.05),
+        simulator.drawChance(0.03));
+  }
+
+  private static double drawProbability(RandomGenerator random, double maximum) {
+    return random.nextInt(4) == 0 ? 0 : random.nextDouble(maximum);
+  }
+}

@@ -1,0 +1,134 @@
+package io.tallystream.simulation.workload;
+
+import io.tallystream.api.data.Digits;
+import io.tallystream.client.ClientOptions;
+import io.tallystream.metering.UsageRecord;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import io.tallystream.simulation.runtime.Simulator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Drives the sites: skewed usage, resends, late frames, poison records, overflow and id reuse. */
+public final class Workload {
+  /** A site stops producing at this backlog, which bounds the cost of a long outage. */
+  private static final int MAX_PENDING_FRAME_COUNT = 40;
+
+  /** It takes 2^13 records of the greatest billable volume to overflow a total. */
+  private static final int OVERFLOW_FRAME_COUNT = 4;
+
+  private static final int OVERFLOW_FRAME_RECORDS = 2_060;
+
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final TrafficProfile profile;
+  private final RecordHistory history = new RecordHistory();
+  private final List<SimulatedSite> sites = new ArrayList<>();
+  private int remainingOverflowFrameCount;
+  private boolean producing = true;
+
+  public Workload(Simulator simulator, TrafficProfile profile, List<Endpoint> receivers) {
+    this.simulator = simulator;
+    this.random = simulator.getRandom();
+    this.profile = profile;
+    this.remainingOverflowFrameCount = profile.overflowing() ? OVERFLOW_FRAME_COUNT : 0;
+    ClientOptions options =
+        ClientOptions.forReceivers(receivers)
+            .withSchema(UsageRecord.SCHEMA)
+            .withRebalanceIntervalMillis(simulator.drawLogUniform(1_000, 20_000));
+    for (int siteIndex = 0; siteIndex < profile.siteCount(); siteIndex++) {
+      SimulatedSite site = new SimulatedSite(simulator, history, options, siteIndex);
+      sites.add(site);
+      scheduleNextFrame(site);
+    }
+  }
+
+  public RecordHistory getHistory() {
+    return history;
+  }
+
+  public List<SimulatedHost> listHosts() {
+    return sites.stream().map(SimulatedSite::getHost).toList();
+  }
+
+  /** Starts or stops the production of new frames. Pending ones are still resent. */
+  public void setProducing(boolean newProducing) {
+    producing = newProducing;
+  }
+
+  /** Sends one record for every subscriber, which exposes wrong state that a worker still holds. */
+  public void sendRecordPerSubscriber() {
+    List<SentRecord.Usage> usages = new ArrayList<>();
+    for (int rank = 0; rank < profile.subscriberCount(); rank++) {
+      usages.add(new SentRecord.Usage(getSubscriberId(rank), getNowEventTime(), 0, 1, 1));
+    }
+    sites.get(0).produceFrame(usages, 0);
+  }
+
+  private void scheduleNextFrame(SimulatedSite site) {
+    long intervalMillis = profile.frameIntervalMillis();
+    simulator.schedule(
+        random.nextLong(intervalMillis / 2, intervalMillis * 3 / 2) + 1,
+        () -> {
+          if (producing
+              && site.getHost().isRunning()
+              && site.getPendingFrameCount() < MAX_PENDING_FRAME_COUNT) {
+            produceTraffic(site);
+          }
+          scheduleNextFrame(site);
+        });
+  }
+
+  private void produceTraffic(SimulatedSite site) {
+    boolean delayed = simulator.drawChance(profile.delayProbability());
+    site.produceFrame(drawFrame(true), delayed ? simulator.drawLogUniform(10, 5_000) : 0);
+    if (simulator.drawChance(profile.resendProbability())) {
+      site.resendRange(3 * profile.maxFrameRecords());
+    }
+    if (simulator.drawChance(profile.restartProbability())) {
+      site.reuseIds(drawFrame(false));
+      site.startNewStream();
+    }
+    if (remainingOverflowFrameCount > 0 && simulator.drawChance(0.2)) {
+      remainingOverflowFrameCount--;
+      SentRecord.Usage usage =
+          new SentRecord.Usage(
+              getSubscriberId(0), getNowEventTime(), 0, 7, UsageRecord.MAX_VOLUME_BYTES);
+      site.produceFrame(Collections.nCopies(OVERFLOW_FRAME_RECORDS, usage), 0);
+    }
+  }
+
+  private List<SentRecord.Usage> drawFrame(boolean allowLateEvents) {
+    List<SentRecord.Usage> usages = new ArrayList<>();
+    for (int count = random.nextInt(profile.maxFrameRecords()); count >= 0; count--) {
+      int rank = (int) simulator.drawLogUniform(1, profile.subscriberCount()) - 1;
+      boolean late = allowLateEvents && simulator.drawChance(0.2);
+      long ageMillis = late ? simulator.drawLogUniform(1, 100_000) : 0;
+      usages.add(
+          new SentRecord.Usage(
+              getSubscriberId(rank),
+              getNowEventTime() - ageMillis,
+              simulator.drawChance(0.8) ? 0 : random.nextInt(3),
+              drawVolume(),
+              drawVolume()));
+    }
+    return usages;
+  }
+
+  private long drawVolume() {
+    return simulator.drawChance(profile.poisonProbability())
+        ? simulator.drawLogUniform(UsageRecord.MAX_VOLUME_BYTES + 1, Long.MAX_VALUE / 4)
+        : simulator.drawLogUniform(1, 1L << 33) - 1;
+  }
+
+  private long getNowEventTime() {
+    return SimulatedHost.START_WALL_CLOCK_MILLIS + simulator.getNowMillis();
+  }
+
+  /** Pairs of subscribers differ only in a leading zero. */
+  private static long getSubscriberId(int rank) {
+    return Digits.encodeDigits("0".repeat(rank % 2) + (26_201_000_000L + rank / 2 * 7_919L));
+  }
+}
