@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tallystream</groupId>
+      <artifactId>tallystream-simulation-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallystream</groupId>
       <artifactId>tallystream-worker</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -126,8 +126,8 @@ final class SimulatedSocket implements Connection {
       process.getNetwork().getSockets().remove(this);
       process.getEventLoop().execute(() -> Objects.requireNonNull(handler).handleClose());
       if (peer != null && peer.awaitingRead) {
-        peer.awaitingRead = false;
-        peer.transmitting = false;
+        // This end's kernel has acknowledged the unread packets, so the peer does not resend them.
+        peer.discardOutbound();
       }
       setReadEnabled(true);
     }
@@ -138,6 +138,14 @@ final class SimulatedSocket implements Connection {
     simulator.addToTraceHash(checksum);
     outbound.add(new Packet(simulator.getActionMicros() + drawLatencyMicros(), message, checksum));
     startTransmission();
+  }
+
+  private void discardOutbound() {
+    outbound.clear();
+    outboundBytes = 0;
+    undeliverableMicros = 0;
+    awaitingRead = false;
+    transmitting = false;
   }
 
   private void dropLastPacket() {
@@ -169,9 +177,7 @@ final class SimulatedSocket implements Connection {
     retransmissionMicros = MIN_RETRANSMISSION_MICROS;
     if (receiver.closed) {
       // The remote kernel answers with a reset, which follows what the peer had already sent.
-      outbound.clear();
-      outboundBytes = 0;
-      transmitting = false;
+      discardOutbound();
       if (!closed) {
         receiver.addPacket(null);
       }
@@ -186,10 +192,7 @@ final class SimulatedSocket implements Connection {
     long remainingMicros = audience.getDeliveryTimeoutMillis() * 1000L - undeliverableMicros;
     if (remainingMicros <= 0) {
       simulator.countOccurrence("delivery_timeout");
-      outbound.clear();
-      outboundBytes = 0;
-      undeliverableMicros = 0;
-      transmitting = false;
+      discardOutbound();
       markClosed();
       return;
     }
