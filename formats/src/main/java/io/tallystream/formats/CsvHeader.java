@@ -69,7 +69,7 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
   private static List<CsvRecord> readLeadingRows(byte[] prefix, char delimiter) {
     List<CsvRecord> rows = new ArrayList<>();
     try {
-      createParserBuilder(delimiter).ofCsvRecord(new ByteArrayInputStream(prefix)).stream()
+      createParserBuilder(delimiter).allowExtraCharsAfterClosingQuote(true).ofCsvRecord(new ByteArrayInputStream(prefix)).stream()
           .limit(MAX_SEARCH_ROWS)
           .forEach(rows::add);
     } catch (CsvParseException otherDelimiterOrTruncatedPrefix) {

@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import de.siegmar.fastcsv.reader.CsvReader;
 import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
 import static io.tallystream.formats.FieldNames.createLineError;
 
@@ -39,10 +40,11 @@ final class CsvRowReader implements RowReader {
             .filter(field -> Arrays.stream(header.fieldIndexes()).noneMatch(each -> each == field))
             .toArray();
     row = new RowBuffer(header.fieldIndexes().length);
-    rows =
-        CsvHeader.createParserBuilder(header.delimiter())
-            .build(row, new SequenceInputStream(new ByteArrayInputStream(prefix), input))
-            .iterator();
+    CsvReader<RowBuffer> parser = CsvHeader.createParserBuilder(header.delimiter())
+            .build(row, new SequenceInputStream(new ByteArrayInputStream(prefix), input));
+ // A title need not be valid CSV.
+ parser.skipLines((int) header.lineNumber() - 1);
+ rows = parser.iterator();
   }
 
   @Override
