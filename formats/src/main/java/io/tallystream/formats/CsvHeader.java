@@ -11,7 +11,6 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import java.io.ByteArrayInputStream;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -26,6 +25,9 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
 
   private static final char[] DELIMITERS = {',', ';', '\t', '|'};
   private static final int MAX_SEARCH_ROWS = 100;
+
+  /** The search ignores quoting, because a title need not be valid CSV. */
+  private static final char NO_QUOTE = '\uffff';
 
   static CsvReader.CsvReaderBuilder createParserBuilder(char delimiter) {
     return CsvReader.builder()
@@ -48,7 +50,7 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
       for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
         long matchCount =
             rows.get(rowIndex).getFields().stream()
-                .filter(name -> names.findFieldIndex(name) != UNKNOWN_FIELD)
+                .filter(name -> names.findFieldIndex(name.replace("\"", "")) != UNKNOWN_FIELD)
                 .count();
         if (matchCount > bestMatchCount) {
           bestMatchCount = matchCount;
@@ -63,24 +65,35 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
           "no header row; expected the field names "
               + String.join(", ", schema.fields().stream().map(Field::name).toList()));
     }
-    return parseHeader(rowsThroughHeader, bestDelimiter, schema, names);
+    long lineNumber = rowsThroughHeader.get(rowsThroughHeader.size() - 1).getStartingLineNumber();
+    CsvHeader header =
+        parseHeader(readRow(prefix, bestDelimiter, lineNumber), bestDelimiter, schema);
+    checkTitleRows(rowsThroughHeader.subList(0, rowsThroughHeader.size() - 1), lineNumber, schema);
+    return header;
+  }
+
+  private static CsvRecord readRow(byte[] prefix, char delimiter, long lineNumber) {
+    try {
+      CsvReader<CsvRecord> parser =
+          createParserBuilder(delimiter).ofCsvRecord(new ByteArrayInputStream(prefix));
+      parser.skipLines((int) lineNumber - 1);
+      return parser.iterator().next();
+    } catch (CsvParseException invalid) {
+      throw createLineError(lineNumber, "invalid CSV: the header has a misplaced quote");
+    }
   }
 
   private static List<CsvRecord> readLeadingRows(byte[] prefix, char delimiter) {
-    List<CsvRecord> rows = new ArrayList<>();
-    try {
-      createParserBuilder(delimiter).allowExtraCharsAfterClosingQuote(true).ofCsvRecord(new ByteArrayInputStream(prefix)).stream()
-          .limit(MAX_SEARCH_ROWS)
-          .forEach(rows::add);
-    } catch (CsvParseException otherDelimiterOrTruncatedPrefix) {
-      // A real syntax error is reported when the row is read with the header's delimiter.
-    }
-    return rows;
+    return createParserBuilder(delimiter)
+        .quoteCharacter(NO_QUOTE)
+        .ofCsvRecord(new ByteArrayInputStream(prefix))
+        .stream()
+        .limit(MAX_SEARCH_ROWS)
+        .toList();
   }
 
-  private static CsvHeader parseHeader(
-      List<CsvRecord> rows, char delimiter, Schema schema, FieldNames names) {
-    CsvRecord header = rows.get(rows.size() - 1);
+  private static CsvHeader parseHeader(CsvRecord header, char delimiter, Schema schema) {
+    FieldNames names = new FieldNames(schema);
     int[] fieldIndexes = header.getFields().stream().mapToInt(names::findFieldIndex).toArray();
     boolean[] presentFields = new boolean[schema.getFieldCount()];
     String unknownName = null;
@@ -102,19 +115,23 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
     } catch (MalformedDataException invalid) {
       throw createLineError(header.getStartingLineNumber(), invalid.getMessage());
     }
+    return new CsvHeader(delimiter, header.getStartingLineNumber(), fieldIndexes, namedColumnCount);
+  }
+
+  /** Refuses a row with enough values to be a record, which would otherwise be skipped. */
+  private static void checkTitleRows(List<CsvRecord> rows, long headerLineNumber, Schema schema) {
     long requiredCount = schema.fields().stream().filter(field -> !field.optional()).count();
-    for (CsvRecord row : rows.subList(0, rows.size() - 1)) {
+    for (CsvRecord row : rows) {
       if (countValues(row) >= Math.max(2, requiredCount)) {
         throw createLineError(
             row.getStartingLineNumber(),
             "a row of %d values precedes the header on line %d; only a title may"
-                .formatted(countValues(row), header.getStartingLineNumber()));
+                .formatted(countValues(row), headerLineNumber));
       }
     }
-    return new CsvHeader(delimiter, header.getStartingLineNumber(), fieldIndexes, namedColumnCount);
   }
 
   private static long countValues(CsvRecord row) {
-    return row.getFields().stream().filter(value -> !value.isBlank()).count();
+    return row.getFields().stream().filter(value -> !value.replace("\"", "").isBlank()).count();
   }
 }
