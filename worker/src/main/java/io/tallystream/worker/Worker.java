@@ -5,6 +5,7 @@ import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.http.HttpRoutes;
+import io.tallystream.worker.execution.Executor;
 import io.tallystream.worker.ingest.HttpIngest;
 import io.tallystream.worker.ingest.Receiver;
 import io.tallystream.worker.ingest.SiteServer;
@@ -34,6 +35,7 @@ public final class Worker {
     StorageService storage = StorageService.start(context);
     Receiver receiver = new Receiver(context, storage.getBlockLog());
     SiteServer.start(context, receiver, job.getInputSchema());
+    Executor.start(environment, cluster, messenger, job, storage);
     return new Worker(storage, new TextIngest(context, receiver, job.getInputSchema()));
   }
 
