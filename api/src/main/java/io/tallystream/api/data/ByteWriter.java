@@ -28,6 +28,11 @@ public final class ByteWriter {
     length = 0;
   }
 
+  /** Keeps the first {@code count} bytes. */
+  public void truncate(int count) {
+    length = Math.min(length, count);
+  }
+
   public void writeByte(int value) {
     ensureSpace(1)[length++] = (byte) value;
   }

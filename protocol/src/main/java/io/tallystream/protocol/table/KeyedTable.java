@@ -46,6 +46,10 @@ public final class KeyedTable {
     return schema;
   }
 
+  public int getKeyFieldCount() {
+    return keyFieldCount;
+  }
+
   public RowStore getRows() {
     return rows;
   }
@@ -85,8 +89,13 @@ public final class KeyedTable {
     rows.compactStrings();
   }
 
-  /** Sizes the index for {@code rowCount} rows, so that loading them does not rebuild it. */
+  /** Allocates space for {@code rowCount} rows, so that loading them copies nothing. */
   public void reserveRows(int rowCount) {
+    reserveSlots(rowCount);
+    rows.reserveRows(rowCount);
+  }
+
+  private void reserveSlots(int rowCount) {
     int slotCount = slots.length;
     while (rowCount > slotCount / 4 * 3) {
       if (slotCount == MAX_SLOT_COUNT) {
@@ -206,7 +215,7 @@ public final class KeyedTable {
   }
 
   private int addRow(long hash, Columns keys, int keyRow) {
-    reserveRows(getRowCount() + 1);
+    reserveSlots(getRowCount() + 1);
     int rowIndex = rows.addRow();
     rows.copyFields(rowIndex, keys, keyRow, 0, keyFieldCount);
     insertEntry(hash, rowIndex);

@@ -82,6 +82,23 @@ public final class RowStore {
     }
   }
 
+  /** Sets the fields from {@code firstField} on, which are not part of the key, to 0 or empty. */
+  public void clearFields(int rowIndex, int firstField) {
+    for (int fieldIndex = firstField; fieldIndex < fieldCount; fieldIndex++) {
+      deadStringBytes += stringFields[fieldIndex] ? (int) getLong(fieldIndex, rowIndex) : 0;
+      setLong(fieldIndex, rowIndex, 0);
+    }
+  }
+
+  /** Returns the size of a row's cells and strings. */
+  public int getRowBytes(int rowIndex) {
+    int byteCount = fieldCount * Long.BYTES;
+    for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
+      byteCount += stringFields[fieldIndex] ? (int) getLong(fieldIndex, rowIndex) : 0;
+    }
+    return byteCount;
+  }
+
   /** Appends the rows at {@code rowIndexes[0..count)} to a table of the leading fields. */
   public void gatherRows(int[] rowIndexes, int count, Columns target) {
     int firstRow = target.addRows(count);
@@ -181,9 +198,7 @@ public final class RowStore {
 
   /** Removes a row by moving the last row to its index. */
   void removeRow(int rowIndex) {
-    for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
-      deadStringBytes += stringFields[fieldIndex] ? (int) getLong(fieldIndex, rowIndex) : 0;
-    }
+    clearFields(rowIndex, 0);
     int lastRow = --rowCount;
     int lastOffset = getOffset(lastRow);
     System.arraycopy(
@@ -210,7 +225,7 @@ public final class RowStore {
     return true;
   }
 
-  private void reserveRows(int requiredCount) {
+  void reserveRows(int requiredCount) {
     while (capacity < requiredCount) {
       int pageIndex = capacity >>> PAGE_SHIFT;
       if (pageIndex == pages.length) {

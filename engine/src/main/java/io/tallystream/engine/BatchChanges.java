@@ -1,0 +1,227 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.job.BatchContext;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.Window;
+import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.protocol.table.RowStore;
+import java.util.Arrays;
+
+/** Tracks the rows that a batch touches, collects its output, and evicts the keys that are done. */
+final class BatchChanges {
+  /** A sweep visits this many rows per batch at least, and covers any table in 16 batches. */
+  private static final int MIN_SWEEP_ROWS = 4096;
+
+  private static final int MAX_SWEEP_BATCHES = 16;
+
+  /** How often per time to live a sweep starts. Expiry is exact; a sweep only frees memory. */
+  private static final int SWEEPS_PER_TIME_TO_LIVE = 4;
+
+  private final Program program;
+  private final Pipeline pipeline;
+  private final StateLayout layout;
+  private final RowSet touchedRows = new RowSet();
+  private final RowSet evictedRows = new RowSet();
+  private final RowSet reportedResets = new RowSet();
+  private final Columns changedOutput;
+  private final Columns finalOutput;
+  private final StateRow stateRow;
+
+  /** The output rows that expiry or {@code clearState} overwrote in this batch. */
+  private final Columns resetOutput;
+
+  private int[] resetRows = new int[0];
+  private int[] selection = new int[0];
+
+  BatchChanges(Program program) {
+    this.program = program;
+    pipeline = program.pipeline;
+    layout = program.layout;
+    changedOutput = new Columns(layout.outputSchema, 0);
+    finalOutput = new Columns(layout.outputSchema, 0);
+    resetOutput = new Columns(layout.outputSchema, 0);
+    stateRow =
+        new StateRow(layout, new KeyedTable(layout.tableSchema, layout.keyFieldCount).getRows());
+  }
+
+  RowSet getTouchedRows() {
+    return touchedRows;
+  }
+
+  Columns getChangedOutput() {
+    return changedOutput;
+  }
+
+  Columns getFinalOutput() {
+    return finalOutput;
+  }
+
+  int getResetCount() {
+    return resetOutput.getRowCount();
+  }
+
+  void truncateResets(int count) {
+    resetOutput.truncateRows(count);
+  }
+
+  /** Saves the output of a row that is about to be reset. */
+  void recordReset(RowStore rows, int rowIndex) {
+    if (layout.hasOutput(rows, rowIndex)) {
+      resetRows = RowBatch.ensureLength(resetRows, getResetCount() + 1);
+      resetRows[getResetCount()] = rowIndex;
+      rows.exportRows(rowIndex, 1, resetOutput);
+    }
+  }
+
+  /**
+   * Fills the outputs and evicts rows.
+   *
+   * @param firstNewRow the table's row count before the batch
+   */
+  void finishBatch(StateTables state, int firstNewRow, BatchContext context) {
+    KeyedTable table = state.table;
+    RowStore rows = table.getRows();
+    changedOutput.clear();
+    finalOutput.clear();
+    stateRow.setRows(rows);
+    stateRow.setBatchContext(context);
+    collectChangedRows(rows);
+    collectResetRows(rows);
+    // A new row is untouched if every record for it was rejected.
+    for (int rowIndex = firstNewRow; rowIndex < rows.getRowCount(); rowIndex++) {
+      if (!touchedRows.containsRow(rowIndex)) {
+        markEvicted(rows, rowIndex);
+      }
+    }
+    if (layout.hasStatus || pipeline.finalPredicate().isPresent()) {
+      for (int index = 0; index < touchedRows.getSize(); index++) {
+        evictIfFinal(rows, touchedRows.getMembers()[index], context);
+      }
+    }
+    removeEvictedRows(table);
+    sweepRows(state, context);
+    rows.compactStrings();
+    touchedRows.clear();
+  }
+
+  private void collectChangedRows(RowStore rows) {
+    if (!layout.hasStatus) {
+      rows.gatherRows(touchedRows.getMembers(), touchedRows.getSize(), changedOutput);
+      return;
+    }
+    selection = RowBatch.ensureLength(selection, touchedRows.getSize());
+    int count = 0;
+    for (int index = 0; index < touchedRows.getSize(); index++) {
+      int rowIndex = touchedRows.getMembers()[index];
+      long status = rows.getLong(layout.statusField, rowIndex);
+      if ((status & StateLayout.OUTPUT_CHANGED) != 0) {
+        rows.setLong(layout.statusField, rowIndex, status & ~StateLayout.OUTPUT_CHANGED);
+        selection[count++] = rowIndex;
+      }
+    }
+    rows.gatherRows(selection, count, changedOutput);
+  }
+
+  /** Reports each key's last overwritten output as final, unless the key has a newer output. */
+  private void collectResetRows(RowStore rows) {
+    if (getResetCount() == 0) {
+      return;
+    }
+    reportedResets.reserveRows(rows.getRowCount(), getResetCount());
+    for (int index = getResetCount() - 1; index >= 0; index--) {
+      int rowIndex = resetRows[index];
+      if (!layout.hasOutput(rows, rowIndex) && !reportedResets.containsRow(rowIndex)) {
+        reportedResets.addRow(rowIndex);
+        finalOutput.appendRow(resetOutput, index);
+      }
+    }
+    reportedResets.clear();
+    resetOutput.clear();
+  }
+
+  /** Continues a pass over the table from its last row down, or starts one if a trigger changed. */
+  private void sweepRows(StateTables state, BatchContext context) {
+    RowStore rows = state.table.getRows();
+    long trigger = computeSweepTrigger(context);
+    if (state.sweepRemainingRows == 0 && trigger != state.sweepTrigger) {
+      state.sweepTrigger = trigger;
+      state.sweepRemainingRows = rows.getRowCount();
+    }
+    int end = Math.min(state.sweepRemainingRows, rows.getRowCount());
+    int budget =
+        Math.max(MIN_SWEEP_ROWS, rows.getRowCount() / MAX_SWEEP_BATCHES + touchedRows.getSize());
+    state.sweepRemainingRows = Math.max(0, end - budget);
+    for (int rowIndex = state.sweepRemainingRows; rowIndex < end; rowIndex++) {
+      evictIfFinal(rows, rowIndex, context);
+    }
+    removeEvictedRows(state.table);
+  }
+
+  /** Returns a value that changes whenever untouched rows may have become final. */
+  private long computeSweepTrigger(BatchContext context) {
+    long trigger = pipeline.finalPredicate().isPresent() ? program.versionNumber : 0;
+    if (pipeline.timeToLive().isPresent()) {
+      long periodMillis = 1 + pipeline.timeToLive().get().toMillis() / SWEEPS_PER_TIME_TO_LIVE;
+      trigger = KeyHash.combineHash(trigger << 32, context.planTimeMillis() / periodMillis);
+    }
+    if (pipeline.window().isPresent() && context.watermarkMillis() != Long.MIN_VALUE) {
+      Window window = pipeline.window().get();
+      long lastClosedStart =
+          context.watermarkMillis() - window.sizeMillis() - window.latenessMillis();
+      trigger =
+          KeyHash.combineHash(~trigger << 32, Math.floorDiv(lastClosedStart, window.slideMillis()));
+    }
+    return trigger;
+  }
+
+  private void evictIfFinal(RowStore rows, int rowIndex, BatchContext context) {
+    if (isFinal(rows, rowIndex, context)) {
+      if (layout.hasOutput(rows, rowIndex)) {
+        rows.exportRows(rowIndex, 1, finalOutput);
+      }
+      markEvicted(rows, rowIndex);
+    }
+  }
+
+  private boolean isFinal(RowStore rows, int rowIndex, BatchContext context) {
+    if (layout.hasStatus) {
+      long status = rows.getLong(layout.statusField, rowIndex);
+      if (status == 0
+          || (pipeline.timeToLive().isPresent()
+              && StateLayout.isExpired(status, pipeline.timeToLive().get().toMillis(), context))) {
+        return true;
+      }
+    }
+    if (pipeline.window().isPresent()) {
+      long startMillis = rows.getLong(layout.keyFieldCount - 1, rowIndex);
+      if (pipeline.window().get().isClosed(startMillis, context.watermarkMillis())) {
+        return true;
+      }
+    }
+    try {
+      return pipeline.finalPredicate().isPresent()
+          && pipeline.finalPredicate().get().test(stateRow.moveTo(rowIndex));
+    } catch (Exception exception) {
+      // No record is at fault, and keeping the key loses nothing.
+      return false;
+    }
+  }
+
+  private void markEvicted(RowStore rows, int rowIndex) {
+    evictedRows.reserveRows(rows.getRowCount(), 1);
+    evictedRows.addRow(rowIndex);
+  }
+
+  /** Removes from the highest index down, so that the rows that move are ones that stay. */
+  private void removeEvictedRows(KeyedTable table) {
+    int[] members = evictedRows.getMembers();
+    Arrays.sort(members, 0, evictedRows.getSize());
+    for (int index = evictedRows.getSize() - 1; index >= 0; index--) {
+      table.removeRow(members[index]);
+    }
+    evictedRows.clear();
+  }
+}

@@ -1,0 +1,90 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.PartitionOutput;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The control totals, rejects and filter counts of a range, or of a partition's whole batch. */
+final class BatchSummary {
+  long processedCount;
+  long conflictCount;
+  long emittedRowCount;
+  long consumedRowCount;
+  long shuffleChecksum;
+
+  private final Schema rejectSchema;
+  private final SortedMap<Long, long[]> filteredCountBySite = new TreeMap<>();
+  private long filteredCount;
+  private long rejectedCount;
+  private @Nullable Columns rejects;
+
+  BatchSummary(Schema rejectSchema) {
+    this.rejectSchema = rejectSchema;
+  }
+
+  Schema getRejectSchema() {
+    return rejectSchema;
+  }
+
+  Columns getRejects() {
+    if (rejects == null) {
+      rejects = new Columns(rejectSchema, 0);
+    }
+    return rejects;
+  }
+
+  /** Moves one record from processed to filtered. */
+  void countFiltered(long siteId) {
+    processedCount--;
+    addFilteredCount(siteId, 1);
+  }
+
+  /** Moves {@code count} records from processed to rejected. */
+  void countRejected(int count) {
+    processedCount -= count;
+    rejectedCount += count;
+  }
+
+  /** Adds a summary that {@link #toBuilder} encoded. */
+  void addSummary(PartitionOutput summary) {
+    ControlTotals totals = summary.getTotals();
+    processedCount += totals.getProcessed();
+    rejectedCount += totals.getRejected();
+    conflictCount += totals.getConflicts();
+    emittedRowCount += totals.getEmittedRows();
+    shuffleChecksum += totals.getShuffleChecksum();
+    for (int index = 0; index < summary.getFilteredSiteIdsCount(); index++) {
+      addFilteredCount(summary.getFilteredSiteIds(index), summary.getFilteredCounts(index));
+    }
+    if (summary.hasRejects()) {
+      RowCodec.appendRows(summary.getRejects(), getRejects());
+    }
+  }
+
+  PartitionOutput.Builder toBuilder() {
+    PartitionOutput.Builder output =
+        PartitionOutput.newBuilder()
+            .setTotals(
+                ControlTotals.newBuilder()
+                    .setProcessed(processedCount)
+                    .setFiltered(filteredCount)
+                    .setRejected(rejectedCount)
+                    .setConflicts(conflictCount)
+                    .setEmittedRows(emittedRowCount)
+                    .setConsumedRows(consumedRowCount)
+                    .setShuffleChecksum(shuffleChecksum));
+    filteredCountBySite.forEach(
+        (siteId, count) -> output.addFilteredSiteIds(siteId).addFilteredCounts(count[0]));
+    return rejects == null ? output : output.setRejects(RowCodec.encodeRows(rejects));
+  }
+
+  private void addFilteredCount(long siteId, long count) {
+    filteredCount += count;
+    filteredCountBySite.computeIfAbsent(siteId, key -> new long[1])[0] += count;
+  }
+}

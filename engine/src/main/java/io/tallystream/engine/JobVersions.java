@@ -1,0 +1,93 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.protocol.proto.JobVersion;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Reads and writes {@link JobVersion}s, and decides whether one may follow another. */
+public final class JobVersions {
+  private JobVersions() {}
+
+  public static JobParameters getParameters(JobVersion version) {
+    Map<String, String> values = new TreeMap<>();
+    version.getParametersList().forEach(entry -> values.put(entry.getName(), entry.getValue()));
+    return new JobParameters(values);
+  }
+
+  public static JobVersion createVersion(
+      long number, String jobName, String jarHash, JobParameters parameters) {
+    JobVersion.Builder version =
+        JobVersion.newBuilder().setNumber(number).setJobName(jobName).setJarHash(jarHash);
+    parameters
+        .values()
+        .forEach(
+            (name, value) ->
+                version.addParameters(
+                    JobVersion.Parameter.newBuilder().setName(name).setValue(value)));
+    return version.build();
+  }
+
+  /**
+   * Checks that {@code next} can continue from the state, the blocks and the ledger of {@code
+   * current}.
+   *
+   * @throws IllegalArgumentException naming the first difference that prevents it
+   */
+  public static void checkCompatible(Pipeline current, Pipeline next) {
+    checkSameFields("input", current.source().getInputSchema(), next.source().getInputSchema());
+    checkSameFields("key", new Schema(current.keyFields()), new Schema(next.keyFields()));
+    checkEqual("partition field count", current.partitionFieldCount(), next.partitionFieldCount());
+    checkSameFields(
+        "output", current.getSchemas().outputSchema(), next.getSchemas().outputSchema());
+    checkSameFields("state", current.getStateSchema(), next.getStateSchema());
+    checkEqual("aggregates", describeAggregates(current), describeAggregates(next));
+    checkEqual(
+        "use of expiry", StateLayout.needsStatusField(current), StateLayout.needsStatusField(next));
+    checkEqual("window", describeWindow(current), describeWindow(next));
+    for (LookupTable table : next.getLookupTables()) {
+      for (LookupTable previous : current.getLookupTables()) {
+        if (previous.name().equals(table.name())) {
+          checkSameFields("lookup table " + table.name(), previous.getSchema(), table.getSchema());
+        }
+      }
+    }
+  }
+
+  private static List<String> describeAggregates(Pipeline pipeline) {
+    return pipeline.aggregates().stream().map(StateLayout::describeAggregate).toList();
+  }
+
+  /** Includes the lateness, because raising it would reopen windows whose state is gone. */
+  private static Optional<String> describeWindow(Pipeline pipeline) {
+    return pipeline
+        .window()
+        .map(
+            window ->
+                "size %d ms, slide %d ms, lateness %d ms"
+                    .formatted(window.sizeMillis(), window.slideMillis(), window.latenessMillis()));
+  }
+
+  private static void checkSameFields(String part, Schema current, Schema next) {
+    checkEqual(part + " fields", describeFields(current), describeFields(next));
+    for (int index = 0; index < current.getFieldCount(); index++) {
+      checkEqual(part + " field", current.getField(index), next.getField(index));
+    }
+  }
+
+  private static List<String> describeFields(Schema schema) {
+    return schema.fields().stream().map(field -> field.name() + " " + field.type()).toList();
+  }
+
+  private static void checkEqual(String part, Object current, Object next) {
+    if (!current.equals(next)) {
+      throw new IllegalArgumentException(
+          "incompatible upgrade: the %s would change from %s to %s".formatted(part, current, next));
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.table.RowStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One partition's tables, driven by whichever version of the job each batch names. */
+final class KeyedPartition implements PartitionState {
+  private static final int MAX_EXPORT_CHUNK_BYTES = 4 << 20;
+
+  private final VersionedJob job;
+  private final StateTables state;
+
+  KeyedPartition(VersionedJob job, StateTables state) {
+    this.job = job;
+    this.state = state;
+  }
+
+  @Override
+  public long getBatch() {
+    return state.batch;
+  }
+
+  @Override
+  public long getOutputHash() {
+    return state.outputHash;
+  }
+
+  @Override
+  public long getKeyCount() {
+    return state.table.getRowCount();
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    long byteCount = state.table.getRetainedBytes();
+    for (StateTables.Lookup lookup : state.lookups.values()) {
+      byteCount += lookup.current().getRetainedBytes() + lookup.staged().getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  @Override
+  public ReduceResult applyBatch(BatchHeader header, List<ByteSlice> sections) {
+    return reduceBatch(header, sections, true);
+  }
+
+  @Override
+  public void replayBatch(BatchHeader header, List<ByteSlice> sections) {
+    reduceBatch(header, sections, false);
+  }
+
+  @Override
+  public List<ByteSlice> writeCheckpoint() {
+    return StateImages.writeImage(state, job.getInitialProgram().partitionCount);
+  }
+
+  @Override
+  public List<EncodedRows> exportRows() {
+    StateLayout layout = job.getInitialProgram().layout;
+    RowStore rows = state.table.getRows();
+    List<EncodedRows> chunks = new ArrayList<>();
+    Columns chunk = new Columns(layout.outputSchema, 0);
+    long chunkBytes = 0;
+    for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      if (chunkBytes >= MAX_EXPORT_CHUNK_BYTES) {
+        chunks.add(RowCodec.encodeRows(chunk));
+        chunk.clear();
+        chunkBytes = 0;
+      }
+      if (layout.hasOutput(rows, rowIndex)) {
+        rows.exportRows(rowIndex, 1, chunk);
+        chunkBytes += rows.getRowBytes(rowIndex);
+      }
+    }
+    chunks.add(RowCodec.encodeRows(chunk));
+    return chunks;
+  }
+
+  private ReduceResult reduceBatch(
+      BatchHeader header, List<ByteSlice> sections, boolean encodeRows) {
+    if (header.getBatch() != state.batch + 1 || sections.size() != header.getRangeCount()) {
+      throw new IllegalArgumentException(
+          "partition=%d expected batch=%d with %d sections, got batch=%d with %d"
+              .formatted(
+                  state.partition,
+                  state.batch + 1,
+                  header.getRangeCount(),
+                  header.getBatch(),
+                  sections.size()));
+    }
+    Program program = job.getProgram(header);
+    state.updateLookups(program, header);
+    return program.reduceTasks.callWithInstance(
+        task -> task.reduceBatch(state, header, sections, encodeRows));
+  }
+}

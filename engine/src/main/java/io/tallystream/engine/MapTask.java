@@ -1,0 +1,190 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.job.BatchContext;
+import io.tallystream.engine.operator.OperatorChain;
+import io.tallystream.engine.operator.OperatorContext;
+import io.tallystream.engine.operator.Rejections;
+import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.Exclusion;
+import io.tallystream.protocol.proto.PlanRange;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The map stage, with buffers that are reused from range to range. Not thread-safe.
+ *
+ * <p>A range's control totals and rejects travel in the section of its home partition. Unless that
+ * one is requested, records of other partitions are dropped as early as possible.
+ */
+final class MapTask implements OperatorContext {
+  private static final String CONFLICT_REASON = "sequence_conflict";
+
+  private final Program program;
+  private final OperatorChain chain;
+  private final RowBatch input;
+  private final RangeReader reader = new RangeReader();
+  private final Rejections rejections = new Rejections();
+  private final SectionWriter sectionWriter;
+  private final int eventTimeField;
+  private final int[] inputPartitionFields;
+  private final int[] outputPartitionFields;
+  private final byte[] requested;
+
+  /** A copy of the current chunk, for the reject output; operators compact theirs in place. */
+  private final RowBatch original;
+
+  private long[] hashes = new long[0];
+  private int[] partitions = new int[0];
+  private BatchContext context = new BatchContext(0, 0, 0);
+  private int nextExclusion;
+
+  MapTask(Program program) {
+    this.program = program;
+    chain = program.createMapChain();
+    input = chain.getInput();
+    original = new RowBatch(program.schemas.inputSchema());
+    sectionWriter = new SectionWriter(program, chain.getOutput());
+    eventTimeField = program.schemas.inputSchema().findEventTimeIndex();
+    inputPartitionFields =
+        program.partitionsByInputFields
+            ? Program.getFieldIndexes(program.schemas.inputSchema(), program.partitionFields)
+            : new int[0];
+    outputPartitionFields =
+        Program.getFieldIndexes(
+            chain.getOutput().getColumns().getSchema(), program.partitionFields);
+    requested = new byte[program.partitionCount];
+  }
+
+  @Override
+  public BatchContext getBatchContext() {
+    return context;
+  }
+
+  @Override
+  public void writeRecordId(int origin, Columns target, int firstField, int rowIndex) {
+    reader.writeRecordId(origin, target, firstField, rowIndex);
+  }
+
+  ByteSlice[] mapRange(
+      BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet requestedPartitions) {
+    context = Program.createBatchContext(header);
+    int homePartition = getHomePartition(header, range);
+    boolean complete = requestedPartitions.get(homePartition);
+    for (int partition = 0; !complete && partition < requested.length; partition++) {
+      requested[partition] = (byte) (requestedPartitions.get(partition) ? 1 : 0);
+    }
+    BatchSummary summary = new BatchSummary(program.rejectSchema);
+    nextExclusion = 0;
+    sectionWriter.clear();
+    reader.openRange(blocks);
+    while (reader.readRecords(input.getColumns())) {
+      input.resetOrigins();
+      rejections.clear();
+      if (complete) {
+        mapWholeChunk(range, summary);
+      } else {
+        mapRequestedRecords(range, summary);
+      }
+      computePartitions(chain.getOutput(), outputPartitionFields);
+      sectionWriter.appendRows(partitions, reader);
+    }
+    if (reader.getFirstRecordIndex() != range.getRecordCount()) {
+      throw new IllegalStateException(
+          "range=%d of batch=%d has %d records, but its plan says record_count=%d"
+              .formatted(
+                  range.getRangeIndex(),
+                  header.getBatch(),
+                  reader.getFirstRecordIndex(),
+                  range.getRecordCount()));
+    }
+    reader.openRange(List.of());
+    return sectionWriter.writeSections(requestedPartitions, homePartition, summary);
+  }
+
+  private int getHomePartition(BatchHeader header, PlanRange range) {
+    return Math.floorMod(
+        KeyHash.combineHash(header.getBatch() << 32, range.getRangeIndex()),
+        program.partitionCount);
+  }
+
+  private void mapWholeChunk(PlanRange range, BatchSummary summary) {
+    original.copyFrom(input, input.getRowCount());
+    removeExcludedRecords(range, summary);
+    summary.processedCount += input.getRowCount();
+    chain.run(this, rejections, origin -> summary.countFiltered(reader.getSiteId(origin)));
+    summary.countRejected(rejections.getReasons().size());
+    rejections
+        .getReasons()
+        .forEach(
+            (origin, reason) ->
+                reader.appendReject(original.getColumns(), origin, reason, summary.getRejects()));
+  }
+
+  private void mapRequestedRecords(PlanRange range, BatchSummary unusedSummary) {
+    removeExcludedRecords(range, unusedSummary);
+    if (program.partitionsByInputFields) {
+      computePartitions(input, inputPartitionFields);
+      int[] selection = input.getSelection();
+      int selectedCount = 0;
+      for (int rowIndex = 0; rowIndex < input.getRowCount(); rowIndex++) {
+        selection[selectedCount] = rowIndex;
+        selectedCount += requested[partitions[rowIndex]];
+      }
+      input.retainSelection(selectedCount);
+    }
+    chain.run(this, rejections, origin -> {});
+  }
+
+  private void removeExcludedRecords(PlanRange range, BatchSummary summary) {
+    int chunkStart = reader.getFirstRecordIndex();
+    int rowCount = input.getRowCount();
+    int[] selection = input.getSelection();
+    int selectedCount = 0;
+    int position = 0;
+    for (; nextExclusion < range.getExclusionsCount(); nextExclusion++) {
+      Exclusion exclusion = range.getExclusions(nextExclusion);
+      int start = exclusion.getFirstRecordIndex() - chunkStart;
+      int end = start + exclusion.getRecordCount();
+      if (start >= rowCount) {
+        break;
+      }
+      while (position < start) {
+        selection[selectedCount++] = position++;
+      }
+      for (; position < Math.min(end, rowCount); position++) {
+        rejectIfConflict(exclusion, position, summary);
+      }
+      if (end > rowCount) {
+        break;
+      }
+    }
+    if (position > 0) {
+      while (position < rowCount) {
+        selection[selectedCount++] = position++;
+      }
+      input.retainSelection(selectedCount);
+    }
+  }
+
+  private void rejectIfConflict(Exclusion exclusion, int chunkIndex, BatchSummary summary) {
+    Columns records = input.getColumns();
+    if (exclusion.hasConflictAfterMillis()
+        && eventTimeField >= 0
+        && records.getLong(eventTimeField, chunkIndex) > exclusion.getConflictAfterMillis()) {
+      summary.conflictCount++;
+      reader.appendReject(records, chunkIndex, CONFLICT_REASON, summary.getRejects());
+    }
+  }
+
+  private void computePartitions(RowBatch batch, int[] fieldIndexes) {
+    int rowCount = batch.getRowCount();
+    hashes = RowBatch.ensureLength(hashes, rowCount);
+    partitions = RowBatch.ensureLength(partitions, rowCount);
+    KeyHash.computePartitions(
+        batch.getColumns(), fieldIndexes, 0, rowCount, program.partitionCount, hashes, partitions);
+  }
+}

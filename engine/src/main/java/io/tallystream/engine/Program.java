@@ -1,0 +1,121 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.BatchContext;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.Transform;
+import io.tallystream.engine.operator.OperatorChain;
+import io.tallystream.protocol.proto.BatchHeader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One version of a job, split at the shuffle: before the first join, or else at the key. */
+final class Program {
+  final Pipeline pipeline;
+  final long versionNumber;
+  final int partitionCount;
+  final JobSchemas schemas;
+  final Schema rejectSchema;
+  final StateLayout layout;
+  final List<LookupTable> lookupTables;
+  final List<Field> partitionFields;
+
+  /** The fields that reducers use, starting with the partition fields. */
+  final Schema shuffleSchema;
+
+  /** Whether one record can become several shuffled rows. */
+  final boolean expandsRecords;
+
+  /** Whether reducers filter whole records, which they count by site. */
+  final boolean shufflesSiteIds;
+
+  /** Whether the partition of a record is known before any function has run. */
+  final boolean partitionsByInputFields;
+
+  final InstancePool<MapTask> mapTasks = new InstancePool<>(() -> new MapTask(this));
+  final InstancePool<ReduceTask> reduceTasks = new InstancePool<>(() -> new ReduceTask(this));
+
+  private final List<Transform> mapTransforms;
+  private final List<Transform> reduceTransforms;
+
+  Program(Pipeline pipeline, long versionNumber, int partitionCount) {
+    if (partitionCount < 1) {
+      throw new IllegalArgumentException(
+          "partitionCount=%d must be at least 1".formatted(partitionCount));
+    }
+    this.pipeline = pipeline;
+    this.versionNumber = versionNumber;
+    this.partitionCount = partitionCount;
+    schemas = pipeline.getSchemas();
+    rejectSchema = schemas.getRejectSchema();
+    layout = new StateLayout(pipeline);
+    lookupTables = pipeline.getLookupTables();
+    partitionFields = pipeline.keyFields().subList(0, pipeline.partitionFieldCount());
+    List<Transform> transforms = pipeline.source().getTransforms();
+    mapTransforms =
+        transforms.stream().takeWhile(step -> !(step instanceof Transform.Join)).toList();
+    reduceTransforms = transforms.subList(mapTransforms.size(), transforms.size());
+    shuffleSchema = selectShuffleFields();
+    expandsRecords = mapTransforms.stream().anyMatch(Transform.FlatMap.class::isInstance);
+    shufflesSiteIds =
+        !expandsRecords && reduceTransforms.stream().anyMatch(Transform.Filter.class::isInstance);
+    partitionsByInputFields =
+        !expandsRecords
+            && mapTransforms.stream().noneMatch(Transform.MapRow.class::isInstance)
+            && schemas.inputSchema().fields().containsAll(partitionFields);
+  }
+
+  OperatorChain createMapChain() {
+    return new OperatorChain(schemas.inputSchema(), mapTransforms, 1, Optional.empty());
+  }
+
+  OperatorChain createReduceChain() {
+    return new OperatorChain(
+        shuffleSchema, reduceTransforms, mapTransforms.size() + 1, pipeline.window());
+  }
+
+  static BatchContext createBatchContext(BatchHeader header) {
+    return new BatchContext(
+        header.getBatch(),
+        header.getCutTimeMillis(),
+        header.hasWatermarkMillis() ? header.getWatermarkMillis() : Long.MIN_VALUE);
+  }
+
+  /** Returns the index in {@code schema} of each of {@code fields}, by name. */
+  static int[] getFieldIndexes(Schema schema, List<Field> fields) {
+    return fields.stream().map(Field::name).mapToInt(schema::getFieldIndex).toArray();
+  }
+
+  private Schema selectShuffleFields() {
+    Schema available = schemas.inputSchema();
+    for (Transform transform : mapTransforms) {
+      available = transform.getOutputSchema(available);
+    }
+    List<Field> used = new ArrayList<>(partitionFields);
+    pipeline.window().ifPresent(window -> used.add(window.timeField()));
+    boolean callsFunctions = !reduceTransforms.isEmpty();
+    for (Aggregate aggregate : pipeline.aggregates()) {
+      if (aggregate instanceof Aggregate.BuiltIn builtIn) {
+        used.addAll(builtIn.inputFields());
+      } else {
+        callsFunctions = true;
+      }
+    }
+    if (callsFunctions) {
+      used.addAll(available.fields());
+    }
+    return new Schema(
+        used.stream()
+            .map(Field::name)
+            .distinct()
+            .map(available::findFieldIndex)
+            .filter(fieldIndex -> fieldIndex >= 0)
+            .map(available::getField)
+            .toList());
+  }
+}

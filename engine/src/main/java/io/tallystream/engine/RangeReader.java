@@ -1,0 +1,96 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.protocol.Block;
+import io.tallystream.protocol.RunList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Decodes the blocks of a range in chunks of whole frames that fit the CPU cache. */
+final class RangeReader {
+  private static final int TARGET_CHUNK_ROWS = 1024;
+
+  private final RunList runs = new RunList();
+  private List<ByteSlice> blocks = List.of();
+  private ByteReader frameBodies = new ByteReader(ByteSlice.EMPTY);
+
+  /** The record index at which each decoded run starts, followed by the end of the last one. */
+  private int[] runStarts = new int[1];
+
+  private int nextBlock;
+  private int nextRun;
+  private int firstRunOfChunk;
+
+  void openRange(List<ByteSlice> blocks) {
+    this.blocks = blocks;
+    frameBodies = new ByteReader(ByteSlice.EMPTY);
+    runs.clear();
+    nextBlock = 0;
+    nextRun = 0;
+    firstRunOfChunk = 0;
+  }
+
+  /** Replaces {@code records} by the next chunk, and returns false at the end of the range. */
+  boolean readRecords(Columns records) {
+    records.clear();
+    firstRunOfChunk = nextRun;
+    while (records.getRowCount() < TARGET_CHUNK_ROWS) {
+      if (nextRun < runs.getRunCount()) {
+        int count = Math.toIntExact(runs.getCount(nextRun));
+        records.readRows(frameBodies, count);
+        runStarts[nextRun + 1] = runStarts[nextRun] + count;
+        nextRun++;
+      } else if (nextBlock < blocks.size()) {
+        Block block = Block.decodeBlock(blocks.get(nextBlock++));
+        if (block.encodedRuns().length() > 0) {
+          runs.readRuns(new ByteReader(block.encodedRuns()));
+        }
+        runStarts = RowBatch.ensureLength(runStarts, runs.getRunCount() + 1);
+        frameBodies = new ByteReader(block.frameBodies());
+      } else {
+        break;
+      }
+    }
+    return records.getRowCount() > 0;
+  }
+
+  /** Returns the index in the range of the chunk's first record. */
+  int getFirstRecordIndex() {
+    return runStarts[firstRunOfChunk];
+  }
+
+  long getSiteId(int chunkIndex) {
+    return runs.getSiteId(findRun(chunkIndex));
+  }
+
+  /** Writes the id of the chunk's record at {@code chunkIndex} to three consecutive fields. */
+  void writeRecordId(int chunkIndex, Columns target, int firstField, int rowIndex) {
+    int run = findRun(chunkIndex);
+    long offset = getFirstRecordIndex() + chunkIndex - runStarts[run];
+    target.setLong(firstField, rowIndex, runs.getSiteId(run));
+    target.setLong(firstField + 1, rowIndex, runs.getStreamId(run));
+    target.setLong(firstField + 2, rowIndex, runs.getFirstSequence(run) + offset);
+  }
+
+  /** Appends a record of the unmodified chunk {@code records} to a table of the reject schema. */
+  void appendReject(Columns records, int chunkIndex, String reason, Columns rejects) {
+    int rowIndex = rejects.addRows(1);
+    int firstField = JobSchemas.RECORD_ID_FIELDS.size();
+    int fieldCount = records.getSchema().getFieldCount();
+    writeRecordId(chunkIndex, rejects, 0, rowIndex);
+    for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
+      rejects.copyCell(firstField + fieldIndex, rowIndex, records, fieldIndex, chunkIndex);
+    }
+    rejects.setString(firstField + fieldCount, rowIndex, reason);
+  }
+
+  private int findRun(int chunkIndex) {
+    int recordIndex = getFirstRecordIndex() + chunkIndex;
+    int found = Arrays.binarySearch(runStarts, firstRunOfChunk, nextRun, recordIndex);
+    return found >= 0 ? found : -found - 2;
+  }
+}

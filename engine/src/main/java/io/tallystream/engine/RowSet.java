@@ -1,0 +1,43 @@
+package io.tallystream.engine;
+
+import io.tallystream.engine.operator.RowBatch;
+
+/** A set of row indexes in insertion order, which is cleared in time proportional to its size. */
+final class RowSet {
+  private long[] bits = new long[0];
+  private int[] members = new int[0];
+  private int size;
+
+  /** Makes room for {@code addedCount} more calls of {@link #addRow} below {@code rowLimit}. */
+  void reserveRows(int rowLimit, int addedCount) {
+    bits = RowBatch.ensureLength(bits, (rowLimit >>> 6) + 1);
+    members = RowBatch.ensureLength(members, size + addedCount + 1);
+  }
+
+  /** Adds a row, without a branch that would depend on the data. */
+  void addRow(int rowIndex) {
+    long word = bits[rowIndex >>> 6];
+    members[size] = rowIndex;
+    size += (int) (~word >>> rowIndex) & 1;
+    bits[rowIndex >>> 6] = word | 1L << rowIndex;
+  }
+
+  boolean containsRow(int rowIndex) {
+    return (bits[rowIndex >>> 6] >>> rowIndex & 1) != 0;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  int[] getMembers() {
+    return members;
+  }
+
+  void clear() {
+    for (int index = 0; index < size; index++) {
+      bits[members[index] >>> 6] = 0;
+    }
+    size = 0;
+  }
+}

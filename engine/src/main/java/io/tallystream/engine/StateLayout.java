@@ -1,0 +1,60 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.BatchContext;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.protocol.table.RowStore;
+import java.util.List;
+
+/**
+ * The fields of a state row: key, output and private fields and, unless every row always has an
+ * output and never expires, a status: the plan time of the last update above three flag bits.
+ */
+final class StateLayout {
+  static final long HAS_STATE = 1;
+  static final long HAS_OUTPUT = 2;
+
+  /** Set only while a batch is being applied. */
+  static final long OUTPUT_CHANGED = 4;
+
+  static final int FLAG_BIT_COUNT = 3;
+
+  final Schema stateSchema;
+  final Schema tableSchema;
+  final Schema outputSchema;
+  final int keyFieldCount;
+  final boolean hasStatus;
+  final int statusField;
+
+  StateLayout(Pipeline pipeline) {
+    stateSchema = pipeline.getStateSchema();
+    outputSchema = pipeline.getSchemas().outputSchema();
+    keyFieldCount = pipeline.keyFields().size();
+    hasStatus = needsStatusField(pipeline);
+    statusField = stateSchema.getFieldCount();
+    tableSchema =
+        hasStatus
+            ? stateSchema.appendFields(List.of(Field.ofInteger("tallystream_row_status")))
+            : stateSchema;
+  }
+
+  boolean hasOutput(RowStore rows, int rowIndex) {
+    return !hasStatus || (rows.getLong(statusField, rowIndex) & HAS_OUTPUT) != 0;
+  }
+
+  static boolean isExpired(long status, long timeToLiveMillis, BatchContext context) {
+    return (status & HAS_STATE) != 0
+        && (status >> FLAG_BIT_COUNT) + timeToLiveMillis <= context.planTimeMillis();
+  }
+
+  static boolean needsStatusField(Pipeline pipeline) {
+    return pipeline.timeToLive().isPresent()
+        || pipeline.aggregates().stream().anyMatch(Aggregate.UserDefined.class::isInstance);
+  }
+
+  static String describeAggregate(Aggregate aggregate) {
+    return aggregate instanceof Aggregate.BuiltIn builtIn ? builtIn.operation().name() : "FUNCTION";
+  }
+}

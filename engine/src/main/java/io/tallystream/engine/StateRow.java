@@ -1,0 +1,107 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.job.KeyedState;
+import io.tallystream.api.job.MutableRow;
+import io.tallystream.api.job.RecordRejectedException;
+import io.tallystream.engine.operator.RowView;
+import io.tallystream.protocol.table.RowStore;
+
+/** A movable view of one key's state, which records what a function did to it. */
+final class StateRow extends RowView implements KeyedState {
+  private final StateLayout layout;
+  private final int outputFieldCount;
+  private RowStore rows;
+  private long[] page = new long[0];
+  private int offset;
+  private int rowIndex;
+  private boolean outputSet;
+  private boolean cleared;
+
+  StateRow(StateLayout layout, RowStore rows) {
+    super(layout.stateSchema);
+    this.layout = layout;
+    this.rows = rows;
+    outputFieldCount = layout.outputSchema.getFieldCount();
+  }
+
+  void setRows(RowStore rows) {
+    this.rows = rows;
+  }
+
+  StateRow moveTo(int rowIndex) {
+    this.rowIndex = rowIndex;
+    page = rows.getPage(rowIndex);
+    offset = rows.getOffset(rowIndex);
+    outputSet = false;
+    cleared = false;
+    return this;
+  }
+
+  boolean wasOutputSet() {
+    return outputSet;
+  }
+
+  boolean wasCleared() {
+    return cleared;
+  }
+
+  @Override
+  public boolean isNew() {
+    return (getCell(layout.statusField) & StateLayout.HAS_STATE) == 0;
+  }
+
+  @Override
+  public void clearState() {
+    cleared = true;
+  }
+
+  @Override
+  public long getLong(Field field) {
+    return getCell(resolveLong(field));
+  }
+
+  @Override
+  public MutableRow setLong(Field field, long value) {
+    setCell(checkValue(resolveLong(field), value), value);
+    return this;
+  }
+
+  @Override
+  public long addLong(Field field, long amount) {
+    int fieldIndex = resolveLong(field);
+    long sum = BuiltInAggregates.addOrReject(getCell(fieldIndex), amount);
+    setCell(checkValue(fieldIndex, sum), sum);
+    return sum;
+  }
+
+  @Override
+  protected long getCell(int fieldIndex) {
+    return page[offset + fieldIndex];
+  }
+
+  @Override
+  protected void setCell(int fieldIndex, long value) {
+    recordWrite(fieldIndex);
+    page[offset + fieldIndex] = value;
+  }
+
+  @Override
+  protected ByteSlice getUtf8(int fieldIndex) {
+    return rows.getUtf8(fieldIndex, rowIndex);
+  }
+
+  @Override
+  protected void setUtf8(int fieldIndex, ByteSlice text) {
+    recordWrite(fieldIndex);
+    rows.setUtf8(fieldIndex, rowIndex, text);
+  }
+
+  private void recordWrite(int fieldIndex) {
+    if (fieldIndex < layout.keyFieldCount) {
+      throw new RecordRejectedException("job_error: a key field is read-only");
+    }
+    outputSet |= fieldIndex < outputFieldCount;
+  }
+}

@@ -1,0 +1,93 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.table.KeyedTable;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Everything that a partition carries from one batch to the next. */
+final class StateTables {
+  /** A partition's part of a lookup table, and of the version that is being loaded. */
+  record Lookup(KeyedTable current, KeyedTable staged) {}
+
+  final int partition;
+  final KeyedTable table;
+  final SortedMap<String, Lookup> lookups = new TreeMap<>();
+  long batch;
+  long outputHash;
+  long sweepTrigger;
+  int sweepRemainingRows;
+
+  StateTables(int partition, KeyedTable table) {
+    this.partition = partition;
+    this.table = table;
+  }
+
+  static StateTables createEmpty(Program program, int partition) {
+    Objects.checkIndex(partition, program.partitionCount);
+    return new StateTables(
+        partition, new KeyedTable(program.layout.tableSchema, program.layout.keyFieldCount));
+  }
+
+  KeyedTable getLookupTable(String name) {
+    return Objects.requireNonNull(lookups.get(name)).current();
+  }
+
+  /** Keeps exactly the lookup tables that {@code program} joins, and applies the batch's chunks. */
+  void updateLookups(Program program, BatchHeader header) {
+    lookups
+        .keySet()
+        .removeIf(name -> program.lookupTables.stream().noneMatch(t -> t.name().equals(name)));
+    for (LookupTable definition : program.lookupTables) {
+      lookups.computeIfAbsent(
+          definition.name(), name -> new Lookup(createTable(definition), createTable(definition)));
+      for (ControlCommand command : header.getCommandsList()) {
+        if (command.getType().equals(JobCommands.LOOKUP_TABLE)) {
+          LookupChunk chunk =
+              ByteStrings.parseMessage(
+                  LookupChunk.parser(), ByteStrings.toSlice(command.getPayload()));
+          if (chunk.getTableName().equals(definition.name())) {
+            applyChunk(definition, chunk);
+          }
+        }
+      }
+    }
+  }
+
+  /** The coordinator plans only chunks that are valid and that continue the current load. */
+  private void applyChunk(LookupTable definition, LookupChunk chunk) {
+    Lookup lookup = Objects.requireNonNull(lookups.get(definition.name()));
+    KeyedTable staged = chunk.getChunkIndex() == 0 ? createTable(definition) : lookup.staged();
+    Columns rows = new Columns(definition.getSchema(), 0);
+    for (LookupChunk.PartitionRows part : chunk.getPartitionsList()) {
+      if (part.getPartition() == partition) {
+        RowCodec.appendRows(part.getRows(), rows);
+      }
+    }
+    staged.putRows(rows, new int[rows.getRowCount()]);
+    KeyedTable current = lookup.current();
+    if (chunk.getLast()) {
+      if (chunk.getMerge()) {
+        rows.clear();
+        staged.getRows().exportRows(0, staged.getRowCount(), rows);
+        current.putRows(rows, new int[rows.getRowCount()]);
+      } else {
+        current = staged;
+      }
+      staged = createTable(definition);
+    }
+    lookups.put(definition.name(), new Lookup(current, staged));
+  }
+
+  private static KeyedTable createTable(LookupTable definition) {
+    return new KeyedTable(definition.getSchema(), definition.keyFields().size());
+  }
+}

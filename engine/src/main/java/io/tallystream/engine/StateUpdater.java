@@ -1,0 +1,219 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.BatchContext;
+import io.tallystream.api.job.KeyedState;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.Row;
+import io.tallystream.engine.operator.ColumnsRow;
+import io.tallystream.engine.operator.Rejections;
+import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.engine.operator.RowDigest;
+import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.protocol.table.RowStore;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Folds chunks of rows into a partition's table. All rows of one origin apply, or none does.
+ *
+ * <p>Built-in aggregates run column by column. A chunk that overflows, and any job with functions
+ * or expiry, runs row by row with an undo log.
+ */
+final class StateUpdater {
+  private static final String STEP_NAME = "the keyed function";
+
+  private final StateLayout layout;
+  private final Pipeline pipeline;
+  private final RowBatch input;
+  private final int[] keyFields;
+  private final Columns keys;
+  private final BuiltInAggregates builtIns;
+  private final List<BiConsumer<Row, KeyedState>> functions;
+  private final ColumnsRow inputRow;
+  private final StateRow stateRow;
+  private final Columns probeRow;
+  private final BatchChanges changes;
+  private final int rowWidth;
+  private int[] rowIndexes = new int[0];
+  private long[] undoLog = new long[0];
+  private RowStore rows;
+  private long updatedStatus;
+
+  StateUpdater(Program program, RowBatch input, BatchChanges changes) {
+    layout = program.layout;
+    pipeline = program.pipeline;
+    this.input = input;
+    this.changes = changes;
+    keyFields = Program.getFieldIndexes(input.getColumns().getSchema(), pipeline.keyFields());
+    keys = new Columns(new Schema(pipeline.keyFields()), 0);
+    builtIns = new BuiltInAggregates(pipeline.aggregates(), layout, input.getColumns());
+    functions =
+        pipeline.aggregates().stream()
+            .filter(Aggregate.UserDefined.class::isInstance)
+            .map(aggregate -> ((Aggregate.UserDefined) aggregate).function())
+            .toList();
+    inputRow = new ColumnsRow(input.getColumns());
+    rows = new KeyedTable(layout.tableSchema, layout.keyFieldCount).getRows();
+    stateRow = new StateRow(layout, rows);
+    probeRow = new Columns(layout.tableSchema, 1);
+    rowWidth = layout.tableSchema.getFieldCount();
+  }
+
+  void updateState(KeyedTable table, BatchContext context, Rejections rejections) {
+    int rowCount = input.getRowCount();
+    int firstNewRow = table.getRowCount();
+    rows = table.getRows();
+    keys.clear();
+    RowBatch.appendProjection(input.getColumns(), keyFields, keys);
+    rowIndexes = RowBatch.ensureLength(rowIndexes, rowCount);
+    table.findOrAddRows(keys, rowIndexes);
+    for (int rowIndex = firstNewRow; rowIndex < table.getRowCount(); rowIndex++) {
+      builtIns.initializeRow(rows, rowIndex);
+    }
+    RowSet touchedRows = changes.getTouchedRows();
+    touchedRows.reserveRows(table.getRowCount(), rowCount);
+    if (!layout.hasStatus && builtIns.tryUpdateAll(rows, rowIndexes)) {
+      for (int index = 0; index < rowCount; index++) {
+        touchedRows.addRow(rowIndexes[index]);
+      }
+    } else if (rowCount > 0) {
+      updateRowByRow(context, rejections);
+    }
+  }
+
+  private void updateRowByRow(BatchContext context, Rejections rejections) {
+    inputRow.setBatchContext(context);
+    stateRow.setBatchContext(context);
+    stateRow.setRows(rows);
+    updatedStatus = context.planTimeMillis() << StateLayout.FLAG_BIT_COUNT | StateLayout.HAS_STATE;
+    if (pipeline.timeToLive().isPresent()) {
+      resetExpiredRows(context);
+    }
+    int rowCount = input.getRowCount();
+    int[] origins = input.getOrigins();
+    int end = 0;
+    if (!functions.isEmpty() && !isFirstRowReproducible()) {
+      rejections.rejectNondeterministic(origins[0], STEP_NAME);
+      end = findGroupEnd(origins, 0, rowCount);
+    }
+    for (int start = end; start < rowCount; start = end) {
+      end = findGroupEnd(origins, start, rowCount);
+      int resetCount = changes.getResetCount();
+      saveRows(start, end);
+      try {
+        for (int index = start; index < end; index++) {
+          updateRow(index);
+        }
+        for (int index = start; index < end; index++) {
+          changes.getTouchedRows().addRow(rowIndexes[index]);
+        }
+      } catch (Exception exception) {
+        restoreRows(start, end, resetCount);
+        rejections.rejectOrigin(origins[start], STEP_NAME, exception);
+      }
+    }
+  }
+
+  private void updateRow(int index) {
+    int rowIndex = rowIndexes[index];
+    long[] page = rows.getPage(rowIndex);
+    int offset = rows.getOffset(rowIndex);
+    builtIns.updateRow(page, offset, index);
+    if (!layout.hasStatus) {
+      return;
+    }
+    inputRow.moveTo(index);
+    stateRow.moveTo(rowIndex);
+    for (int functionIndex = 0; functionIndex < functions.size(); functionIndex++) {
+      functions.get(functionIndex).accept(inputRow, stateRow);
+    }
+    long outputFlags = StateLayout.HAS_OUTPUT | StateLayout.OUTPUT_CHANGED;
+    if (!pipeline.explicitOutput() || stateRow.wasOutputSet()) {
+      stateRow.checkRequiredFields(layout.keyFieldCount, layout.outputSchema.getFieldCount());
+    } else {
+      outputFlags &= page[offset + layout.statusField];
+    }
+    page[offset + layout.statusField] = updatedStatus | outputFlags;
+    if (stateRow.wasCleared()) {
+      resetRow(rowIndex);
+    }
+  }
+
+  private boolean isFirstRowReproducible() {
+    long firstDigest = probeFirstRow();
+    return firstDigest == probeFirstRow();
+  }
+
+  /** Applies the first row, undoes it, and returns a digest of what it did. */
+  private long probeFirstRow() {
+    int resetCount = changes.getResetCount();
+    saveRows(0, 1);
+    try {
+      updateRow(0);
+      probeRow.clear();
+      rows.gatherRows(rowIndexes, 1, probeRow);
+      return RowDigest.computeDigest(probeRow);
+    } catch (Exception exception) {
+      return exception.getClass().getName().hashCode();
+    } finally {
+      restoreRows(0, 1, resetCount);
+    }
+  }
+
+  private void resetExpiredRows(BatchContext context) {
+    long timeToLiveMillis = pipeline.timeToLive().orElseThrow().toMillis();
+    for (int index = 0; index < input.getRowCount(); index++) {
+      long status = rows.getLong(layout.statusField, rowIndexes[index]);
+      if (StateLayout.isExpired(status, timeToLiveMillis, context)) {
+        resetRow(rowIndexes[index]);
+        changes.getTouchedRows().addRow(rowIndexes[index]);
+      }
+    }
+  }
+
+  private void resetRow(int rowIndex) {
+    changes.recordReset(rows, rowIndex);
+    rows.clearFields(rowIndex, layout.keyFieldCount);
+    builtIns.initializeRow(rows, rowIndex);
+  }
+
+  /** String cells can be saved like any other, because the heap is compacted between batches. */
+  private void saveRows(int start, int end) {
+    if (undoLog.length < (end - start) * rowWidth) {
+      undoLog = new long[(end - start) * rowWidth];
+    }
+    for (int index = start; index < end; index++) {
+      int rowIndex = rowIndexes[index];
+      System.arraycopy(
+          rows.getPage(rowIndex),
+          rows.getOffset(rowIndex),
+          undoLog,
+          (index - start) * rowWidth,
+          rowWidth);
+    }
+  }
+
+  private void restoreRows(int start, int end, int resetCount) {
+    changes.truncateResets(resetCount);
+    for (int index = start; index < end; index++) {
+      int rowIndex = rowIndexes[index];
+      System.arraycopy(
+          undoLog,
+          (index - start) * rowWidth,
+          rows.getPage(rowIndex),
+          rows.getOffset(rowIndex),
+          rowWidth);
+    }
+  }
+
+  private static int findGroupEnd(int[] origins, int start, int rowCount) {
+    int end = start + 1;
+    while (end < rowCount && origins[end] == origins[start]) {
+      end++;
+    }
+    return end;
+  }
+}

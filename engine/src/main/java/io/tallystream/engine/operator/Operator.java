@@ -1,0 +1,28 @@
+package io.tallystream.engine.operator;
+
+/** One step, bound to its input batch and its output batch, which may be the same. */
+abstract class Operator {
+  final String stepName;
+  final RowBatch input;
+  final RowBatch output;
+  final ColumnsRow inputRow;
+  final ColumnsRow outputRow;
+
+  Operator(String stepName, RowBatch input, RowBatch output) {
+    this.stepName = stepName;
+    this.input = input;
+    this.output = output;
+    inputRow = new ColumnsRow(input.getColumns());
+    outputRow = new ColumnsRow(output.getColumns());
+  }
+
+  /** Fills the output. It may keep rows of origins that it rejects; the caller removes them. */
+  final void run(OperatorContext context, Rejections rejections) {
+    inputRow.setBatchContext(context.getBatchContext());
+    outputRow.setBatchContext(context.getBatchContext());
+    processRows(input.getRowCount(), input.getOrigins(), context, rejections);
+  }
+
+  abstract void processRows(
+      int rowCount, int[] origins, OperatorContext context, Rejections rejections);
+}

@@ -1,0 +1,158 @@
+package io.tallystream.engine.operator;
+
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Transform;
+import io.tallystream.api.job.Window;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/**
+ * Consecutive operators with their buffers. Not thread-safe.
+ *
+ * <p>To detect nondeterminism, each step first runs twice on a copy of its first row. If the two
+ * results differ, that record is rejected with a reason that names the step.
+ */
+public final class OperatorChain {
+  /** An operator and a second instance of it, with separate buffers, for the determinism check. */
+  private record Step(Operator operator, Optional<Operator> probe) {}
+
+  private final RowBatch input;
+  private final RowBatch output;
+  private final List<Step> steps = new ArrayList<>();
+  private final Rejections probeRejections = new Rejections();
+  private final BitSet missingOrigins = new BitSet();
+  private final BitSet rejectedOrigins = new BitSet();
+  private final boolean dropsRows;
+
+  /**
+   * Creates the chain.
+   *
+   * @param firstStepNumber the 1-based position of the first transform in the pipeline
+   * @param window if present, rows are assigned to windows after the transforms
+   */
+  public OperatorChain(
+      Schema inputSchema,
+      List<Transform> transforms,
+      int firstStepNumber,
+      Optional<Window> window) {
+    input = new RowBatch(inputSchema);
+    RowBatch current = input;
+    for (Transform transform : transforms) {
+      int stepNumber = firstStepNumber + steps.size();
+      Operator operator = createOperator(transform, stepNumber, current);
+      RowBatch probeInput = new RowBatch(current.getColumns().getSchema());
+      boolean builtIn =
+          transform instanceof Transform.Join || transform instanceof Transform.WithRecordId;
+      steps.add(
+          new Step(
+              operator,
+              builtIn
+                  ? Optional.empty()
+                  : Optional.of(createOperator(transform, stepNumber, probeInput))));
+      current = operator.output;
+    }
+    if (window.isPresent()) {
+      Operator operator = new BuiltInOperators.AssignWindows(current, window.get());
+      steps.add(new Step(operator, Optional.empty()));
+      current = operator.output;
+    }
+    output = current;
+    dropsRows =
+        transforms.stream()
+            .anyMatch(
+                step -> step instanceof Transform.Filter || step instanceof Transform.FlatMap);
+  }
+
+  public RowBatch getInput() {
+    return input;
+  }
+
+  public RowBatch getOutput() {
+    return output;
+  }
+
+  /**
+   * Transforms the input, which it may modify. The output has no row of a rejected origin.
+   *
+   * @param filteredOrigins receives each origin that was not rejected and has no output row
+   */
+  public void run(OperatorContext context, Rejections rejections, IntConsumer filteredOrigins) {
+    if (dropsRows) {
+      missingOrigins.clear();
+      markOrigins(input, true);
+    }
+    for (Step step : steps) {
+      Operator operator = step.operator();
+      int rejectedCount = rejections.getReasons().size();
+      if (step.probe().isPresent() && operator.input.getRowCount() > 0) {
+        Operator probe = step.probe().get();
+        long firstDigest = runProbe(probe, operator.input, context);
+        if (firstDigest != runProbe(probe, operator.input, context)) {
+          rejections.rejectNondeterministic(operator.input.getOrigins()[0], operator.stepName);
+        }
+      }
+      operator.run(context, rejections);
+      if (rejections.getReasons().size() != rejectedCount) {
+        removeRejectedRows(operator.output, rejections);
+      }
+    }
+    if (dropsRows) {
+      markOrigins(output, false);
+      rejections.getReasons().keySet().forEach(missingOrigins::clear);
+      missingOrigins.stream().forEach(filteredOrigins);
+    }
+  }
+
+  private long runProbe(Operator probe, RowBatch source, OperatorContext context) {
+    probeRejections.clear();
+    probe.input.copyFrom(source, 1);
+    probe.run(context, probeRejections);
+    return probeRejections.getReasons().isEmpty()
+        ? RowDigest.computeDigest(probe.output.getColumns())
+        : probeRejections.getReasons().hashCode();
+  }
+
+  private void removeRejectedRows(RowBatch batch, Rejections rejections) {
+    rejectedOrigins.clear();
+    rejections.getReasons().keySet().forEach(rejectedOrigins::set);
+    int[] origins = batch.getOrigins();
+    batch.retainRows(rowIndex -> !rejectedOrigins.get(origins[rowIndex]));
+  }
+
+  private void markOrigins(RowBatch batch, boolean missing) {
+    int[] origins = batch.getOrigins();
+    for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
+      missingOrigins.set(origins[rowIndex], missing);
+    }
+  }
+
+  private static Operator createOperator(Transform transform, int stepNumber, RowBatch input) {
+    Schema schema = transform.getOutputSchema(input.getColumns().getSchema());
+    String prefix = "step " + stepNumber + " ";
+    if (transform instanceof Transform.Filter filter) {
+      return new FunctionOperators.Filter(prefix + "(filter)", input, filter);
+    } else if (transform instanceof Transform.RejectIf rejectIf) {
+      return new FunctionOperators.RejectIf(prefix + "(rejectIf)", input, rejectIf);
+    } else if (transform instanceof Transform.WithLong withLong) {
+      return new FunctionOperators.WithLong(prefix + "(withLong)", input, schema, withLong);
+    } else if (transform instanceof Transform.WithString withString) {
+      return new FunctionOperators.WithString(prefix + "(withString)", input, schema, withString);
+    } else if (transform instanceof Transform.MapRow map) {
+      return new FunctionOperators.FlatMap(
+          prefix + "(map)",
+          input,
+          schema,
+          (row, emitter) -> map.function().accept(row, emitter.addRow()));
+    } else if (transform instanceof Transform.FlatMap flatMap) {
+      return new FunctionOperators.FlatMap(prefix + "(flatMap)", input, schema, flatMap.function());
+    } else if (transform instanceof Transform.WithRecordId) {
+      return new BuiltInOperators.WithRecordId(prefix + "(withRecordId)", input, schema);
+    } else if (transform instanceof Transform.Join join) {
+      return new BuiltInOperators.Join(prefix + "(join)", input, schema, join.table());
+    }
+    throw new IllegalStateException("unknown transform=" + transform);
+  }
+}

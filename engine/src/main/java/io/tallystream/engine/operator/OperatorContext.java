@@ -1,0 +1,21 @@
+package io.tallystream.engine.operator;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.job.BatchContext;
+import io.tallystream.protocol.table.KeyedTable;
+
+/** What operators read besides their input rows. */
+public interface OperatorContext {
+  BatchContext getBatchContext();
+
+  /** Writes the three id fields of the record at {@code origin}. Available before the shuffle. */
+  default void writeRecordId(int origin, Columns target, int firstField, int rowIndex) {
+    throw new IllegalStateException("record ids are not available after the shuffle");
+  }
+
+  /** Returns this partition's part of a lookup table. Available after the shuffle. */
+  default KeyedTable getLookupTable(String name) {
+    throw new IllegalStateException(
+        "lookup table \"%s\" is not available before the shuffle".formatted(name));
+  }
+}

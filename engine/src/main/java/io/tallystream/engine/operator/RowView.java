@@ -1,0 +1,113 @@
+package io.tallystream.engine.operator;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.BatchContext;
+import io.tallystream.api.job.MutableRow;
+import io.tallystream.api.job.RecordRejectedException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the fields that a job's function names, and validates the values that it writes. */
+public abstract class RowView implements MutableRow {
+  private final Field[] fields;
+  private final @Nullable String[] longNames;
+  private final @Nullable String[] stringNames;
+  private final int[] requiredFields;
+  private BatchContext context = new BatchContext(0, 0, Long.MIN_VALUE);
+
+  protected RowView(Schema schema) {
+    fields = schema.fields().toArray(new Field[0]);
+    longNames = new String[fields.length];
+    stringNames = new String[fields.length];
+    for (int index = 0; index < fields.length; index++) {
+      boolean isString = fields[index].type() == FieldType.STRING;
+      (isString ? stringNames : longNames)[index] = fields[index].name();
+    }
+    requiredFields =
+        IntStream.range(0, fields.length).filter(index -> !fields[index].accepts(0)).toArray();
+  }
+
+  protected abstract long getCell(int fieldIndex);
+
+  protected abstract void setCell(int fieldIndex, long value);
+
+  protected abstract ByteSlice getUtf8(int fieldIndex);
+
+  protected abstract void setUtf8(int fieldIndex, ByteSlice text);
+
+  public final void setBatchContext(BatchContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public final BatchContext getBatchContext() {
+    return context;
+  }
+
+  @Override
+  public final String getString(Field field) {
+    if (field.type() == FieldType.DIGITS) {
+      return Digits.decodeDigits(getLong(field));
+    }
+    ByteSlice text = getUtf8(resolveName(stringNames, field));
+    return new String(text.array(), text.offset(), text.length(), StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public final MutableRow setString(Field field, String value) {
+    if (field.type() == FieldType.DIGITS) {
+      return setLong(field, Digits.encodeDigits(value));
+    }
+    int fieldIndex = resolveName(stringNames, field);
+    byte[] text = value.getBytes(StandardCharsets.UTF_8);
+    setUtf8(checkValue(fieldIndex, text.length), ByteSlice.wrap(text));
+    return this;
+  }
+
+  /** Rejects the record if a field in the given index range that cannot be 0 was left unset. */
+  public final void checkRequiredFields(int firstField, int endField) {
+    for (int fieldIndex : requiredFields) {
+      if (fieldIndex >= firstField && fieldIndex < endField) {
+        checkValue(fieldIndex, getCell(fieldIndex));
+      }
+    }
+  }
+
+  protected final int resolveLong(Field field) {
+    return resolveName(longNames, field);
+  }
+
+  /** Returns {@code fieldIndex} if that field accepts {@code value}, else rejects the record. */
+  protected final int checkValue(int fieldIndex, long value) {
+    if (!fields[fieldIndex].accepts(value)) {
+      throw new RecordRejectedException("invalid_value: " + fields[fieldIndex].name());
+    }
+    return fieldIndex;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A job usually passes the instance that it declared.
+  private static int resolveName(@Nullable String[] names, Field field) {
+    String name = field.name();
+    for (int index = 0; index < names.length; index++) {
+      if (names[index] == name) {
+        return index;
+      }
+    }
+    return resolveEqualName(names, name);
+  }
+
+  private static int resolveEqualName(@Nullable String[] names, String name) {
+    int index = Arrays.asList(names).indexOf(name);
+    if (index < 0) {
+      throw new RecordRejectedException(
+          "job_error: the row has no field \"%s\" of the requested type".formatted(name));
+    }
+    return index;
+  }
+}
