@@ -70,7 +70,7 @@ final class RangeReader {
   /** Writes the id of the chunk's record at {@code chunkIndex} to three consecutive fields. */
   void writeRecordId(int chunkIndex, Columns target, int firstField, int rowIndex) {
     int run = findRun(chunkIndex);
-    long offset = getFirstRecordIndex() + chunkIndex - runStarts[run];
+    int offset = getFirstRecordIndex() + chunkIndex - runStarts[run];
     target.setLong(firstField, rowIndex, runs.getSiteId(run));
     target.setLong(firstField + 1, rowIndex, runs.getStreamId(run));
     target.setLong(firstField + 2, rowIndex, runs.getFirstSequence(run) + offset);

@@ -164,18 +164,22 @@ final class Publisher {
             totals, total -> total.getProcessed() + total.getFiltered() + total.getRejected());
     long emittedCount = sumTotals(totals, ControlTotals::getEmittedRows);
     long consumedCount = sumTotals(totals, ControlTotals::getConsumedRows);
-    if (accountedCount == manifest.getRecordCount() && emittedCount == consumedCount) {
+    long shuffleChecksum = sumTotals(totals, ControlTotals::getShuffleChecksum);
+    if (accountedCount == manifest.getRecordCount()
+        && emittedCount == consumedCount
+        && shuffleChecksum == 0) {
       return true;
     }
     context.alarms.raiseAlarm(
         Alarms.Kind.CONTROL_TOTALS,
-        "Batch %d is not published, because its outputs account for %d of %d records and consumed %d of %d shuffled rows; the job may not be deterministic."
+        "Batch %d is not published, because its outputs account for %d of %d records and consumed %d of %d shuffled rows, with shuffleChecksum=%d where 0 is expected; the job may not be deterministic."
             .formatted(
                 manifest.getHeader().getBatch(),
                 accountedCount,
                 manifest.getRecordCount(),
                 consumedCount,
-                emittedCount));
+                emittedCount,
+                shuffleChecksum));
     return false;
   }
 
