@@ -28,10 +28,13 @@ import org.slf4j.LoggerFactory;
 /** The {@link Network} of a real process. All of it runs on the main event loop's thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
 public final class NettyNetwork implements Network {
+  public static final long DEFAULT_SITE_POLL_INTERVAL_MILLIS = 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
   private final SingleThreadIoEventLoop loop;
   private final ProcessEnvironment environment;
+  private final SitePoller sitePoller;
   private final ArrayDeque<NettyConnection> connectionsToFlush = new ArrayDeque<>();
 
   /** The site connections that hold an incomplete message, the oldest message first. */
@@ -48,6 +51,11 @@ public final class NettyNetwork implements Network {
   public NettyNetwork(SingleThreadIoEventLoop loop, ProcessEnvironment environment) {
     this.loop = loop;
     this.environment = environment;
+    sitePoller = new SitePoller(loop, DEFAULT_SITE_POLL_INTERVAL_MILLIS);
+  }
+
+  public void setSitePollIntervalMillis(long intervalMillis) {
+    sitePoller.setIntervalMillis(intervalMillis);
   }
 
   @Override
@@ -124,7 +132,7 @@ public final class NettyNetwork implements Network {
         .config()
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, 128 << 10));
     connection.attachChannel(channel);
-    loop.register(channel);
+    (audience == Audience.SITES ? sitePoller.assignLoop(channel) : loop).register(channel);
   }
 
   void executeLater(Runnable action) {

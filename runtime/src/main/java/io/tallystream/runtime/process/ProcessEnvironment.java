@@ -120,6 +120,11 @@ public final class ProcessEnvironment implements NodeEnvironment, AutoCloseable 
     return termination.copy();
   }
 
+  /** Sets how often the sockets of numerous sites are read; with 0, each frame wakes the loop. */
+  public void setSitePollIntervalMillis(long intervalMillis) {
+    mainLoop.execute(() -> network.setSitePollIntervalMillis(intervalMillis));
+  }
+
   /** Creates a socket loop with its own thread, which stops with this environment. */
   public SingleThreadIoEventLoop createIoLoop(String name) {
     SingleThreadIoEventLoop loop = Sockets.createLoop(createThreadFactory(name));
