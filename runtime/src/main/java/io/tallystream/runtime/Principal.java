@@ -9,7 +9,7 @@ public record Principal(Kind kind, String name) {
   /** The peer of a loopback listener that runs without credentials. It has every right. */
   public static final Principal LOCAL = new Principal(Kind.LOCAL, "local");
 
-  /** An HTTP client without a valid credential, on a listener that requires one. */
+  /** The peer of a TLS connection that has no credential, or a revoked one. */
   public static final Principal ANONYMOUS = new Principal(Kind.ANONYMOUS, "anonymous");
 
   /** The kind of credential. */

@@ -1,5 +1,8 @@
 package io.tallystream.runtime.http;
 
+import io.tallystream.runtime.net.TlsSession;
+import javax.net.ssl.SSLException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -34,6 +37,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final HttpServer server;
   private final Channel channel;
+  private final @Nullable TlsSession tlsSession;
   private final ArrayDeque<Object> pipelinedInput = new ArrayDeque<>();
   private @Nullable HttpExchange exchange;
   private RequestGate.@Nullable Admission admission;
@@ -46,24 +50,38 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean refused;
   private boolean responseComplete;
 
-  private HttpConnection(HttpServer server, Channel channel) {
+  private HttpConnection(HttpServer server, Channel channel, @Nullable TlsSession tlsSession) {
+    this.tlsSession = tlsSession;
     this.server = server;
     this.channel = channel;
   }
 
-  static void attachTo(Channel channel, HttpServer server) {
+  static void attachTo(Channel channel, HttpServer server, @Nullable TlsSession tlsSession) {
     HttpDecoderConfig config =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(RequestGate.MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(RequestGate.MAX_HEADER_BYTES)
             .setMaxChunkSize(MIN_PROGRESS_BYTES);
-    channel.pipeline().addLast(new HttpServerCodec(config), new HttpConnection(server, channel));
+    channel.pipeline().addLast(new HttpServerCodec(config), new HttpConnection(server, channel, tlsSession));
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     server.setIdle(this, true);
     setAwaitingClient(true);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (tlsSession != null
+        && event instanceof SslHandshakeCompletionEvent handshake
+        && handshake.isSuccess()) {
+      try {
+        tlsSession.authenticatePeer(channel);
+      } catch (SSLException missingOrRevoked) {
+        // The client stays anonymous, which public routes allow.
+      }
+    }
   }
 
   @Override
@@ -149,7 +167,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       throws RefusedRequestException {
     exchange = new HttpExchange(this, channel, head);
     responseComplete = false;
-    admission = server.getGate().admitRequest(head, Principal.LOCAL);
+    admission = server.getGate().admitRequest(head, tlsSession == null ? Principal.LOCAL : tlsSession.getPrincipal());
     maxBodyLength = HttpUtil.getContentLength(head, HttpRequest.MAX_BODY_BYTES);
     server.setIdle(this, false);
     setAwaitingClient(true);

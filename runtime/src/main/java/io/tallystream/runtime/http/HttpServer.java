@@ -1,5 +1,9 @@
 package io.tallystream.runtime.http;
 
+import io.tallystream.runtime.security.TlsContext;
+import io.tallystream.runtime.security.TlsContext.Side;
+import io.tallystream.runtime.net.TlsSession;
+import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.LinkedHashSet;
 import io.netty.channel.Channel;
@@ -17,13 +21,15 @@ public final class HttpServer {
 
   private final EventLoop loop;
   private final RequestGate gate;
+  private final @Nullable TlsContext tls;
   private final Set<HttpConnection> idleConnections = new LinkedHashSet<>();
   private final long maxBufferedBytes =
       Math.max(HttpRequest.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
   private long bufferedBytes;
   private int connectionCount;
 
-  private HttpServer(EventLoop loop, RequestGate gate) {
+  private HttpServer(EventLoop loop, RequestGate gate, @Nullable TlsContext tls) {
+    this.tls = tls;
     this.loop = loop;
     this.gate = gate;
   }
@@ -36,8 +42,8 @@ public final class HttpServer {
   public static void startServer(
       ProcessEnvironment environment, Endpoint endpoint, HttpRoutes routes) {
     HttpServer server =
-        new HttpServer(environment.createIoLoop("http"), new RequestGate(endpoint, routes));
-    server.loop.submit(() -> Sockets.listen(server.loop, endpoint, false, server::acceptChannel))
+        new HttpServer(environment.createIoLoop("http"), new RequestGate(endpoint, routes), environment.getTlsContext());
+    server.loop.submit(() -> Sockets.listen(server.loop, endpoint, server.tls != null, server::acceptChannel))
         .syncUninterruptibly();
   }
 
@@ -54,7 +60,12 @@ public final class HttpServer {
     connectionCount++;
     channel.closeFuture().addListener(future -> connectionCount--);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    HttpConnection.attachTo(channel, this);
+    TlsSession tlsSession = null;
+    if (tls != null) {
+      tls.secureAcceptedChannel(channel, Side.HTTP_LISTENER);
+      tlsSession = new TlsSession(tls, Side.HTTP_LISTENER);
+    }
+    HttpConnection.attachTo(channel, this, tlsSession);
     loop.register(channel);
   }
 

@@ -44,10 +44,7 @@ final class RequestGate {
     this.routes = routes;
   }
 
-  /**
-   * @param principal null if the client presented no valid credential
-   */
-  Admission admitRequest(io.netty.handler.codec.http.HttpRequest head, @Nullable Principal principal)
+  Admission admitRequest(io.netty.handler.codec.http.HttpRequest head, Principal principal)
       throws RefusedRequestException {
     checkSyntax(head.decoderResult().cause());
     Map<String, String> headers = new LinkedHashMap<>();
@@ -69,7 +66,7 @@ final class RequestGate {
     }
     String method = head.method().name();
     HttpRoutes.Match route = findRoute(method, path);
-    Principal authorized = checkAccess(route.access(), principal);
+    checkAccess(route.access(), principal);
     if (HttpUtil.getContentLength(head, 0L) > HttpRequest.MAX_BODY_BYTES) {
       throw RefusedRequestException.createBodyTooLarge();
     }
@@ -87,7 +84,7 @@ final class RequestGate {
             queryParameters,
             headers,
             ByteSlice.EMPTY,
-            authorized));
+            principal));
   }
 
   static void checkSyntax(@Nullable Throwable decoderFailure) throws RefusedRequestException {
@@ -140,13 +137,12 @@ final class RequestGate {
             .withHeader("Allow", allowed));
   }
 
-  private static Principal checkAccess(Access access, @Nullable Principal principal)
+  private static void checkAccess(Access access, Principal principal)
       throws RefusedRequestException {
-    Principal effective = principal == null ? Principal.ANONYMOUS : principal;
-    if (access.isGrantedTo(effective)) {
-      return effective;
+    if (access.isGrantedTo(principal)) {
+      return;
     }
-    throw principal == null
+    throw principal.equals(Principal.ANONYMOUS)
         ? new RefusedRequestException(401, "a valid, unrevoked client certificate is required")
         : new RefusedRequestException(
             403, "a %s credential does not have the %s right".formatted(principal.kind(), access));

@@ -1,5 +1,8 @@
 package io.tallystream.runtime.net;
 
+import io.tallystream.runtime.Principal;
+import javax.net.ssl.SSLException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -23,6 +26,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private final NettyNetwork network;
   private final Audience audience;
+  private final @Nullable TlsSession tlsSession;
   private final MessageDecoder decoder;
   private final MessageQueue outgoing = new MessageQueue();
   private @Nullable Channel channel;
@@ -30,9 +34,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private int bytesInWrite;
   private boolean flushRequested;
   private boolean readEnabled = true;
+  private boolean established;
+  private boolean messageReceived;
   private boolean closed;
 
-  NettyConnection(NettyNetwork network, Audience audience) {
+  NettyConnection(NettyNetwork network, Audience audience, @Nullable TlsSession tlsSession) {
+    this.tlsSession = tlsSession;
     this.network = network;
     this.audience = audience;
     int initialCapacity = audience == Audience.NODES ? 4 << 20 : 16 << 10;
@@ -81,6 +88,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public Principal getPrincipal() {
+    return tlsSession == null ? Principal.LOCAL : tlsSession.getPrincipal();
+  }
+
+  @Override
   public void close() {
     if (closed) {
       return;
@@ -90,7 +102,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         () -> {
           flushMessages();
           outgoing.clear();
-          network.removeConnection(this);
+          network.getLimiter().removeConnection(this);
           if (channel != null && channel.isRegistered()) {
             channel.close();
           }
@@ -110,7 +122,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     while (outgoing.getByteCount() > 0
         && bytesInWrite == 0
         && channel != null
-        && channel.isActive()) {
+        && established
+        && checkCredential()) {
       int capacity = (int) Math.min(MAX_WRITE_BYTES, outgoing.getByteCount());
       ByteBuf buffer = channel.alloc().directBuffer(capacity);
       outgoing.drainTo(buffer);
@@ -134,20 +147,47 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    requestFlush();
+    if (tlsSession == null) {
+      established = true;
+      requestFlush();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
+    if (tlsSession != null
+        && event instanceof SslHandshakeCompletionEvent handshake
+        && handshake.isSuccess()) {
+      tlsSession.authenticatePeer(context.channel());
+      established = true;
+      requestFlush();
+    }
+  }
+
+  /** Closes the connection if its peer is unidentified or revoked, and then returns false. */
+  private boolean checkCredential() {
+    boolean valid = getPrincipal().kind() != Principal.Kind.ANONYMOUS;
+    if (!valid) {
+      close();
+    }
+    return valid;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object input) {
     ByteBuf buffer = (ByteBuf) input;
     try {
-      while (!closed && buffer.isReadable()) {
+      while (!closed && checkCredential() && buffer.isReadable()) {
         int bufferedBefore = decoder.getBufferedBytes();
         ByteSlice message = decoder.decodeMessage(buffer);
         if (audience == Audience.SITES && decoder.getBufferedBytes() != bufferedBefore) {
-          network.setIncompleteBytes(this, decoder.getBufferedBytes());
+          network.getLimiter().setIncompleteBytes(this, decoder.getBufferedBytes());
         }
         if (message != null) {
+          if (!messageReceived) {
+            messageReceived = true;
+            network.getLimiter().recordFirstMessage(this);
+          }
           network.deliverMessage(Objects.requireNonNull(handler), message);
         }
       }

@@ -1,5 +1,11 @@
 package io.tallystream.runtime.net;
 
+import io.tallystream.runtime.ThrottledWarning;
+import io.tallystream.runtime.security.TlsContext;
+import io.tallystream.runtime.security.TlsContext.Side;
+import javax.net.ssl.SSLException;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.util.Objects;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -37,12 +43,9 @@ public final class NettyNetwork implements Network {
   private final SitePoller sitePoller;
   private final ArrayDeque<NettyConnection> connectionsToFlush = new ArrayDeque<>();
 
-  /** The site connections that hold an incomplete message, the oldest message first. */
-  private final Map<NettyConnection, Integer> incompleteBytes = new LinkedHashMap<>();
-
-  private final long maxIncompleteBytes =
-      Math.max(2L * Audience.SITES.getMaxMessageBytes(), Runtime.getRuntime().maxMemory() / 8);
-  private long totalIncompleteBytes;
+  private final ConnectionLimiter limiter;
+  private final ThrottledWarning tlsWarning;
+  private final @Nullable TlsContext tls;
   private @Nullable TaskExecutor resolver;
 
   /** The node's own address if it is one of several on loopback, so that firewalls can match it. */
@@ -51,6 +54,9 @@ public final class NettyNetwork implements Network {
   public NettyNetwork(SingleThreadIoEventLoop loop, ProcessEnvironment environment) {
     this.loop = loop;
     this.environment = environment;
+    tls = environment.getTlsContext();
+    limiter = new ConnectionLimiter(environment.getMetrics(), Runtime.getRuntime().maxMemory());
+    tlsWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     sitePoller = new SitePoller(loop, DEFAULT_SITE_POLL_INTERVAL_MILLIS);
   }
 
@@ -67,19 +73,36 @@ public final class NettyNetwork implements Network {
     Sockets.listen(
         loop,
         endpoint,
-        false,
-        channel ->
-            environment.runGuarded(
-                () -> {
-                  NettyConnection connection = new NettyConnection(this, audience);
-                  connection.setHandler(acceptor.apply(connection));
-                  registerChannel(channel, audience, connection);
-                }));
+        tls != null,
+        channel -> environment.runGuarded(() -> acceptChannel(channel, audience, acceptor)));
+  }
+
+  private void acceptChannel(
+      Channel channel, Audience audience, Function<Connection, ConnectionHandler> acceptor) {
+    Side side = audience == Audience.NODES ? Side.NODE_LISTENER : Side.SITE_LISTENER;
+    NettyConnection connection = createConnection(audience, side);
+    if (!limiter.admitConnection(connection, audience)) {
+      channel.unsafe().closeForcibly();
+      return;
+    }
+    connection.setHandler(acceptor.apply(connection));
+    if (tls != null) {
+      tls.secureAcceptedChannel(channel, side);
+    }
+    registerChannel(channel, audience, connection);
+  }
+
+  private NettyConnection createConnection(Audience audience, Side side) {
+    return new NettyConnection(this, audience, tls == null ? null : new TlsSession(tls, side));
+  }
+
+  private static Side getClientSide(Audience audience) {
+    return audience == Audience.NODES ? Side.NODE_CLIENT : Side.SITE_CLIENT;
   }
 
   @Override
   public Connection connect(Endpoint endpoint, Audience audience, ConnectionHandler handler) {
-    NettyConnection connection = new NettyConnection(this, audience);
+    NettyConnection connection = createConnection(audience, getClientSide(audience));
     connection.setHandler(handler);
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.host());
     if (literal != null) {
@@ -110,6 +133,9 @@ public final class NettyNetwork implements Network {
       return;
     }
     channel.config().setConnectTimeoutMillis(audience.getConnectTimeoutMillis());
+    if (tls != null) {
+      tls.secureConnectingChannel(channel, getClientSide(audience), endpoint);
+    }
     registerChannel(channel, audience, connection);
     channel
         .connect(
@@ -156,27 +182,8 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  /**
-   * Records the memory that a site's incomplete message holds. Over the limit, the connections that
-   * have taken longest over a message are closed, so slow senders cannot exhaust the heap.
-   */
-  void setIncompleteBytes(NettyConnection connection, int byteCount) {
-    Integer previous =
-        byteCount == 0
-            ? incompleteBytes.remove(connection)
-            : incompleteBytes.put(connection, byteCount);
-    totalIncompleteBytes += byteCount - (previous == null ? 0 : previous);
-    while (totalIncompleteBytes > maxIncompleteBytes) {
-      NettyConnection oldest = incompleteBytes.keySet().iterator().next();
-      totalIncompleteBytes -= Objects.requireNonNull(incompleteBytes.remove(oldest));
-      getMetric("network_evicted_connections_total", "Slow site connections closed to free memory")
-          .increment();
-      oldest.close();
-    }
-  }
-
-  void removeConnection(NettyConnection connection) {
-    setIncompleteBytes(connection, 0);
+  ConnectionLimiter getLimiter() {
+    return limiter;
   }
 
   void countOversizedMessage() {
@@ -188,7 +195,23 @@ public final class NettyNetwork implements Network {
     if (cause instanceof Error) {
       environment.haltNode(cause);
     }
-    LOG.debug("Connection with {} failed: {}", channel.remoteAddress(), cause.toString());
+    Throwable reason = cause instanceof DecoderException ? cause.getCause() : cause;
+    if (reason instanceof SSLException) {
+      getMetric("network_tls_failures_total", "Connections closed for a TLS or credential error")
+          .increment();
+      String detail = Objects.requireNonNullElse(reason.getCause(), reason).getMessage();
+      tlsWarning.logWarning(
+          () ->
+              "TLS with %s failed: %s"
+                  .formatted(
+                      channel.remoteAddress(),
+                      // That exception's message has a hex dump of what the peer sent.
+                      reason instanceof NotSslRecordException
+                          ? "the peer does not use TLS"
+                          : detail));
+    } else {
+      LOG.debug("Connection with {} failed: {}", channel.remoteAddress(), cause.toString());
+    }
   }
 
   private Metric getMetric(String name, String help) {

@@ -1,5 +1,7 @@
 package io.tallystream.runtime.process;
 
+import io.tallystream.runtime.security.Credential;
+import io.tallystream.runtime.security.TlsContext;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tallystream.runtime.Disk;
@@ -45,12 +47,18 @@ public final class ProcessEnvironment implements NodeEnvironment, AutoCloseable 
    * @param name the prefix of thread names
    * @param dataDirectory null for a client, which has no disk
    * @param haltsProcess whether {@link #haltNode} ends the JVM, or only this environment
+   * @param credential makes every socket use mutual TLS; null allows only loopback listeners
    */
   public record Options(
-      String name, @Nullable Path dataDirectory, int computeThreadCount, boolean haltsProcess) {}
+      String name,
+      @Nullable Path dataDirectory,
+      int computeThreadCount,
+      boolean haltsProcess,
+      @Nullable Credential credential) {}
 
   private final Options options;
   private final @Nullable FileSystemDisk disk;
+  private final @Nullable TlsContext tlsContext;
   private final long originNanos = System.nanoTime();
   private final Metrics metrics = new Metrics();
   private final RandomGenerator random = new SecureRandom();
@@ -65,6 +73,7 @@ public final class ProcessEnvironment implements NodeEnvironment, AutoCloseable 
   private ProcessEnvironment(Options options, @Nullable FileSystemDisk disk) {
     this.options = options;
     this.disk = disk;
+    tlsContext = options.credential() == null ? null : new TlsContext(options.credential());
     SingleThreadIoEventLoop ioLoop = createIoLoop("main");
     mainLoop = new ExecutorEventLoop(ioLoop, this::runGuarded, originNanos);
     computeExecutor = createExecutor("compute", options.computeThreadCount());
@@ -80,12 +89,22 @@ public final class ProcessEnvironment implements NodeEnvironment, AutoCloseable 
   /** Creates the environment of the only node of this process. */
   public static ProcessEnvironment createForNode(
       String name, Path dataDirectory, int computeThreadCount) throws IOException {
-    return createEnvironment(new Options(name, dataDirectory, computeThreadCount, true));
+    return createEnvironment(new Options(name, dataDirectory, computeThreadCount, true, null));
   }
 
   /** Creates an environment without a disk, whose failure does not end the process. */
   public static ProcessEnvironment createForClient(String name) {
-    return new ProcessEnvironment(new Options(name, null, 1, false), null);
+    return createForClient(name, null);
+  }
+
+  /** Like {@link #createForClient(String)}, with TLS unless {@code credential} is null. */
+  public static ProcessEnvironment createForClient(String name, @Nullable Credential credential) {
+    return new ProcessEnvironment(new Options(name, null, 1, false, credential), null);
+  }
+
+  /** Returns null if this environment has no credential. */
+  public @Nullable TlsContext getTlsContext() {
+    return tlsContext;
   }
 
   /**

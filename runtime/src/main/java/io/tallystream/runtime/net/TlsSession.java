@@ -1,0 +1,38 @@
+package io.tallystream.runtime.net;
+
+import io.netty.channel.Channel;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.security.Identity;
+import io.tallystream.runtime.security.RevocationList;
+import io.tallystream.runtime.security.TlsContext;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks who is at the other end of one TLS connection, as revocations arrive. */
+public final class TlsSession {
+  private final TlsContext context;
+  private final TlsContext.Side side;
+  private @Nullable Identity identity;
+  private @Nullable RevocationList checkedList;
+
+  public TlsSession(TlsContext context, TlsContext.Side side) {
+    this.context = context;
+    this.side = side;
+  }
+
+  /** Identifies the peer after a successful handshake. */
+  public void authenticatePeer(Channel channel) throws SSLException {
+    identity = context.authenticatePeer(channel, side);
+  }
+
+  /** Returns the peer, or {@link Principal#ANONYMOUS} if it is unidentified or revoked. */
+  @SuppressWarnings("ReferenceEquality") // Lists are immutable.
+  public Principal getPrincipal() {
+    RevocationList currentList = context.getRevocations();
+    if (identity != null && currentList != checkedList) {
+      checkedList = currentList;
+      identity = currentList.isRevoked(identity) ? null : identity;
+    }
+    return identity == null ? Principal.ANONYMOUS : identity.principal();
+  }
+}

@@ -1,0 +1,109 @@
+package io.tallystream.runtime.security;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.tallystream.runtime.Principal;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** A private key, its certificate and the cluster authority's certificate, from one PEM file. */
+public record Credential(
+    PrivateKey privateKey, X509Certificate certificate, X509Certificate authorityCertificate) {
+  private static final String KEY_LABEL = "PRIVATE KEY";
+  static final String CERTIFICATE_LABEL = "CERTIFICATE";
+
+  /** Reads a file that {@code tally cluster init} or {@code tally credentials issue} wrote. */
+  public static Credential readFile(Path file) throws IOException {
+    if (!Files.isReadable(file)) {
+      throw new IOException("the credential file %s is missing or unreadable".formatted(file));
+    }
+    try {
+      String text = Files.readString(file, ISO_8859_1);
+      List<byte[]> keys = Pem.parseBlocks(text, KEY_LABEL);
+      List<byte[]> certificates = Pem.parseBlocks(text, CERTIFICATE_LABEL);
+      if (keys.size() != 1 || certificates.size() != 2) {
+        throw new GeneralSecurityException("expected one private key and two certificates");
+      }
+      X509Certificate certificate = parseCertificate(certificates.get(0));
+      PrivateKey privateKey =
+          KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+              .generatePrivate(new PKCS8EncodedKeySpec(keys.get(0)));
+      return new Credential(privateKey, certificate, parseCertificate(certificates.get(1)));
+    } catch (GeneralSecurityException | IllegalArgumentException invalid) {
+      throw new IOException(
+          "%s is not a credential file: %s".formatted(file, invalid.getMessage()), invalid);
+    }
+  }
+
+  static X509Certificate parseCertificate(byte[] encoded) throws GeneralSecurityException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(encoded));
+  }
+
+  /** Returns the content of the credential's file, which includes the private key. */
+  public String formatPem() throws GeneralSecurityException {
+    return Pem.formatBlock(KEY_LABEL, privateKey.getEncoded())
+        + Pem.formatBlock(CERTIFICATE_LABEL, certificate.getEncoded())
+        + Pem.formatBlock(CERTIFICATE_LABEL, authorityCertificate.getEncoded());
+  }
+
+  public Principal getPrincipal() throws GeneralSecurityException {
+    return Identity.parseCertificate(certificate).principal();
+  }
+
+  /** Returns a key store of {@code type} that holds the key and its certificate chain. */
+  public KeyStore createKeyStore(String type, char[] password)
+      throws GeneralSecurityException, IOException {
+    KeyStore store = KeyStore.getInstance(type);
+    store.load(null, null);
+    store.setKeyEntry(
+        "credential",
+        privateKey,
+        password,
+        new X509Certificate[] {certificate, authorityCertificate});
+    return store;
+  }
+
+  /** Returns a context for the JDK's HTTPS clients that trusts only this cluster. */
+  public SSLContext createSslContext() throws IOException {
+    try {
+      // The store exists in memory only, and JKS, unlike PKCS12, does no slow key derivation.
+      KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+      keys.init(createKeyStore("JKS", new char[0]), new char[0]);
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(keys.getKeyManagers(), createTrustManagerFactory().getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException failure) {
+      throw new IOException("cannot set up TLS: " + failure.getMessage(), failure);
+    }
+  }
+
+  TrustManagerFactory createTrustManagerFactory() throws GeneralSecurityException, IOException {
+    KeyStore anchors = KeyStore.getInstance("JKS");
+    anchors.load(null, null);
+    anchors.setCertificateEntry("authority", authorityCertificate);
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(anchors);
+    return factory;
+  }
+
+  /** Omits the private key. */
+  @Override
+  public String toString() {
+    return "Credential[" + certificate.getSubjectX500Principal() + "]";
+  }
+}

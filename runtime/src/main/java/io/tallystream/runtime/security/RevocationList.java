@@ -1,0 +1,106 @@
+package io.tallystream.runtime.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.runtime.Principal;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The revoked principals, signed by the cluster's authority, so that any party may pass the list
+ * on. Revoking a principal invalidates every credential issued to it until then.
+ *
+ * <pre>
+ * tallystream-revocations 1
+ * version 2
+ * SITE:17 2                  (credentials of site 17 with a generation below 2)
+ * -----BEGIN SIGNATURE-----
+ * </pre>
+ */
+public final class RevocationList {
+  public static final RevocationList EMPTY = new RevocationList(0, Map.of(), "");
+
+  private static final String FORMAT_LINE = "tallystream-revocations 1";
+  private static final String SIGNATURE_LABEL = "SIGNATURE";
+
+  private final long version;
+  private final Map<String, Long> minimumGenerations;
+  private final String text;
+
+  private RevocationList(long version, Map<String, Long> minimumGenerations, String text) {
+    this.version = version;
+    this.minimumGenerations = minimumGenerations;
+    this.text = text;
+  }
+
+  /** Throws {@link MalformedDataException} unless {@code authority} signed {@code text}. */
+  public static RevocationList parseList(String text, X509Certificate authority) {
+    String body = text.substring(0, Math.max(0, text.indexOf("-----BEGIN")));
+    try {
+      Signature signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
+      signature.initVerify(authority.getPublicKey());
+      signature.update(body.getBytes(UTF_8));
+      List<byte[]> blocks = Pem.parseBlocks(text, SIGNATURE_LABEL);
+      if (blocks.size() != 1 || !signature.verify(blocks.get(0))) {
+        throw new GeneralSecurityException("signature mismatch");
+      }
+    } catch (GeneralSecurityException | IllegalArgumentException invalid) {
+      throw new MalformedDataException(
+          "the revocation list is not signed by this cluster's authority", invalid);
+    }
+    if (!body.startsWith(FORMAT_LINE + "\n")) {
+      throw new MalformedDataException("expected a list that starts with " + FORMAT_LINE);
+    }
+    List<String> lines = body.lines().toList();
+    Map<String, Long> minimumGenerations = new TreeMap<>();
+    for (String line : lines.subList(2, lines.size())) {
+      minimumGenerations.put(line.substring(0, line.indexOf(' ')), parseNumber(line));
+    }
+    return new RevocationList(parseNumber(lines.get(1)), minimumGenerations, text);
+  }
+
+  private static long parseNumber(String line) {
+    return Long.parseLong(line.substring(line.indexOf(' ') + 1));
+  }
+
+  /** Returns a number that grows by one with every change. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the signed form. */
+  public String getText() {
+    return text;
+  }
+
+  public boolean isRevoked(Identity identity) {
+    return identity.generation() < minimumGenerations.getOrDefault(toKey(identity.principal()), 0L);
+  }
+
+  /** Returns the next version, which also revokes {@code principals}. */
+  RevocationList addPrincipals(Collection<Principal> principals, PrivateKey authorityKey)
+      throws GeneralSecurityException {
+    long nextVersion = version + 1;
+    Map<String, Long> extended = new TreeMap<>(minimumGenerations);
+    principals.forEach(Identity::checkPrincipal);
+    principals.forEach(principal -> extended.put(toKey(principal), nextVersion));
+    StringBuilder body = new StringBuilder(FORMAT_LINE + "\nversion " + nextVersion + "\n");
+    extended.forEach((key, minimum) -> body.append(key).append(' ').append(minimum).append('\n'));
+    Signature signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
+    signature.initSign(authorityKey);
+    signature.update(body.toString().getBytes(UTF_8));
+    return new RevocationList(
+        nextVersion, extended, body + Pem.formatBlock(SIGNATURE_LABEL, signature.sign()));
+  }
+
+  private static String toKey(Principal principal) {
+    return principal.kind() + ":" + principal.name();
+  }
+}

@@ -1,0 +1,172 @@
+package io.tallystream.runtime.security;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.Principal.Kind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509TrustManager;
+
+/** The TLS state of one node or client: its credential and the newest revocations. Thread-safe. */
+public final class TlsContext {
+  /** One end of a kind of connection, which determines the credentials that the peer may have. */
+  public enum Side {
+    NODE_LISTENER(EnumSet.of(Kind.COORDINATOR, Kind.WORKER, Kind.LEDGER)),
+    SITE_LISTENER(EnumSet.of(Kind.SITE, Kind.GATEWAY)),
+    /** The certificate is optional, and each route has its own rule. */
+    HTTP_LISTENER(EnumSet.allOf(Kind.class)),
+    NODE_CLIENT(EnumSet.of(Kind.COORDINATOR, Kind.WORKER, Kind.LEDGER)),
+    SITE_CLIENT(EnumSet.of(Kind.WORKER));
+
+    @SuppressWarnings("ImmutableEnumChecker") // Never modified.
+    private final Set<Kind> peerKinds;
+
+    Side(Set<Kind> peerKinds) {
+      this.peerKinds = peerKinds;
+    }
+  }
+
+  private static final long HANDSHAKE_TIMEOUT_MILLIS = 20_000;
+
+  private final Credential credential;
+  private final Map<Side, SslContext> contexts = new EnumMap<>(Side.class);
+  private volatile RevocationList revocations = RevocationList.EMPTY;
+
+  public TlsContext(Credential credential) {
+    this.credential = credential;
+  }
+
+  public RevocationList getRevocations() {
+    return revocations;
+  }
+
+  /**
+   * Verifies the signed list {@code text}, and adopts it if it is newer than the current one.
+   *
+   * @return whether it was adopted
+   * @throws io.tallystream.api.data.MalformedDataException if the signature does not match
+   */
+  public synchronized boolean updateRevocations(String text) {
+    RevocationList received = RevocationList.parseList(text, credential.authorityCertificate());
+    if (received.getVersion() <= revocations.getVersion()) {
+      return false;
+    }
+    revocations = received;
+    return true;
+  }
+
+  /** Puts TLS at the start of the pipeline of an accepted channel. */
+  public void secureAcceptedChannel(Channel channel, Side side) {
+    addHandler(channel, getContext(side).newHandler(channel.alloc()));
+  }
+
+  /** Like {@link #secureAcceptedChannel}; the peer's certificate must also name its host. */
+  public void secureConnectingChannel(Channel channel, Side side, Endpoint peer) {
+    addHandler(channel, getContext(side).newHandler(channel.alloc(), peer.host(), peer.port()));
+  }
+
+  /** Returns the peer of a completed handshake, if it has a credential that {@code side} takes. */
+  public Identity authenticatePeer(Channel channel, Side side) throws SSLException {
+    SslHandler handler = Objects.requireNonNull(channel.pipeline().get(SslHandler.class));
+    try {
+      return checkPeer(
+          (X509Certificate) handler.engine().getSession().getPeerCertificates()[0], side);
+    } catch (CertificateException refused) {
+      throw new SSLException(refused.getMessage(), refused);
+    }
+  }
+
+  private Identity checkPeer(X509Certificate certificate, Side side) throws CertificateException {
+    Identity identity = Identity.parseCertificate(certificate);
+    Principal peer = identity.principal();
+    if (!side.peerKinds.contains(peer.kind())) {
+      throw new CertificateException(
+          "the peer has a %s credential, expected one of %s".formatted(peer.kind(), side.peerKinds));
+    }
+    if (revocations.isRevoked(identity)) {
+      throw new CertificateException(
+          "the %s credential %s is revoked".formatted(peer.kind(), peer.name()));
+    }
+    return identity;
+  }
+
+  private static void addHandler(Channel channel, SslHandler handler) {
+    handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+    channel.pipeline().addFirst(handler);
+  }
+
+  private synchronized SslContext getContext(Side side) {
+    return contexts.computeIfAbsent(side, this::createContext);
+  }
+
+  private SslContext createContext(Side side) {
+    try {
+      SslContextBuilder builder;
+      if (side == Side.NODE_CLIENT || side == Side.SITE_CLIENT) {
+        builder =
+            SslContextBuilder.forClient()
+                .keyManager(credential.privateKey(), credential.certificate())
+                .trustManager(credential.createTrustManagerFactory())
+                .endpointIdentificationAlgorithm("HTTPS");
+      } else {
+        X509TrustManager chainValidator =
+            (X509TrustManager) credential.createTrustManagerFactory().getTrustManagers()[0];
+        builder =
+            SslContextBuilder.forServer(credential.privateKey(), credential.certificate())
+                .trustManager(new ListenerTrustManager(chainValidator, side))
+                .clientAuth(side == Side.HTTP_LISTENER ? ClientAuth.OPTIONAL : ClientAuth.REQUIRE);
+      }
+      return builder.protocols("TLSv1.3").build();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException("cannot set up TLS for " + side, failure);
+    }
+  }
+
+  /** Refuses a client during the handshake, so that it receives an alert and not a bare close. */
+  private final class ListenerTrustManager implements X509TrustManager {
+    private final X509TrustManager chainValidator;
+    private final Side side;
+
+    ListenerTrustManager(X509TrustManager chainValidator, Side side) {
+      this.chainValidator = chainValidator;
+      this.side = side;
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType)
+        throws CertificateException {
+      chainValidator.checkClientTrusted(chain, authType);
+      // HTTP answers a revoked credential with a 401, which is clearer than an alert.
+      if (side != Side.HTTP_LISTENER) {
+        checkPeer(chain[0], side);
+      }
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType)
+        throws CertificateException {
+      throw new CertificateException("a listener has no server to verify");
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+      return chainValidator.getAcceptedIssuers();
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Mutual TLS: credentials, their authority and their revocation. */
+@NullMarked
+package io.tallystream.runtime.security;
+
+import org.jspecify.annotations.NullMarked;
