@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Handshake;
 import io.tallystream.runtime.Connection;
@@ -12,6 +13,8 @@ import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Network.Audience;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.ThrottledWarning;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -31,7 +34,6 @@ public final class NetworkMessenger implements Messenger {
   static final int PROTOCOL_VERSION = 1;
 
   private static final Logger LOG = LoggerFactory.getLogger(NetworkMessenger.class);
-  private static final long WARNING_INTERVAL_MILLIS = 10_000;
 
   private record LinkKey(String peerName, Lane lane) {}
 
@@ -48,12 +50,13 @@ public final class NetworkMessenger implements Messenger {
   private final Metric droppedMessages;
   private final Metric disconnects;
   private final Metric refusedConnections;
-  private long nextWarningMillis = Long.MIN_VALUE;
+  private final ThrottledWarning refusalWarning;
 
   private NetworkMessenger(NodeEnvironment environment, ClusterSpec spec, String localName) {
     this.environment = environment;
     this.spec = spec;
     this.localName = localName;
+    refusalWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     maxQueuedBytes = spec.getSetting(MessengerSettings.MAX_QUEUED_BYTES);
     spec.nodes().forEach(node -> endpointsByName.put(node.name(), node.getNodeEndpoint()));
     sentMessages = getMetric("sent_messages", "Messages queued for other nodes");
@@ -185,6 +188,9 @@ public final class NetworkMessenger implements Messenger {
     private @Nullable LinkKey key;
     private @Nullable PeerLink link;
 
+    /** Null for a peer on loopback that is not in the configuration. */
+    private @Nullable Role peerRole;
+
     private boolean established;
     private boolean refused;
 
@@ -200,6 +206,10 @@ public final class NetworkMessenger implements Messenger {
           return;
         }
         envelope = MessengerCodec.decodeMessage(Envelope.parser(), message);
+        if (peerRole != null && !MessagePolicy.maySend(peerRole, envelope.getBodyCase())) {
+          throw new MalformedDataException(
+              "a %s must not send %s".formatted(peerRole, envelope.getBodyCase()));
+        }
       } catch (MalformedDataException invalid) {
         refuseConnection(String.valueOf(invalid.getMessage()));
         return;
@@ -230,6 +240,7 @@ public final class NetworkMessenger implements Messenger {
       checkField("protocol_version", handshake.getProtocolVersion(), PROTOCOL_VERSION);
       checkField("cluster_id", handshake.getClusterId(), spec.clusterId());
       checkField("recipient", handshake.getRecipient(), localName);
+      peerRole = authenticateSender(handshake.getSender());
       if (key != null && link != null) {
         checkField("sender", handshake.getSender(), key.peerName());
         link.resetBackoff();
@@ -239,6 +250,21 @@ public final class NetworkMessenger implements Messenger {
         link.adoptInbound(getConnection());
       }
       established = true;
+    }
+
+    private @Nullable Role authenticateSender(String sender) {
+      Principal principal = getConnection().getPrincipal();
+      Role configuredRole = spec.findNode(sender).map(NodeSpec::role).orElse(null);
+      if (principal.kind() == Principal.Kind.LOCAL) {
+        return configuredRole;
+      }
+      checkField("sender", sender, principal.name());
+      if (!principal.kind().isNode()) {
+        throw new MalformedDataException("kind=%s is not a node's".formatted(principal.kind()));
+      }
+      Role certifiedRole = Role.valueOf(principal.kind().name());
+      checkField("role", certifiedRole, Objects.requireNonNullElse(configuredRole, certifiedRole));
+      return certifiedRole;
     }
 
     private void sendHandshake(LinkKey peerKey) {
@@ -256,15 +282,9 @@ public final class NetworkMessenger implements Messenger {
     private void refuseConnection(String reason) {
       refused = true;
       refusedConnections.increment();
-      long nowMillis = environment.getEventLoop().getMonotonicMillis();
-      if (nowMillis >= nextWarningMillis) {
-        nextWarningMillis = nowMillis + WARNING_INTERVAL_MILLIS;
-        LOG.warn(
-            "{} closes a connection with {}: {}",
-            localName,
-            key == null ? "an unidentified peer" : key.peerName(),
-            reason.replaceAll("\\p{Cntrl}", "?"));
-      }
+      String peerName = key == null ? "an unidentified peer" : key.peerName();
+      refusalWarning.logWarning(
+          () -> "%s closes a connection with %s: %s".formatted(localName, peerName, reason));
       getConnection().close();
     }
 

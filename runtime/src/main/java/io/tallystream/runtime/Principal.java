@@ -28,7 +28,11 @@ public record Principal(Kind kind, String name) {
     /** Sends the records of any site. */
     GATEWAY,
     /** Sends the records of one site. */
-    SITE
+    SITE;
+
+    public boolean isNode() {
+      return this == COORDINATOR || this == WORKER || this == LEDGER;
+    }
   }
 
   /** Returns whether this party may send records whose {@code site_id} is {@code siteId}. */

@@ -55,13 +55,14 @@ public final class SiteSocketBenchmark {
     Thread.sleep(MEASURED_MILLIS);
     long frames = frameCount.get() - startCount;
     Histogram latency = latencyMicros.getIntervalHistogram();
-    System.out.printf(
-        "%s frames=%d cpu_us_per_frame=%.1f ack_p50_ms=%.1f ack_p99_ms=%.1f%n",
-        role,
-        frames,
-        (ProcessCpu.getCpuNanos() - startNanos) / 1e3 / frames,
-        latency.getValueAtPercentile(50) / 1e3,
-        latency.getValueAtPercentile(99) / 1e3);
+    System.out.print(
+        String.format(
+            "%s frames=%d cpu_us_per_frame=%.1f ack_p50_ms=%.1f ack_p99_ms=%.1f%n",
+            role,
+            frames,
+            (ProcessCpu.getCpuNanos() - startNanos) / 1e3 / frames,
+            latency.getValueAtPercentile(50) / 1e3,
+            latency.getValueAtPercentile(99) / 1e3));
     Thread.sleep(500); // The other process may still be measuring.
   }
 

@@ -1,0 +1,166 @@
+package io.tallystream.cluster.security;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.Principal.Kind;
+import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.runtime.security.CertificateAuthority;
+import io.tallystream.runtime.security.Credential;
+import io.tallystream.runtime.security.Identity;
+import io.tallystream.runtime.security.RevocationList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** The credentials directory of a cluster; docs/security.md lists its files. */
+public record CredentialStore(Path directory) {
+  /** The name of the administrator, reader, monitor and gateway credentials of a new cluster. */
+  public static final String DEFAULT_NAME = "default";
+
+  public static final Duration DEFAULT_VALIDITY = Duration.ofDays(5 * 365);
+
+  private static final String AUTHORITY_FILE_NAME = "authority.pem";
+  private static final String REVOCATIONS_FILE_NAME = "revocations.txt";
+
+  public static Principal getPrincipal(NodeSpec node) {
+    return new Principal(Kind.valueOf(node.role().name()), node.name());
+  }
+
+  /** Creates the authority, a credential for each node, and the four default credentials. */
+  public void createCredentials(ClusterSpec spec) throws IOException {
+    if (Files.exists(directory.resolve(AUTHORITY_FILE_NAME))) {
+      throw new IOException(
+          "%s already holds another cluster's authority; choose another directory"
+              .formatted(directory));
+    }
+    try {
+      CertificateAuthority authority = CertificateAuthority.createAuthority(spec.clusterId());
+      OwnerOnlyFiles.writeText(
+          directory.resolve(AUTHORITY_FILE_NAME), authority.credential().formatPem());
+      OwnerOnlyFiles.writeText(directory.resolve("ca.crt"), authority.formatCertificatePem());
+    } catch (GeneralSecurityException failure) {
+      throw new IOException("cannot create the authority: " + failure.getMessage(), failure);
+    }
+    List<Principal> principals = new ArrayList<>();
+    spec.nodes().forEach(node -> principals.add(getPrincipal(node)));
+    for (Kind kind : List.of(Kind.ADMIN, Kind.READER, Kind.MONITOR, Kind.GATEWAY)) {
+      principals.add(new Principal(kind, DEFAULT_NAME));
+    }
+    issueCredentials(principals, spec, DEFAULT_VALIDITY);
+    revokePrincipals(List.of());
+  }
+
+  /** Returns the path of the credential of {@code principal}, whether or not it exists. */
+  public Path getFile(Principal principal) {
+    return principal.kind().isNode()
+        ? directory.resolve("nodes").resolve(principal.name() + ".pem")
+        : directory
+            .resolve(principal.kind().name().toLowerCase(Locale.ROOT))
+            .resolve(principal.name() + ".pem");
+  }
+
+  /** Reads the credential of {@code principal}, and refuses one that names another holder. */
+  public Credential readCredential(Principal principal) throws IOException {
+    Path file = getFile(principal);
+    Credential credential = Credential.readFile(file);
+    try {
+      credential.certificate().checkValidity();
+      if (!credential.getPrincipal().equals(principal)) {
+        throw new GeneralSecurityException("it was issued to " + credential.getPrincipal());
+      }
+    } catch (GeneralSecurityException invalid) {
+      throw new IOException("cannot use %s: %s".formatted(file, invalid.getMessage()), invalid);
+    }
+    return credential;
+  }
+
+  /** Writes a new credential for each of {@code principals}. Earlier ones stay valid. */
+  public void issueCredentials(List<Principal> principals, ClusterSpec spec, Duration validity)
+      throws IOException {
+    CertificateAuthority authority = readAuthority();
+    long generation = readRevocations(authority.credential().certificate()).getVersion();
+    Function<Principal, List<String>> findHosts =
+        principal ->
+            spec.findNode(principal.name()).stream()
+                .filter(node -> getPrincipal(node).equals(principal))
+                .map(NodeSpec::host)
+                .toList();
+    try {
+      principals.parallelStream()
+          .forEach(
+              principal -> {
+                try {
+                  Credential credential =
+                      authority.issueCredential(
+                          new Identity(principal, generation),
+                          findHosts.apply(principal),
+                          validity);
+                  OwnerOnlyFiles.writeText(getFile(principal), credential.formatPem());
+                } catch (IOException | GeneralSecurityException failure) {
+                  throw new UncheckedIOException(
+                      new IOException(
+                          "cannot write %s: %s".formatted(getFile(principal), failure), failure));
+                }
+              });
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  /** Adds {@code principals} to this directory's revocation list, and returns the new list. */
+  public RevocationList revokePrincipals(List<Principal> principals) throws IOException {
+    CertificateAuthority authority = readAuthority();
+    // Two concurrent commands must not sign different lists with one version.
+    try (FileChannel lockFile =
+        FileChannel.open(
+            directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      lockFile.lock();
+      RevocationList list =
+          authority.revokePrincipals(
+              readRevocations(authority.credential().certificate()), principals);
+      OwnerOnlyFiles.writeText(directory.resolve(REVOCATIONS_FILE_NAME), list.getText());
+      return list;
+    } catch (GeneralSecurityException failure) {
+      throw new IOException("cannot sign the revocation list: " + failure.getMessage(), failure);
+    }
+  }
+
+  /** Replaces this directory's list with {@code text} if that is newer, as after a restore. */
+  public void adoptRevocations(String text) throws IOException {
+    X509Certificate authority = readAuthority().credential().certificate();
+    if (RevocationList.parseList(text, authority).getVersion()
+        > readRevocations(authority).getVersion()) {
+      OwnerOnlyFiles.writeText(directory.resolve(REVOCATIONS_FILE_NAME), text);
+    }
+  }
+
+  /** Returns this directory's list, which is empty if there is no file. */
+  public RevocationList readRevocations(X509Certificate authority) throws IOException {
+    Path file = directory.resolve(REVOCATIONS_FILE_NAME);
+    try {
+      return Files.exists(file)
+          ? RevocationList.parseList(Files.readString(file, ISO_8859_1), authority)
+          : RevocationList.EMPTY;
+    } catch (MalformedDataException invalid) {
+      throw new IOException(file + ": " + invalid.getMessage(), invalid);
+    }
+  }
+
+  private CertificateAuthority readAuthority() throws IOException {
+    return new CertificateAuthority(Credential.readFile(directory.resolve(AUTHORITY_FILE_NAME)));
+  }
+}

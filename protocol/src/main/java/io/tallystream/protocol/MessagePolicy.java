@@ -1,0 +1,28 @@
+package io.tallystream.protocol;
+
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Envelope;
+
+/** Which role may send which message. With TLS, a sender's role comes from its certificate. */
+final class MessagePolicy {
+  private MessagePolicy() {}
+
+  static boolean maySend(Role sender, Envelope.BodyCase type) {
+    return switch (type) {
+      case RAFT, WORKER_POLL, BATCH_LAUNCH, FENCE, PUBLISH, DISCARD -> sender == Role.COORDINATOR;
+      case STORAGE,
+          WORKER_REPORT,
+          SLICE,
+          RELAY_SLICE,
+          RECORD_LOOKUP,
+          RECORD_LOOKUP_RESULT,
+          COMMIT_REQUEST,
+          SEED_REQUEST ->
+          sender == Role.WORKER;
+      case SHARD_STATUS, COMMIT_RESPONSE -> sender == Role.LEDGER;
+      case LEDGER -> sender != Role.WORKER;
+      // A revocation list is signed, and a newer version's unknown message has no handler.
+      case REVOCATIONS, BODY_NOT_SET -> true;
+    };
+  }
+}
