@@ -1,0 +1,120 @@
+package io.tallystream.worker;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.NetworkMessenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.runtime.http.HttpRoutes;
+import io.tallystream.simulation.runtime.MessageFaults;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import io.tallystream.simulation.runtime.Simulator;
+import io.tallystream.worker.TestRecords.StoredRow;
+import io.tallystream.worker.ingest.HttpIngest;
+import io.tallystream.worker.ingest.Receiver;
+import io.tallystream.worker.ingest.SiteServer;
+import io.tallystream.worker.ingest.TextIngest;
+import io.tallystream.worker.storage.StorageService;
+import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.storage.WorkerStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** A simulated worker without an executor. The test takes the leader's role. */
+public final class TestWorker {
+  public final NodeSpec node;
+  public final SimulatedHost host;
+  private final Simulator simulator;
+  private StorageService storage;
+  private HttpRoutes routes;
+
+  TestWorker(Simulator simulator, MessageFaults faults, ClusterSpec cluster, NodeSpec node) {
+    this.simulator = simulator;
+    this.node = node;
+    host = simulator.createHost(node.name());
+    host.startProcess(
+        environment -> {
+          NetworkMessenger messenger = NetworkMessenger.start(environment, cluster, node.name());
+          WorkerContext context =
+              WorkerContext.createContext(
+                  environment, cluster, node.name(), faults.wrapMessenger(host, messenger));
+          StorageService service = StorageService.start(context);
+          Receiver receiver = new Receiver(context, service.getBlockLog());
+          SiteServer.start(context, receiver, TestRecords.SCHEMA);
+          routes = new HttpRoutes();
+          HttpIngest.addRoutes(routes, new TextIngest(context, receiver, TestRecords.SCHEMA));
+          storage = service;
+        });
+    waitUntilStarted();
+  }
+
+  /** Starts the process again after a kill, power loss or halt. */
+  public void restartProcess() {
+    storage = null;
+    host.restartProcess();
+    waitUntilStarted();
+  }
+
+  public HttpRoutes getRoutes() {
+    return routes;
+  }
+
+  public <T> T callStorage(Function<WorkerStorage, T> action) {
+    return host.callOnEventLoop(() -> action.apply(storage));
+  }
+
+  public StorageInventory applyOrders(StorageOrders.Builder orders) {
+    return callStorage(target -> target.applyOrders(orders.build()));
+  }
+
+  public StorageInventory getInventory() {
+    return applyOrders(StorageOrders.newBuilder());
+  }
+
+  public void releaseAllBlocks() {
+    applyOrders(StorageOrders.newBuilder().addAllReleasedBlocks(getInventory().getBlocksList()));
+  }
+
+  public long getMetric(String name) {
+    return host.getEnvironment().getMetrics().listMetrics().stream()
+        .filter(metric -> metric.name().equals(name))
+        .findFirst()
+        .orElseThrow()
+        .value()
+        .get();
+  }
+
+  /** Reads every block that the inventory lists. */
+  public List<ByteSlice> readAllBlocks() {
+    List<ByteSlice> blocks = new ArrayList<>();
+    for (BlockInterval interval : getInventory().getBlocksList()) {
+      blocks.addAll(readItems(target -> target.createBlockReader(interval)));
+    }
+    return blocks;
+  }
+
+  public List<StoredRow> readAllRows() {
+    return readAllBlocks().stream().map(TestRecords::decodeBlock).flatMap(List::stream).toList();
+  }
+
+  public List<ByteSlice> readItems(Function<WorkerStorage, WorkerStorage.Reader> readerFactory) {
+    return callStorage(
+        target -> {
+          try {
+            return readerFactory.apply(target).readAll();
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+        });
+  }
+
+  private void waitUntilStarted() {
+    simulator.runUntil(node.name() + " has started", 60_000, () -> storage != null);
+    simulator.runFor(200);
+  }
+}

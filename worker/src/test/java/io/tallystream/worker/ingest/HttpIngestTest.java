@@ -1,0 +1,134 @@
+package io.tallystream.worker.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.http.HttpRequest;
+import io.tallystream.runtime.http.HttpResponder;
+import io.tallystream.runtime.http.HttpResponse;
+import io.tallystream.worker.TestRecords.StoredRow;
+import io.tallystream.worker.TestWorkers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HttpIngestTest {
+  private static final String HEADER =
+      "site_id,stream_id,sequence,subscriber_id,event_time,volume\n";
+
+  private final TestWorkers cluster =
+      new TestWorkers(1, "ab", Map.of(IngestSettings.MAX_BLOCK_RUNS, 2));
+
+  @Test
+  void acknowledgesUnorderedRecordsOfSeveralSitesOnceDurable() {
+    String csv = HEADER + "2,1,8,01,0,28\n1,1,6,01,0,16\n2,1,7,01,0,27\n1,1,4,01,0,14\n1,1,4,01,0,9";
+    HttpResponse response = postRecords("text/csv; charset=utf-8", csv, Principal.LOCAL);
+    assertThat(getText(response)).isEqualTo("200 {\"acknowledged\": 5}");
+    assertThat(cluster.getWorker(1).readAllRows())
+        .containsExactly(
+            new StoredRow(1, 1, 4, 14),
+            new StoredRow(1, 1, 4, 9),
+            new StoredRow(1, 1, 6, 16),
+            new StoredRow(2, 1, 7, 27),
+            new StoredRow(2, 1, 8, 28));
+  }
+
+  @Test
+  void acknowledgesJsonLinesAndEmptyBody() {
+    String line =
+        """
+        {"site_id":1,"stream_id":2,"sequence":3,"subscriber_id":"01","event_time":0,"volume":4}
+        """;
+    assertThat(getText(postRecords("application/x-ndjson", line, Principal.LOCAL)))
+        .isEqualTo("200 {\"acknowledged\": 1}");
+    assertThat(getText(postRecords("application/x-ndjson", "", Principal.LOCAL)))
+        .isEqualTo("200 {\"acknowledged\": 0}");
+    assertThat(cluster.getWorker(1).readAllRows()).containsExactly(new StoredRow(1, 2, 3, 4));
+  }
+
+  @Test
+  void keepsNothingOfRefusedRequest() {
+    String csv = HEADER + "1,1,0,01,0,5\n2,1,1,01,0,6\n";
+    assertThat(getText(postRecords("text/csv", csv + "1,1,2,01,0,lots\n", Principal.LOCAL)))
+        .startsWith("400")
+        .contains("line 4", "volume", "lots");
+    assertThat(getText(postRecords("text/csv", csv, new Principal(Principal.Kind.SITE, "1"))))
+        .startsWith("403")
+        .contains("site_id=2");
+    assertThat(getText(postRecords("text/plain", csv, Principal.LOCAL))).startsWith("415");
+    cluster.simulator.runFor(1_000);
+    assertThat(cluster.getWorker(0).readAllRows()).isEmpty();
+  }
+
+  @Test
+  void answersUnavailableWithoutSecondDomain() {
+    cluster.getWorker(1).host.killProcess();
+    HttpResponse response = postRecords("text/csv", HEADER + "1,1,0,01,0,5", Principal.LOCAL);
+    assertThat(response.status()).isEqualTo(503);
+    assertThat(response.headers()).containsEntry("Retry-After", "1");
+  }
+
+  private HttpResponse postRecords(String contentType, String text, Principal sender) {
+    HttpRequest request =
+        new HttpRequest(
+            "POST",
+            "/v1/records",
+            Map.of(),
+            Map.of(),
+            Map.of("content-type", contentType),
+            ByteSlice.wrap(text.getBytes(UTF_8)),
+            sender);
+    RecordingResponder responder = new RecordingResponder();
+    cluster
+        .getWorker(0)
+        .getRoutes()
+        .findMatches(request.path())
+        .get(0)
+        .handler()
+        .handleRequest(request, responder);
+    cluster.simulator.runUntil("a response", 10_000, () -> !responder.responses.isEmpty());
+    assertThat(responder.responses).hasSize(1);
+    return responder.responses.get(0);
+  }
+
+  private static String getText(HttpResponse response) {
+    return response.status() + " " + new String(response.body().toByteArray(), UTF_8).strip();
+  }
+
+  private static final class RecordingResponder implements HttpResponder {
+    final List<HttpResponse> responses = new ArrayList<>();
+
+    @Override
+    public void sendResponse(HttpResponse response) {
+      responses.add(response);
+    }
+
+    @Override
+    public void startStream(HttpResponse head) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void writeChunk(ByteSlice chunk, Runnable onWritable) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void finishStream() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void abortStream() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void setCloseListener(Runnable listener) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

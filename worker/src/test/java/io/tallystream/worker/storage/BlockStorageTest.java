@@ -1,0 +1,152 @@
+package io.tallystream.worker.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.BlockCopyOrder;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.RunPage;
+import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
+import io.tallystream.protocol.site.SiteMessage.RetryLater;
+import io.tallystream.worker.TestSite;
+import io.tallystream.worker.TestWorker;
+import io.tallystream.worker.TestWorkers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlockStorageTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesRunsInPagesFromMemoryOrDisk(boolean restarted) {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of(StorageSettings.RUN_PAGE_BYTES, 40));
+    cluster.connectSite(0).sendAcknowledgedFrames(10, 5);
+    TestWorker holder = cluster.getWorker(1);
+    if (restarted) {
+      holder.host.killProcess();
+      holder.restartProcess();
+    }
+    BlockInterval.Builder request = holder.getInventory().getBlocks(0).toBuilder().setEnd(99);
+    List<Long> firstSequences = new ArrayList<>();
+    for (int pollIndex = 0; pollIndex < 20; pollIndex++) {
+      for (RunPage page :
+          holder.applyOrders(StorageOrders.newBuilder().addRunRequests(request)).getRunPagesList()) {
+        assertThat(page.getBlockRunsCount()).isLessThan(5);
+        assertThat(page.getBlocks().getStart()).isEqualTo(request.getStart());
+        page.getBlockRunsList().stream()
+            .map(RunList::decodeRuns)
+            .peek(runs -> assertThat(runs.getMaxEventTime(0)).isEqualTo(1_004))
+            .forEach(runs -> firstSequences.add(runs.getFirstSequence(0)));
+        request.setStart(page.getBlocks().getEnd());
+      }
+      cluster.simulator.runFor(100);
+    }
+    assertThat(firstSequences)
+        .isEqualTo(LongStream.range(0, 10).map(index -> 5 * index).boxed().toList());
+    assertThat(holder.getMetric("run_page_loads_total") > 0).isEqualTo(restarted);
+  }
+
+  @Test
+  void releasesExactlyTheOrderedBlocks() {
+    TestWorkers cluster = new TestWorkers(1, "a", Map.of());
+    cluster.connectSite(0).sendAcknowledgedFrames(6, 1);
+    TestWorker worker = cluster.getWorker(0);
+    BlockInterval all = worker.getInventory().getBlocks(0);
+    worker.applyOrders(
+        StorageOrders.newBuilder().addReleasedBlocks(all.toBuilder().setStart(2).setEnd(4)));
+    assertThat(worker.readAllRows()).extracting("sequence").containsExactly(0L, 1L, 4L, 5L);
+    assertThatThrownBy(() -> worker.readItems(storage -> storage.createBlockReader(all)))
+        .hasCauseInstanceOf(IOException.class)
+        .hasMessageContaining("Block 2 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesInputAtBoundAndResumesAfterRelease(boolean boundedByDisk) {
+    TestWorkers cluster =
+        new TestWorkers(
+            1,
+            "abc",
+            Map.of(
+                StorageSettings.MAX_LOG_BYTES, boundedByDisk ? 1 << 30 : 100_000,
+                StorageSettings.DISK_RESERVE_BYTES, 50_000,
+                StorageSettings.LOG_FILE_BYTES, 8_192));
+    if (boundedByDisk) {
+      cluster.workers.forEach(worker -> worker.host.getDisk().setCapacityBytes(150_000));
+      cluster.simulator.runFor(1_000);
+    }
+    TestSite site = cluster.connectSite(0);
+    for (int round = 0; round < 3; round++) {
+      int frameCount = 0;
+      while (site.waitForAnswer(site.sendNextFrame(200), 1_000) instanceof Acknowledgement) {
+        frameCount++;
+      }
+      assertThat(frameCount).isBetween(30, 70);
+      assertThat(site.answers).last().isInstanceOf(RetryLater.class);
+      assertThat(cluster.getWorker(0).getInventory().getLogUsagePercent()).isEqualTo(100);
+      cluster.simulator.runFor(100);
+      cluster.workers.forEach(TestWorker::releaseAllBlocks);
+      cluster.simulator.runFor(3_000);
+      assertThat(cluster.getWorker(0).getInventory().getLogUsagePercent()).isZero();
+    }
+  }
+
+  @Test
+  void copiesMissingBlocksAtPacedRateDespiteMessageFaults() {
+    TestWorkers cluster =
+        new TestWorkers(
+            1,
+            "abcd",
+            Map.of(
+                StorageSettings.COPY_PAGE_BYTES, 2_000,
+                StorageSettings.REPAIR_BYTES_PER_SECOND, 10_000));
+    TestSite site = cluster.connectSite(0);
+    site.sendAcknowledgedFrames(40, 100);
+    cluster.simulator.runFor(100);
+    BlockInterval blocks = cluster.getWorker(1).getInventory().getBlocks(0);
+    TestWorker target = cluster.getWorker(3);
+    StorageOrders.Builder orders =
+        StorageOrders.newBuilder()
+            .addBlockCopies(BlockCopyOrder.newBuilder().setBlocks(blocks).setSource("worker-1"));
+    cluster.messageFaults.setRandomFaults(0.2, 300);
+    int pollCount = 0;
+    while (!target.applyOrders(orders).getBlocksList().equals(List.of(blocks))) {
+      assertThat(++pollCount).isLessThan(600);
+      cluster.simulator.runFor(100);
+    }
+    assertThat(target.readAllRows()).isEqualTo(site.acknowledgedRows);
+    long blockBytes = Transfer.sumLengths(target.readAllBlocks());
+    assertThat(target.getMetric("block_repaired_bytes_total")).isEqualTo(blockBytes);
+    assertThat(pollCount * 100L).isGreaterThan((blockBytes - 3_000) / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"scrub", "read", "recovery"})
+  void dropsOnlyDamagedBlockFromInventory(String detector) {
+    int scrubIntervalMillis = detector.equals("scrub") ? 1_000 : 1_000_000;
+    TestWorkers cluster =
+        new TestWorkers(
+            1, "ab", Map.of(StorageSettings.SCRUB_INTERVAL_MILLIS, scrubIntervalMillis));
+    TestSite site = cluster.connectSite(0);
+    site.sendAcknowledgedFrames(10, 2_000);
+    TestWorker replica = cluster.getWorker(1);
+    assertThat(replica.host.getDisk().flipRandomBit(name -> name.startsWith("block-"))).isTrue();
+    if (detector.equals("read")) {
+      assertThatThrownBy(replica::readAllRows).hasCauseInstanceOf(IOException.class);
+    } else if (detector.equals("recovery")) {
+      replica.host.killProcess();
+      replica.restartProcess();
+    }
+    cluster.simulator.runFor(3_000);
+    assertThat(replica.getMetric("block_log_damage_total")).isEqualTo(1);
+    assertThat(site.acknowledgedRows).containsAll(replica.readAllRows().subList(0, 10));
+    assertThat(replica.readAllRows()).hasSize(18_000);
+  }
+}
