@@ -23,11 +23,10 @@ final class ReceiverConnection implements ConnectionHandler {
   private boolean welcomed;
   private boolean closed;
 
-  ReceiverConnection(Network network, Endpoint receiver, String credential, Listener listener) {
+  ReceiverConnection(Network network, Endpoint receiver, Listener listener) {
     this.listener = listener;
     connection = network.connect(receiver, Network.Audience.SITES, this);
-    connection.sendMessage(
-        SiteCodec.encodeMessage(new SiteMessage.Hello(SiteMessage.VERSION, credential)));
+    connection.sendMessage(SiteCodec.encodeMessage(new SiteMessage.Hello(SiteMessage.VERSION)));
   }
 
   boolean isWelcomed() {

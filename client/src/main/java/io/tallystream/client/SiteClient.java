@@ -158,11 +158,7 @@ public final class SiteClient {
     resumeTimer = null;
     if (connection == null) {
       connection =
-          new ReceiverConnection(
-              environment.getNetwork(),
-              selector.getCurrent(),
-              options.credential(),
-              connectionEvents);
+          new ReceiverConnection(environment.getNetwork(), selector.getCurrent(), connectionEvents);
       lastProgressMillis = eventLoop.getMonotonicMillis();
       armTimeoutTimer(lastProgressMillis + timeout.getTimeoutMillis());
     }
@@ -283,8 +279,7 @@ public final class SiteClient {
     if (terminalFailure == null && !selector.isAtHome()) {
       closeHomeProbe();
       homeProbe =
-          new ReceiverConnection(
-              environment.getNetwork(), selector.getHome(), options.credential(), connectionEvents);
+          new ReceiverConnection(environment.getNetwork(), selector.getHome(), connectionEvents);
       scheduleRebalance();
       transmitFrames();
     }

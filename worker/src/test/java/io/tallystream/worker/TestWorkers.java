@@ -38,7 +38,8 @@ public final class TestWorkers {
     List<NodeSpec> nodes = new ArrayList<>();
     for (int index = 0; index < domains.length(); index++) {
       String name = "worker-" + index;
-      nodes.add(new NodeSpec(name, Role.WORKER, domains.substring(index, index + 1), name, 1, 2, 3));
+      nodes.add(
+          new NodeSpec(name, Role.WORKER, domains.substring(index, index + 1), name, 1, 2, 3));
     }
     Map<String, Long> valuesByName = new HashMap<>();
     settings.forEach((setting, value) -> valuesByName.put(setting.name(), (long) value));
@@ -56,7 +57,7 @@ public final class TestWorkers {
 
   public TestSite connectSite(int workerIndex) {
     TestSite site = openConnection(workerIndex);
-    site.sendMessage(new SiteMessage.Hello(SiteMessage.VERSION, ""));
+    site.sendMessage(new SiteMessage.Hello(SiteMessage.VERSION));
     return site;
   }
 }

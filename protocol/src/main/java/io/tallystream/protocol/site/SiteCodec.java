@@ -72,7 +72,6 @@ public final class SiteCodec {
       output.writeByte(HELLO);
       output.writeInt(MAGIC);
       output.writeInt(hello.version());
-      writeText(hello.credential(), output);
     } else if (message instanceof Welcome welcome) {
       output.writeByte(WELCOME);
       output.writeInt(welcome.version());
@@ -157,9 +156,8 @@ public final class SiteCodec {
     if (version != SiteMessage.VERSION) {
       // Only the magic and the version have the same layout in every version.
       input.skip(input.getRemaining());
-      return new Hello(version, "");
     }
-    return new Hello(version, readText(input));
+    return new Hello(version);
   }
 
   private static RefusalCode readRefusalCode(ByteReader input) {

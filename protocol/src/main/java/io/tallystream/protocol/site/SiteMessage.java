@@ -14,17 +14,8 @@ public sealed interface SiteMessage {
   /** The limit on the records in one {@link DataFrame}. */
   int MAX_FRAME_RECORDS = 65_536;
 
-  /**
-   * A site's first message. Data frames may follow it at once.
-   *
-   * @param credential the site's secret, or the empty string
-   */
-  record Hello(int version, String credential) implements SiteMessage {
-    @Override
-    public String toString() {
-      return "Hello[version=%d]".formatted(version);
-    }
-  }
+  /** A site's first message. Data frames may follow it at once. */
+  record Hello(int version) implements SiteMessage {}
 
   /**
    * The receiver's answer to an accepted {@link Hello}.
@@ -76,14 +67,12 @@ public sealed interface SiteMessage {
   enum RefusalCode {
     /** The receiver does not speak the hello's version. Closes the connection. */
     UNSUPPORTED_VERSION(1),
-    /** The credential is missing, wrong or revoked. Closes the connection. */
-    UNAUTHENTICATED(2),
     /** A message is damaged or out of order. Closes the connection; a resend may succeed. */
-    PROTOCOL_ERROR(3),
+    PROTOCOL_ERROR(2),
     /** An id or a value is invalid, so a resend of the same frame is refused again. */
-    INVALID_FRAME(4),
+    INVALID_FRAME(3),
     /** The credential does not cover the frame's site id. */
-    FORBIDDEN_SITE(5);
+    FORBIDDEN_SITE(4);
 
     private final int wireValue;
 

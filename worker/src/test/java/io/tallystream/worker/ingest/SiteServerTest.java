@@ -39,7 +39,7 @@ class SiteServerTest {
     TestSite withoutHello = cluster.openConnection(0);
     withoutHello.sendNextFrame(1);
     TestSite newerVersion = cluster.openConnection(0);
-    newerVersion.sendMessage(new Hello(2, ""));
+    newerVersion.sendMessage(new Hello(2));
     TestSite damaged = cluster.connectSite(0);
     byte[] encoded = SiteCodec.encodeMessage(TRUNCATED_FRAME).toByteArray();
     encoded[10] ^= 1;
@@ -63,7 +63,8 @@ class SiteServerTest {
   void steersConnectionPastLimitToAnotherReceiver() {
     TestWorkers cluster = new TestWorkers(1, "ab", Map.of(IngestSettings.MAX_SITE_CONNECTIONS, 1));
     cluster.connectSite(0).sendAcknowledgedFrames(1, 1);
-    SiteMessage answer = cluster.connectSite(0).waitForAnswer(SiteMessage.CONNECTION_REQUEST_ID, 99);
+    SiteMessage answer =
+        cluster.connectSite(0).waitForAnswer(SiteMessage.CONNECTION_REQUEST_ID, 99);
     assertThat(((RetryLater) answer).switchReceiver()).isTrue();
   }
 
