@@ -34,8 +34,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "Exit codes: 0 success, 1 failure, 2 invalid option or configuration, 3 invalid input data."
     },
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       RunNodeCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class TallyCommand {

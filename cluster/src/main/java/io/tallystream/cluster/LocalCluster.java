@@ -90,6 +90,11 @@ public final class LocalCluster {
     return processes.getLogFile(nodeName);
   }
 
+  /** Describes why a node is not running, from the end of its log. */
+  public String describeExit(String nodeName) {
+    return processes.describeExit(nodeName);
+  }
+
   /** Returns the node's process if it is running or paused. */
   public Optional<ProcessHandle> findProcess(String nodeName) {
     return processes.findProcess(nodeName);

@@ -76,6 +76,20 @@ public final class TrafficModel {
     return schedule.getRecordCount(site);
   }
 
+  /** Returns when the last phase has ended and the last fault is undone. */
+  public long getLastEventMillis() {
+    long lastFaultEnd = plan.faults().stream().mapToLong(Fault::getEndMillis).max().orElse(0);
+    return Math.max(lastFaultEnd, getTraffic().getDurationMillis());
+  }
+
+  /** Returns when the first phase that is not a warm-up starts. */
+  public long getFirstMeasuredMillis() {
+    return getTraffic().phases().stream()
+        .takeWhile(Traffic.Phase::warmup)
+        .mapToLong(Traffic.Phase::durationMillis)
+        .sum();
+  }
+
   /** Returns whether {@code timeMillis} is in a phase that is not a warm-up. */
   public boolean isMeasured(long timeMillis) {
     for (int phase = 0; phase < schedule.getPhaseCount(); phase++) {

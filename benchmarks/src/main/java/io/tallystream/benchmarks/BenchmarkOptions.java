@@ -1,0 +1,50 @@
+package io.tallystream.benchmarks;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where and how a workload runs.
+ *
+ * @param existingCluster a cluster directory or configuration file, or null to create a cluster
+ * @param parentDirectory where the new cluster's directory is created
+ * @param basePort the new cluster's first port, or 0 for any free range
+ * @param nodeCpus a CPU list for {@code taskset}, or the empty string; likewise {@code feedCpus}
+ * @param feedProcessCount the number of feed processes, or 0 to derive it from the traffic
+ * @param timelineMetrics selects the node metrics of the report's timeline
+ */
+public record BenchmarkOptions(
+    @Nullable Path existingCluster,
+    Path parentDirectory,
+    int basePort,
+    boolean keepLogs,
+    List<Path> jobClasspath,
+    Map<String, String> jobOptions,
+    String nodeCpus,
+    String feedCpus,
+    int feedProcessCount,
+    List<String> nodeJvmOptions,
+    @Nullable Path profileDirectory,
+    Pattern timelineMetrics) {
+  public static final String DEFAULT_TIMELINE_METRICS = "lineage";
+
+  /** Returns the options of a plain run on a new cluster. */
+  public static BenchmarkOptions forNewCluster(Path parentDirectory, int basePort) {
+    return new BenchmarkOptions(
+        null,
+        parentDirectory,
+        basePort,
+        false,
+        List.of(),
+        Map.of(),
+        "",
+        "",
+        0,
+        List.of(),
+        null,
+        Pattern.compile(DEFAULT_TIMELINE_METRICS));
+  }
+}

@@ -1,0 +1,95 @@
+package io.tallystream.benchmarks.check;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.tallystream.runtime.Endpoint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Blocking reads of the ledger's HTTP API. Thread-safe. */
+public final class LedgerClient {
+  /** The response to {@code GET /v1/status}. */
+  public record Status(long visibleBatch, long epoch, Map<String, Long> rejectedWrites) {}
+
+  /** A response with a status other than 200. */
+  static final class HttpStatusException extends IOException {
+    private static final long serialVersionUID = 1;
+    private final int statusCode;
+
+    HttpStatusException(String url, int statusCode) {
+      super("GET %s returned status=%d".formatted(url, statusCode));
+      this.statusCode = statusCode;
+    }
+  }
+
+  static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  private static final int STATUS_TIMEOUT_MILLIS = 500;
+  private static final int MANIFEST_TIMEOUT_MILLIS = 10_000;
+  private static final int TOTALS_TIMEOUT_MILLIS = 120_000;
+
+  private final List<Endpoint> shards;
+
+  public LedgerClient(List<Endpoint> shards) {
+    this.shards = shards;
+  }
+
+  /** Sends a GET request and returns the body of its 200 response. */
+  public static InputStream openBody(Endpoint server, String path, int timeoutMillis)
+      throws IOException {
+    String url = "http://" + server + path;
+    HttpURLConnection connection =
+        (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout(timeoutMillis);
+    connection.setReadTimeout(timeoutMillis);
+    int statusCode = connection.getResponseCode();
+    if (statusCode != HttpURLConnection.HTTP_OK) {
+      connection.disconnect();
+      throw new HttpStatusException(url, statusCode);
+    }
+    return connection.getInputStream();
+  }
+
+  public int getShardCount() {
+    return shards.size();
+  }
+
+  /** Reads the status from shard {@code selector} modulo the shard count, as all methods do. */
+  public Status fetchStatus(long selector) throws IOException {
+    try (InputStream body = openBody(getShard(selector), "/v1/status", STATUS_TIMEOUT_MILLIS)) {
+      return MAPPER.readValue(body, Status.class);
+    }
+  }
+
+  /** Returns a visible batch's manifest, or nothing if the ledger no longer has it. */
+  Optional<BatchManifest> fetchManifest(long selector, long batch) throws IOException {
+    try (InputStream body =
+        openBody(getShard(selector), "/v1/batches/" + batch, MANIFEST_TIMEOUT_MILLIS)) {
+      return Optional.of(MAPPER.readValue(body, BatchManifest.class));
+    } catch (HttpStatusException exception) {
+      if (exception.statusCode == HttpURLConnection.HTTP_GONE) {
+        return Optional.empty();
+      }
+      throw exception;
+    }
+  }
+
+  /** Opens {@code GET /v1/totals} with {@code query}, which is empty or starts with "?". */
+  InputStream openTotals(long selector, String query) throws IOException {
+    return openBody(getShard(selector), "/v1/totals" + query, TOTALS_TIMEOUT_MILLIS);
+  }
+
+  private Endpoint getShard(long selector) {
+    return shards.get(Math.floorMod(selector, shards.size()));
+  }
+}

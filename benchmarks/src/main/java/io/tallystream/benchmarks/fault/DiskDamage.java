@@ -1,0 +1,45 @@
+package io.tallystream.benchmarks.fault;
+
+import io.tallystream.benchmarks.system.Commands;
+import io.tallystream.benchmarks.system.Directories;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/** Damages the data directory of a node that is not running. */
+final class DiskDamage {
+  private DiskDamage() {}
+
+  /** Copies the directory of a paused node, which gives the image that a crash would leave. */
+  static void copySnapshot(Path dataDirectory, Path snapshot)
+      throws IOException, InterruptedException {
+    Files.createDirectories(snapshot);
+    if (Files.exists(dataDirectory)) {
+      Commands.runCommand(List.of("cp", "-a", dataDirectory + "/.", snapshot.toString()), "");
+    }
+  }
+
+  static void restoreSnapshot(Path dataDirectory, Path snapshot) throws IOException {
+    Directories.deleteTree(dataDirectory);
+    Files.move(snapshot, dataDirectory);
+  }
+
+  /** Flips one bit in about half of the files. */
+  static void corruptFiles(Path dataDirectory, Random random) throws IOException {
+    for (Map.Entry<Path, Long> entry : Directories.listFileSizes(dataDirectory).entrySet()) {
+      if (entry.getValue() > 0 && random.nextBoolean()) {
+        try (RandomAccessFile file = new RandomAccessFile(entry.getKey().toFile(), "rw")) {
+          long position = random.nextLong(entry.getValue());
+          file.seek(position);
+          int damagedByte = file.read() ^ (1 << random.nextInt(Byte.SIZE));
+          file.seek(position);
+          file.write(damagedByte);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.tallystream.benchmarks.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tallystream.benchmarks.traffic.RunPlan;
+import io.tallystream.benchmarks.workload.Traffic;
+import io.tallystream.runtime.Endpoint;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the feed's processes and collects their output. */
+public final class FeedProcesses implements AutoCloseable {
+  static final ObjectMapper MAPPER =
+      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  /** A site holds a second descriptor while it probes its home receiver; the limit is 20,000. */
+  private static final double SITES_PER_PROCESS = 10_000;
+
+  private static final double RECORDS_PER_PROCESS_SECOND = 3_000_000;
+  private static final double FRAMES_PER_PROCESS_SECOND = 12_000;
+  private static final double HTTP_COST_FACTOR = 8;
+  private static final long POLL_MILLIS = 20;
+
+  private static final class Child {
+    final Process process;
+    volatile @Nullable FeedMessage lastMessage;
+    volatile boolean outputEnded;
+
+    Child(Process process) {
+      this.process = process;
+    }
+  }
+
+  private final List<Child> children = new CopyOnWriteArrayList<>();
+
+  /** Returns the number of single-threaded processes that {@code traffic} needs. */
+  public static int computeProcessCount(Traffic traffic) {
+    double recordsPerSecond = traffic.getPeakRecordsPerSecond();
+    double framesPerSecond =
+        Math.min(recordsPerSecond, traffic.siteCount() * 1000.0 / traffic.frameIntervalMillis());
+    double load =
+        Math.max(
+            recordsPerSecond / RECORDS_PER_PROCESS_SECOND,
+            framesPerSecond / FRAMES_PER_PROCESS_SECOND);
+    if (traffic.transport() == Traffic.Transport.HTTP) {
+      load *= HTTP_COST_FACTOR;
+    }
+    return (int) Math.ceil(Math.max(load, traffic.siteCount() / SITES_PER_PROCESS));
+  }
+
+  static String encodeJson(Object value) {
+    try {
+      return MAPPER.writeValueAsString(value);
+    } catch (JsonProcessingException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Starts the processes, and returns when their sites are connected. */
+  public void connectSites(
+      RunPlan plan, List<Endpoint> receivers, int requestedCount, List<String> commandPrefix)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(commandPrefix);
+    command.addAll(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:+UseSerialGC",
+            "-Xmn96m",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:-UsePerfData",
+            "-cp",
+            System.getProperty("java.class.path"),
+            FeedMain.class.getName()));
+    int processCount = Math.min(requestedCount, plan.traffic().siteCount());
+    for (int index = 0; index < processCount; index++) {
+      Child child =
+          new Child(
+              new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start());
+      children.add(child);
+      Thread reader = new Thread(() -> readMessages(child), "feed-output-" + index);
+      reader.setDaemon(true);
+      reader.start();
+      writeLine(child, encodeJson(new FeedConfig(plan, receivers, index, processCount)));
+    }
+    while (children.stream().anyMatch(child -> child.lastMessage == null)) {
+      checkProcesses();
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  public void startSending(long startEpochMillis) throws IOException {
+    for (Child child : children) {
+      writeLine(child, Long.toString(startEpochMillis));
+    }
+  }
+
+  public List<Long> listPids() {
+    return children.stream().map(child -> child.process.pid()).toList();
+  }
+
+  public long getScheduledRecords() {
+    return sumMessages(FeedMessage::scheduledRecords);
+  }
+
+  public long getAcknowledgedRecords() {
+    return sumMessages(FeedMessage::acknowledgedRecords);
+  }
+
+  /** Returns whether every process has output its log. Throws if one has failed. */
+  public boolean isFinished() throws IOException {
+    checkProcesses();
+    return listLogs().size() == children.size();
+  }
+
+  /** Returns the logs of the processes that have finished. */
+  public List<FeedLog> listLogs() {
+    List<FeedLog> logs = new ArrayList<>();
+    for (Child child : children) {
+      FeedMessage message = child.lastMessage;
+      if (message != null && message.log() != null) {
+        logs.add(message.log());
+      }
+    }
+    return logs;
+  }
+
+  @Override
+  public void close() {
+    children.forEach(child -> child.process.destroyForcibly());
+  }
+
+  private long sumMessages(ToLongFunction<FeedMessage> getter) {
+    long sum = 0;
+    for (Child child : children) {
+      FeedMessage message = child.lastMessage;
+      sum += message == null ? 0 : getter.applyAsLong(message);
+    }
+    return sum;
+  }
+
+  private void checkProcesses() throws IOException {
+    for (Child child : children) {
+      if (child.outputEnded) {
+        throw new IOException(
+            "feed process pid=%d failed; its error output is above".formatted(child.process.pid()));
+      }
+    }
+  }
+
+  private static void writeLine(Child child, String line) throws IOException {
+    child.process.getOutputStream().write((line + "\n").getBytes(UTF_8));
+    child.process.getOutputStream().flush();
+  }
+
+  private static void readMessages(Child child) {
+    try (BufferedReader reader = child.process.inputReader(UTF_8)) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        if (line.startsWith("{")) {
+          child.lastMessage = MAPPER.readValue(line, FeedMessage.class);
+        } else {
+          // The JVM writes its own warnings to standard output.
+          System.err.println(line);
+        }
+      }
+    } catch (IOException exception) {
+      if (child.process.isAlive() && exception instanceof JsonProcessingException) {
+        System.err.println("Cannot parse feed output: " + exception.getMessage());
+      }
+    } finally {
+      child.outputEnded = true;
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.tallystream.benchmarks.system;
+
+import io.tallystream.cluster.LaunchOptions;
+import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Endpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster that the benchmark created and removes again, or an existing one that it leaves. */
+public final class ClusterUnderTest implements AutoCloseable {
+  private final ClusterConfig config;
+  private final @Nullable LocalCluster local;
+  private final @Nullable Path ownDirectory;
+  private volatile boolean logsRetained;
+
+  private ClusterUnderTest(
+      ClusterConfig config, @Nullable LocalCluster local, @Nullable Path ownDirectory) {
+    this.config = config;
+    this.local = local;
+    this.ownDirectory = ownDirectory;
+  }
+
+  /** Creates a stopped cluster in a new subdirectory of {@code parentDirectory}. */
+  public static ClusterUnderTest createCluster(
+      Path parentDirectory, ClusterTemplate template, LaunchOptions launchOptions)
+      throws IOException {
+    Path directory =
+        Files.createTempDirectory(Files.createDirectories(parentDirectory), "tally-bench-");
+    try {
+      LocalCluster local = LocalCluster.createCluster(directory, template, launchOptions);
+      return new ClusterUnderTest(local.getConfig(), local, directory);
+    } catch (RuntimeException failure) {
+      Directories.deleteTree(directory);
+      throw failure;
+    }
+  }
+
+  /**
+   * Opens a local cluster's directory, or the configuration file of a cluster that runs anywhere.
+   */
+  public static ClusterUnderTest openCluster(Path path, LaunchOptions launchOptions) {
+    if (Files.isRegularFile(path)) {
+      return new ClusterUnderTest(ClusterConfig.readFile(path), null, null);
+    }
+    LocalCluster local = LocalCluster.openCluster(path, launchOptions);
+    return new ClusterUnderTest(local.getConfig(), local, null);
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public ClusterSpec getSpec() {
+    return config.spec();
+  }
+
+  /** Returns the manager of the node processes, unless the cluster was given as a file. */
+  public Optional<LocalCluster> findLocalCluster() {
+    return Optional.ofNullable(local);
+  }
+
+  public List<Endpoint> listEndpoints(Role role, Function<NodeSpec, Endpoint> selector) {
+    return getSpec().getNodes(role).stream().map(selector).toList();
+  }
+
+  /** Makes {@link #close} keep the nodes' logs, and returns their directory. */
+  public Path retainLogs() {
+    logsRetained = true;
+    return config.file().resolveSibling("logs");
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (local != null && ownDirectory != null && Files.exists(config.file())) {
+      local.stopCluster();
+      Directories.deleteTree(logsRetained ? config.dataRoot() : ownDirectory);
+    }
+  }
+}
