@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       "  tally cluster stop --directory my-cluster"
     },
     subcommands = {
+      ClusterInitCommand.class,
       ClusterStartCommand.class,
       ClusterStatusCommand.class,
       ClusterStopCommand.class,

@@ -35,7 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     },
     subcommands = {
       DemoCommand.class,
-      ClusterCommand.class,
+      ClusterCommand.class, CredentialsCommand.class,
       RunNodeCommand.class,
       BenchCommand.class,
       CommandLine.HelpCommand.class,

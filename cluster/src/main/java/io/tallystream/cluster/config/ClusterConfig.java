@@ -1,5 +1,10 @@
 package io.tallystream.cluster.config;
 
+import java.io.IOException;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.security.Credential;
+import io.tallystream.cluster.security.CredentialStore;
+import org.jspecify.annotations.Nullable;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -13,9 +18,10 @@ import java.util.Map;
  *
  * @param dataRoot the parent of the nodes' data directories
  * @param jvmOptions by role, options that follow and so override the computed ones
+ * @param credentialsDirectory null for a cluster without TLS, which listens on loopback only
  */
 public record ClusterConfig(
-    Path file, ClusterSpec spec, JobConfig job, Path dataRoot, Map<Role, List<String>> jvmOptions) {
+    Path file, ClusterSpec spec, JobConfig job, Path dataRoot, Map<Role, List<String>> jvmOptions, @Nullable Path credentialsDirectory) {
   /** Reads {@code file}, or throws {@link ConfigurationException}. */
   public static ClusterConfig readFile(Path file) {
     return ConfigParser.parseFile(file.toAbsolutePath().normalize());
@@ -31,6 +37,35 @@ public record ClusterConfig(
     return spec.findNode(name)
         .orElseThrow(
             () -> new ConfigurationException("%s has no node named %s".formatted(file, name)));
+  }
+
+  /** Returns the credential files, or throws {@link ConfigurationException} without TLS. */
+  public CredentialStore getCredentialStore() {
+    if (credentialsDirectory == null) {
+      throw new ConfigurationException(
+          "%s does not use TLS; add the line `credentials = credentials` and run `tally cluster init`"
+              .formatted(file));
+    }
+    return new CredentialStore(credentialsDirectory);
+  }
+
+  /** Returns the default credential of {@code kind} for a command, or null without TLS. */
+  public @Nullable Credential readClientCredential(Principal.Kind kind) {
+    return readCredential(new Principal(kind, CredentialStore.DEFAULT_NAME));
+  }
+
+  /** Returns the credential of {@code principal}, or null without TLS. */
+  public @Nullable Credential readCredential(Principal principal) {
+    try {
+      return credentialsDirectory == null ? null : getCredentialStore().readCredential(principal);
+    } catch (IOException unusable) {
+      throw new ConfigurationException(String.valueOf(unusable.getMessage()), unusable);
+    }
+  }
+
+  /** Returns the URL of the node's HTTP port, without a trailing slash. */
+  public String getHttpUrl(NodeSpec node) {
+    return (credentialsDirectory == null ? "http://" : "https://") + node.getHttpEndpoint();
   }
 
   public Path getDataDirectory(String nodeName) {

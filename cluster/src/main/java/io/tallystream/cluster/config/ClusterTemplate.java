@@ -1,5 +1,6 @@
 package io.tallystream.cluster.config;
 
+import io.tallystream.cluster.security.CredentialStore;
 import static com.typesafe.config.ConfigUtil.quoteString;
 
 import com.typesafe.config.ConfigFactory;
@@ -28,6 +29,7 @@ public final class ClusterTemplate {
   private Duration batchInterval = Duration.ofSeconds(1);
   private int basePort = 7400;
   private boolean singleCopy;
+  private boolean tls;
   private JobConfig job = new JobConfig(JobConfig.DEFAULT_NAME, Map.of(), List.of());
   private UnaryOperator<String> hostResolver = nodeName -> "127.0.0.1";
 
@@ -63,6 +65,12 @@ public final class ClusterTemplate {
 
   public ClusterTemplate setSingleCopy(boolean enabled) {
     singleCopy = enabled;
+    return this;
+  }
+
+  /** Makes every port require TLS and a credential. */
+  public ClusterTemplate setTls(boolean enabled) {
+    tls = enabled;
     return this;
   }
 
@@ -112,6 +120,9 @@ public final class ClusterTemplate {
     lines.add("partitions = " + partitionCount);
     lines.add("batch_interval = " + batchInterval.toMillis() + "ms");
     lines.add("single_copy = " + singleCopy);
+    if (tls) {
+      lines.add("credentials = " + CredentialStore.DIRECTORY_NAME);
+    }
     lines.add(formatObject("settings", settings));
     lines.add("nodes = [");
     int port = addNodeLines(lines, Role.COORDINATOR, coordinatorCount, basePort);

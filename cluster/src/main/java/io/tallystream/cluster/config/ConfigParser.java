@@ -32,6 +32,7 @@ final class ConfigParser {
           "batch_interval",
           "single_copy",
           "data_root",
+          "credentials",
           "jvm_options",
           "settings",
           "nodes");
@@ -89,7 +90,8 @@ final class ConfigParser {
         spec,
         parseJob(file, root),
         file.resolveSibling(root.getString("data_root")).normalize(),
-        parseJvmOptions(root.getConfig("jvm_options")));
+        parseJvmOptions(root.getConfig("jvm_options")),
+ root.hasPath("credentials") ? file.resolveSibling(root.getString("credentials")).normalize() : null);
   }
 
   private static JobConfig parseJob(Path file, Config root) {

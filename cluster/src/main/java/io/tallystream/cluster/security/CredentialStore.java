@@ -1,5 +1,8 @@
 package io.tallystream.cluster.security;
 
+import java.util.UUID;
+import java.io.ByteArrayOutputStream;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tallystream.api.data.MalformedDataException;
@@ -33,6 +36,15 @@ public record CredentialStore(Path directory) {
 
   public static final Duration DEFAULT_VALIDITY = Duration.ofDays(5 * 365);
 
+  /** The directory's name beside a generated configuration file. */
+  public static final String DIRECTORY_NAME = "credentials";
+
+  static final List<Principal> DEFAULT_PRINCIPALS =
+      Stream.of(Kind.ADMIN, Kind.READER, Kind.MONITOR, Kind.GATEWAY)
+          .map(kind -> new Principal(kind, DEFAULT_NAME))
+          .toList();
+
+  private static final String CERTIFICATE_FILE_NAME = "ca.crt";
   private static final String AUTHORITY_FILE_NAME = "authority.pem";
   private static final String REVOCATIONS_FILE_NAME = "revocations.txt";
 
@@ -40,28 +52,61 @@ public record CredentialStore(Path directory) {
     return new Principal(Kind.valueOf(node.role().name()), node.name());
   }
 
-  /** Creates the authority, a credential for each node, and the four default credentials. */
-  public void createCredentials(ClusterSpec spec) throws IOException {
-    if (Files.exists(directory.resolve(AUTHORITY_FILE_NAME))) {
-      throw new IOException(
-          "%s already holds another cluster's authority; choose another directory"
-              .formatted(directory));
-    }
+  /** Returns whether this directory belongs to a cluster already, with or without the authority. */
+  boolean exists() {
+    return Files.exists(directory.resolve(AUTHORITY_FILE_NAME))
+        || Files.exists(directory.resolve(CERTIFICATE_FILE_NAME));
+  }
+
+  void createAuthority(String clusterId) throws IOException {
     try {
-      CertificateAuthority authority = CertificateAuthority.createAuthority(spec.clusterId());
+      CertificateAuthority authority = CertificateAuthority.createAuthority(clusterId);
       OwnerOnlyFiles.writeText(
           directory.resolve(AUTHORITY_FILE_NAME), authority.credential().formatPem());
-      OwnerOnlyFiles.writeText(directory.resolve("ca.crt"), authority.formatCertificatePem());
+      OwnerOnlyFiles.writeText(
+          directory.resolve(CERTIFICATE_FILE_NAME), authority.formatCertificatePem());
     } catch (GeneralSecurityException failure) {
       throw new IOException("cannot create the authority: " + failure.getMessage(), failure);
     }
-    List<Principal> principals = new ArrayList<>();
-    spec.nodes().forEach(node -> principals.add(getPrincipal(node)));
-    for (Kind kind : List.of(Kind.ADMIN, Kind.READER, Kind.MONITOR, Kind.GATEWAY)) {
-      principals.add(new Principal(kind, DEFAULT_NAME));
-    }
-    issueCredentials(principals, spec, DEFAULT_VALIDITY);
     revokePrincipals(List.of());
+  }
+
+  /** Issues credentials to those {@code principals} that have no file and were never revoked. */
+  void issueInitialCredentials(List<Principal> principals, ClusterSpec spec) throws IOException {
+    RevocationList revocations = readRevocations(readAuthority().credential().certificate());
+    List<Principal> missing =
+        principals.stream()
+            .filter(principal -> !Files.exists(getFile(principal)))
+            .filter(principal -> !revocations.isRevoked(new Identity(principal, 0)))
+            .toList();
+    issueCredentials(missing, spec, DEFAULT_VALIDITY);
+  }
+
+  /** Copies what {@code node} needs to {@code target}. */
+  void copyNodeFiles(NodeSpec node, CredentialStore target) throws IOException {
+    for (Path file :
+        List.of(
+            getFile(getPrincipal(node)),
+            directory.resolve(CERTIFICATE_FILE_NAME),
+            directory.resolve(REVOCATIONS_FILE_NAME))) {
+      OwnerOnlyFiles.writeBytes(
+          target.directory.resolve(directory.relativize(file)), Files.readAllBytes(file));
+    }
+  }
+
+  /** Writes a credential in the format that browsers import, and returns its random password. */
+  public String exportPkcs12(Principal principal, Path file) throws IOException {
+    String password = UUID.randomUUID().toString();
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    try {
+      readCredential(principal)
+          .createKeyStore("PKCS12", password.toCharArray())
+          .store(content, password.toCharArray());
+    } catch (GeneralSecurityException failure) {
+      throw new IOException("cannot write %s: %s".formatted(file, failure), failure);
+    }
+    OwnerOnlyFiles.writeBytes(file, content.toByteArray());
+    return password;
   }
 
   /** Returns the path of the credential of {@code principal}, whether or not it exists. */

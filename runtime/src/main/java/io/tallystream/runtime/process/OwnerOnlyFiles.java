@@ -1,5 +1,6 @@
 package io.tallystream.runtime.process;
 
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -24,12 +25,16 @@ public final class OwnerOnlyFiles {
     }
   }
 
-  /** Atomically replaces the content of {@code file}. */
   public static void writeText(Path file, String text) throws IOException {
+    writeBytes(file, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Atomically replaces the content of {@code file}. */
+  public static void writeBytes(Path file, byte[] content) throws IOException {
     Path parent = getParent(file);
     createDirectories(parent);
     Path temporaryFile = Files.createTempFile(parent, ".", ".tmp"); // Mode 0600.
-    Files.writeString(temporaryFile, text);
+    Files.write(temporaryFile, content);
     syncPath(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncPath(parent);

@@ -34,7 +34,7 @@ public record Identity(Principal principal, long generation) {
   }
 
   /** Refuses a principal that a certificate cannot name. */
-  static void checkPrincipal(Principal principal) {
+  public static void checkPrincipal(Principal principal) {
     if (!SUBJECT.matcher("CN=%s,OU=%s".formatted(principal.name(), principal.kind())).matches()) {
       throw new IllegalArgumentException(
           "name=%s of a %s credential must match %s"

@@ -1,0 +1,95 @@
+package io.tallystream.cli;
+
+import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.security.SecureClusterSetup;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.process.OwnerOnlyFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Spec;
+
+/** {@code tally cluster init}. */
+@Command(
+    name = "init",
+    description = {
+      "Create the configuration and credentials of a cluster that uses TLS, without starting it.",
+      "If DIR already has a cluster.conf, create the credentials that its nodes lack."
+    },
+    footer = {
+      "  tally cluster init --directory my-cluster",
+      "  tally cluster init --directory production --hosts 10.0.0.1,10.0.0.2,10.0.0.3"
+    })
+final class ClusterInitCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+  @Mixin private DirectoryOption directoryOption;
+  @Mixin private NewClusterOptions clusterOptions;
+
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "The machines, over which each role is spread in turn. Default: 127.0.0.1.")
+  private List<String> hosts = List.of("127.0.0.1");
+
+  @Override
+  public Integer call() throws IOException {
+    Path file =
+        directoryOption.directory.toAbsolutePath().normalize().resolve(LocalCluster.CONFIG_FILE_NAME);
+    ParseResult given = command.commandLine().getParseResult();
+    if (!LocalCluster.hasCluster(directoryOption.directory)) {
+      ClusterTemplate template =
+          clusterOptions.createTemplate().setTls(true).setHostResolver(this::selectHost);
+      ClusterConfig planned = template.createConfig(file);
+      LocalCluster.checkNoOrphanedData(planned);
+      OwnerOnlyFiles.writeText(file, template.formatConfig());
+    } else if (given.matchedOptionsSet().size() > 1) {
+      throw new ConfigurationException(
+          "%s exists; edit it and repeat this command with --directory alone".formatted(file));
+    }
+    ClusterConfig config = ClusterConfig.readFile(file);
+    SecureClusterSetup.createMissingCredentials(config);
+    printNextSteps(config);
+    return 0;
+  }
+
+  /** Node names end in their index within the role. */
+  private String selectHost(String nodeName) {
+    int nodeIndex = Integer.parseInt(nodeName.substring(nodeName.lastIndexOf('-') + 1));
+    return hosts.get(nodeIndex % hosts.size());
+  }
+
+  private void printNextSteps(ClusterConfig config) throws IOException {
+    PrintWriter out = command.commandLine().getOut();
+    out.printf("Configuration: %s%n", config.file());
+    out.printf("Credentials:   %s%n", config.getCredentialStore().directory());
+    List<String> distinctHosts =
+        config.spec().nodes().stream().map(NodeSpec::host).distinct().toList();
+    if (distinctHosts.size() == 1) {
+      out.printf("Start with:    tally cluster start --directory %s%n", directoryOption.directory);
+      return;
+    }
+    out.printf(
+        "Copy %s/HOST to each host, and there run, for each of its nodes:%n"
+            + "  tally node --config HOST/cluster.conf --name NAME%n",
+        SecureClusterSetup.writeHostBundles(config));
+    for (String host : distinctHosts) {
+      List<String> names =
+          config.spec().nodes().stream()
+              .filter(node -> node.host().equals(host))
+              .map(NodeSpec::name)
+              .toList();
+      out.printf("%s: %s%n", host, String.join(" ", names));
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.tallystream.cli;
+
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.security.CredentialStore;
+import io.tallystream.cluster.security.RevocationPublisher;
+import io.tallystream.runtime.Principal;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tally credentials}. */
+@Command(
+    name = "credentials",
+    description = "Issue and revoke the credentials of a cluster that uses TLS.",
+    footer = {
+      "  tally credentials issue --directory my-cluster --site 1-40000",
+      "  tally credentials revoke --directory my-cluster --site 17"
+    })
+final class CredentialsCommand {
+  @Spec private CommandSpec command;
+
+  @Command(
+      name = "issue",
+      description = "Write one PEM file for each holder. Earlier credentials stay valid.",
+      footer = {
+        "  tally credentials issue --directory my-cluster --site 1-40000",
+        "  tally credentials issue --directory my-cluster --reader billing",
+        "  tally credentials issue --directory my-cluster --monitor browser --pkcs12"
+      })
+  void issueCredentials(
+      @Mixin DirectoryOption directoryOption,
+      @ArgGroup(multiplicity = "1") HolderOptions holders,
+      @Option(
+              names = "--validity-days",
+              paramLabel = "N",
+              defaultValue = "1825",
+              description = "Days until the credential expires. Default: ${DEFAULT-VALUE}.")
+          int validityDays,
+      @Option(
+              names = "--pkcs12",
+              description = "Also write a .p12 file for a browser, and print its password.")
+          boolean pkcs12)
+      throws IOException {
+    if (validityDays < 1) {
+      throw new ConfigurationException("--validity-days %d must be positive".formatted(validityDays));
+    }
+    ClusterConfig config = directoryOption.openCluster().getConfig();
+    CredentialStore store = config.getCredentialStore();
+    List<Principal> principals = holders.listPrincipals(config);
+    store.issueCredentials(principals, config.spec(), Duration.ofDays(validityDays));
+    PrintWriter out = command.commandLine().getOut();
+    for (Principal principal : principals) {
+      Path file = store.getFile(principal);
+      out.println(file);
+      if (pkcs12) {
+        Path exported = file.resolveSibling(principal.name() + ".p12");
+        out.printf("%s (password: %s)%n", exported, store.exportPkcs12(principal, exported));
+      }
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = {
+        "Revoke every credential issued so far to the holders, on the running nodes too.",
+        "Exits with 1 if a node did not confirm; it then fetches the list from a coordinator."
+      },
+      footer = "  tally credentials revoke --directory my-cluster --site 17")
+  int revokeCredentials(
+      @Mixin DirectoryOption directoryOption, @ArgGroup(multiplicity = "1") HolderOptions holders)
+      throws IOException {
+    ClusterConfig config = directoryOption.openCluster().getConfig();
+    RevocationPublisher.Result result =
+        RevocationPublisher.revokePrincipals(config, holders.listPrincipals(config));
+    int nodeCount = config.spec().nodes().size();
+    command
+        .commandLine()
+        .getOut()
+        .printf(
+            "Revocation list %d is in force on %d of %d nodes.%n",
+            result.version(), nodeCount - result.unconfirmedNodes().size(), nodeCount);
+    if (result.unconfirmedNodes().isEmpty()) {
+      return 0;
+    }
+    command
+        .commandLine()
+        .getErr()
+        .printf(
+            "tally: not confirmed by %s; repeat this command if no coordinator confirmed%n",
+            String.join(", ", result.unconfirmedNodes()));
+    return 1;
+  }
+}
