@@ -3,8 +3,10 @@ package io.tallystream.cluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.security.SecureClusterSetup;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -36,6 +38,7 @@ public final class LocalCluster {
   private final ClusterConfig config;
   private final LaunchOptions launchOptions;
   private final NodeProcesses processes;
+  private final NodeHttpClient httpClient;
   private final StatusCollector statusCollector;
 
   private LocalCluster(Path directory, LaunchOptions launchOptions) {
@@ -43,7 +46,8 @@ public final class LocalCluster {
     this.launchOptions = launchOptions;
     config = ClusterConfig.readFile(directory.resolve(CONFIG_FILE_NAME));
     processes = new NodeProcesses(directory, config);
-    statusCollector = new StatusCollector(config, processes);
+    httpClient = new NodeHttpClient(config, Principal.Kind.MONITOR);
+    statusCollector = new StatusCollector(config, processes, httpClient);
   }
 
   public static boolean hasCluster(Path directory) {
@@ -55,11 +59,7 @@ public final class LocalCluster {
       Path directory, ClusterTemplate template, LaunchOptions launchOptions) {
     Path file = directory.toAbsolutePath().normalize().resolve(CONFIG_FILE_NAME);
     ClusterConfig config = template.createConfig(file);
-    if (Files.exists(config.dataRoot()) && !hasCluster(directory)) {
-      throw new ConfigurationException(
-          "%s exists but %s does not; restore the file or choose another directory"
-              .formatted(config.dataRoot(), file));
-    }
+    checkNoOrphanedData(config);
     // Checked first, so that a cluster that cannot start leaves no configuration behind.
     checkLimits(config);
     config.spec().nodes().forEach(node -> checkPorts(node, launchOptions, Duration.ZERO));
@@ -67,10 +67,22 @@ public final class LocalCluster {
       Files.createDirectories(directory);
       Files.writeString(
           file, template.formatConfig(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+      if (config.credentialsDirectory() != null) {
+        SecureClusterSetup.createMissingCredentials(config);
+      }
     } catch (IOException failure) {
       throw new ClusterException("cannot create %s: %s".formatted(file, failure), failure);
     }
     return openCluster(directory, launchOptions);
+  }
+
+  /** Refuses to create {@code config} beside the data of a cluster whose file is missing. */
+  public static void checkNoOrphanedData(ClusterConfig config) {
+    if (Files.exists(config.dataRoot()) && !Files.exists(config.file())) {
+      throw new ConfigurationException(
+          "%s exists but %s does not; restore the file or choose another directory"
+              .formatted(config.dataRoot(), config.file()));
+    }
   }
 
   public static LocalCluster openCluster(Path directory, LaunchOptions launchOptions) {
@@ -197,8 +209,8 @@ public final class LocalCluster {
     }
   }
 
-  private static boolean isReady(NodeSpec node) {
-    return NodeHttpClient.fetchText(node, "/ready").isPresent();
+  private boolean isReady(NodeSpec node) {
+    return httpClient.fetchText(node, "/ready").isPresent();
   }
 
   private static JvmSizing checkLimits(ClusterConfig config) {

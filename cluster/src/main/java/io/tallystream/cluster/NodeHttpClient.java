@@ -1,7 +1,9 @@
 package io.tallystream.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -9,16 +11,27 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Queries the HTTP ports of nodes that may be stopped or paused. */
-final class NodeHttpClient {
-  private static final int TIMEOUT_MILLIS = 1000;
+public final class NodeHttpClient {
+  private static final int PLAINTEXT_TIMEOUT_MILLIS = 1000;
 
+  /** The first handshake of a command also loads the JDK's TLS classes. */
+  private static final int TLS_TIMEOUT_MILLIS = 2000;
+
+  private final ClusterConfig config;
+  private final Principal.Kind credentialKind;
+  private final int timeoutMillis;
+  private @Nullable SSLSocketFactory socketFactory;
   private final Executor executor =
       Executors.newCachedThreadPool(
           task -> {
@@ -27,30 +40,71 @@ final class NodeHttpClient {
             return thread;
           });
 
-  static String getBaseUrl(NodeSpec node) {
-    return "http://" + node.getHttpEndpoint();
+  /** With TLS, the client presents the cluster's default credential of {@code credentialKind}. */
+  public NodeHttpClient(ClusterConfig config, Principal.Kind credentialKind) {
+    this.config = config;
+    this.credentialKind = credentialKind;
+    timeoutMillis =
+        config.credentialsDirectory() == null ? PLAINTEXT_TIMEOUT_MILLIS : TLS_TIMEOUT_MILLIS;
+  }
+
+  /** Returns an unconnected request for {@code path}, which may include a query. */
+  public HttpURLConnection openRequest(NodeSpec node, String path) throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection)
+            URI.create(config.getHttpUrl(node) + path).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(getSocketFactory());
+    }
+    connection.setConnectTimeout(timeoutMillis);
+    connection.setReadTimeout(timeoutMillis);
+    connection.setRequestProperty("Connection", "close");
+    return connection;
+  }
+
+  /** Starts one PUT of {@code text} per node. A result is empty unless the answer is a 200. */
+  public List<CompletableFuture<Optional<String>>> startUploads(
+      List<NodeSpec> nodes, String path, String text) {
+    return nodes.stream()
+        .map(node -> CompletableFuture.supplyAsync(() -> exchangeText(node, path, text), executor))
+        .toList();
   }
 
   /** Starts one GET per node. A result is empty unless a 200 arrives within the timeout. */
   List<CompletableFuture<Optional<JsonNode>>> startQueries(List<NodeSpec> nodes, String path) {
+    config.readClientCredential(credentialKind); // Reports an unusable file on this thread.
     return nodes.stream()
         .map(
             node ->
                 CompletableFuture.supplyAsync(() -> fetchText(node, path), executor)
-                    .completeOnTimeout(Optional.empty(), TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .completeOnTimeout(Optional.empty(), timeoutMillis, TimeUnit.MILLISECONDS)
                     .thenApply(body -> body.flatMap(NodeHttpClient::parseBody)))
         .toList();
   }
 
   /** Returns the body of a 200 response. */
-  static Optional<String> fetchText(NodeSpec node, String path) {
+  public Optional<String> fetchText(NodeSpec node, String path) {
+    return exchangeText(node, path, null);
+  }
+
+  private synchronized SSLSocketFactory getSocketFactory() throws IOException {
+    if (socketFactory == null) {
+      socketFactory =
+          Objects.requireNonNull(config.readClientCredential(credentialKind))
+              .createSslContext()
+              .getSocketFactory();
+    }
+    return socketFactory;
+  }
+
+  private Optional<String> exchangeText(NodeSpec node, String path, @Nullable String upload) {
     try {
-      HttpURLConnection connection =
-          (HttpURLConnection)
-              URI.create(getBaseUrl(node) + path).toURL().openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout(TIMEOUT_MILLIS);
-      connection.setReadTimeout(TIMEOUT_MILLIS);
-      connection.setRequestProperty("Connection", "close");
+      HttpURLConnection connection = openRequest(node, path);
+      if (upload != null) {
+        connection.setRequestMethod("PUT");
+        connection.setDoOutput(true);
+        connection.getOutputStream().write(upload.getBytes(StandardCharsets.UTF_8));
+      }
       try (InputStream body = connection.getInputStream()) {
         return Optional.of(new String(body.readAllBytes(), StandardCharsets.UTF_8));
       } finally {

@@ -18,9 +18,10 @@ final class StatusCollector {
 
   private final ClusterConfig config;
   private final NodeProcesses processes;
-  private final NodeHttpClient httpClient = new NodeHttpClient();
+  private final NodeHttpClient httpClient;
 
-  StatusCollector(ClusterConfig config, NodeProcesses processes) {
+  StatusCollector(ClusterConfig config, NodeProcesses processes, NodeHttpClient httpClient) {
+    this.httpClient = httpClient;
     this.config = config;
     this.processes = processes;
   }
@@ -81,7 +82,7 @@ final class StatusCollector {
         pid,
         pid != null,
         config.getDataDirectory(node.name()).toString(),
-        NodeHttpClient.getBaseUrl(node),
+        config.getHttpUrl(node),
         node.role() == Role.WORKER ? node.getSiteEndpoint().toString() : null);
   }
 

@@ -1,8 +1,5 @@
 package io.tallystream.cluster.security;
 
-import java.util.UUID;
-import java.io.ByteArrayOutputStream;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tallystream.api.data.MalformedDataException;
@@ -15,6 +12,7 @@ import io.tallystream.runtime.security.CertificateAuthority;
 import io.tallystream.runtime.security.Credential;
 import io.tallystream.runtime.security.Identity;
 import io.tallystream.runtime.security.RevocationList;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -24,10 +22,11 @@ import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The credentials directory of a cluster; docs/security.md lists its files. */
 public record CredentialStore(Path directory) {
@@ -82,11 +81,12 @@ public record CredentialStore(Path directory) {
     issueCredentials(missing, spec, DEFAULT_VALIDITY);
   }
 
-  /** Copies what {@code node} needs to {@code target}. */
+  /** Copies what {@code node} needs, and what {@code cluster status} needs, to {@code target}. */
   void copyNodeFiles(NodeSpec node, CredentialStore target) throws IOException {
     for (Path file :
         List.of(
             getFile(getPrincipal(node)),
+            getFile(new Principal(Kind.MONITOR, DEFAULT_NAME)),
             directory.resolve(CERTIFICATE_FILE_NAME),
             directory.resolve(REVOCATIONS_FILE_NAME))) {
       OwnerOnlyFiles.writeBytes(
