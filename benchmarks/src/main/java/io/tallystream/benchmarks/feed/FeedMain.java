@@ -29,7 +29,8 @@ public final class FeedMain {
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     FeedConfig config = FeedProcesses.MAPPER.readValue(input.readLine(), FeedConfig.class);
     ProcessEnvironment environment =
-        ProcessEnvironment.createEnvironment(new ProcessEnvironment.Options("feed", null, 1, true));
+        ProcessEnvironment.createEnvironment(
+            new ProcessEnvironment.Options("feed", null, 1, true, null));
     EventLoop eventLoop = environment.getEventLoop();
     IntFunction<RecordSender> senderFactory = createSenderFactory(environment, config);
     Feed feed =
