@@ -2,7 +2,6 @@ package io.tallystream.benchmarks.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallystream.cluster.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +15,8 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Measures commit latency, CPU use, and the time from a signal to the next leader's first commit.
- * Arguments: an empty directory, entry bytes, interval milliseconds, entry count, failover count.
+ * Arguments: an empty directory, base port, entry bytes, interval milliseconds, entry count,
+ * failover count.
  */
 public final class MetadataLogBenchmark {
   private static final int WARMUP_ENTRY_COUNT = 20;
@@ -33,16 +33,14 @@ public final class MetadataLogBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    String basePort = Integer.toString(Ports.findFreeRange(BenchmarkMember.MEMBER_COUNT));
-    MetadataLogBenchmark benchmark =
-        new MetadataLogBenchmark(List.of(arguments[0], basePort, arguments[1], arguments[2]));
+    MetadataLogBenchmark benchmark = new MetadataLogBenchmark(List.of(arguments).subList(0, 4));
     for (int index = 0; index < BenchmarkMember.MEMBER_COUNT; index++) {
       benchmark.startMember(index);
     }
     try {
-      benchmark.measureCommits(Integer.parseInt(arguments[3]));
-      benchmark.measureFailovers("KILL", Integer.parseInt(arguments[4]));
-      benchmark.measureFailovers("STOP", Integer.parseInt(arguments[4]));
+      benchmark.measureCommits(Integer.parseInt(arguments[4]));
+      benchmark.measureFailovers("KILL", Integer.parseInt(arguments[5]));
+      benchmark.measureFailovers("STOP", Integer.parseInt(arguments[5]));
     } finally {
       List.of(benchmark.processes).forEach(Process::destroyForcibly);
     }

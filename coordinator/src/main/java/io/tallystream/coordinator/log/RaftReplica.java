@@ -2,7 +2,6 @@ package io.tallystream.coordinator.log;
 
 import com.google.protobuf.ByteString;
 import io.microraft.QueryPolicy;
-import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
@@ -12,13 +11,11 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.NoOp;
+import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
-import io.microraft.model.impl.persistence.DefaultRaftEndpointPersistentStateOrBuilder;
-import io.microraft.model.impl.persistence.DefaultRaftTermPersistentStateOrBuilder;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.InstallSnapshotRequest;
-import io.microraft.persistence.RestoredRaftState;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -46,11 +43,13 @@ import org.jspecify.annotations.Nullable;
  * their callbacks run too. Neither loop waits for the other.
  */
 final class RaftReplica {
-  private static final int MAX_UNCOMMITTED_ENTRIES = 4096;
   private static final int MAX_ELECTION_BACKOFF_SHIFT = 4;
 
   /** The library's first resend, after one heartbeat period, is too early for a large append. */
   private static final int RESEND_DELAY_FACTOR = 2;
+
+  /** Pings carry the heartbeat, so the library's empty appends only repair followers. */
+  private static final int EMPTY_APPEND_DELAY_FACTOR = 3;
 
   /** Survivors start their elections this many times per heartbeat period, one after another. */
   private static final int ELECTION_SLOTS_PER_HEARTBEAT = 4;
@@ -84,6 +83,7 @@ final class RaftReplica {
   private final ConcurrentSkipListMap<String, Integer> contactTerms = new ConcurrentSkipListMap<>();
 
   private final List<Runnable> effects = new ArrayList<>();
+  private @Nullable ReplicaView publishedView;
   private int failedElectionCount;
 
   /** Starts the replica with {@code termState}, which is durable before any message leaves. */
@@ -112,8 +112,9 @@ final class RaftReplica {
         (RaftNodeImpl)
             RaftNode.newBuilder()
                 .setGroupId(RaftGroup.GROUP_ID)
-                .setConfig(createConfig(spec, recovered.entries().size()))
-                .setRestoredState(createRestoredState(recovered, termState))
+                .setConfig(RaftNodeInputs.createConfig(spec, recovered.entries().size()))
+                .setRestoredState(
+                    RaftNodeInputs.createRestoredState(group, compactor, recovered, termState))
                 .setStore(store)
                 .setExecutor(new StepExecutor())
                 .setTransport(new DeferredTransport())
@@ -128,37 +129,6 @@ final class RaftReplica {
           store.persistTermState(termState);
           var unused = node.start();
         });
-  }
-
-  private static RaftConfig createConfig(ClusterSpec spec, int recoveredEntryCount) {
-    return RaftConfig.newBuilder()
-        .setLeaderHeartbeatPeriodSecs(1)
-        .setLeaderHeartbeatTimeoutSecs(RaftGroup.HEARTBEATS_PER_TIMEOUT)
-        .setLeaderElectionTimeoutMillis(1000)
-        .setCommitCountToTakeSnapshot(
-            (int) spec.getSetting(MetadataLogSettings.SNAPSHOT_INTERVAL_ENTRIES))
-        // Recovered entries count as uncommitted, and this limit also sizes the ring buffer.
-        .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRIES + recoveredEntryCount)
-        // Members take snapshots at different indexes and may divide them differently.
-        .setTransferSnapshotsFromFollowersEnabled(false)
-        .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
-        .build();
-  }
-
-  private RestoredRaftState createRestoredState(
-      LogStore.Recovered recovered, RaftTermState termState) {
-    return new RestoredRaftState(
-        new DefaultRaftEndpointPersistentStateOrBuilder()
-            .setLocalEndpoint(new RaftGroup.Member(group.localName()))
-            .setVoting(true)
-            .build(),
-        group.createMembersView(),
-        new DefaultRaftTermPersistentStateOrBuilder()
-            .setTerm(termState.getTerm())
-            .setVotedFor(new RaftGroup.Member(termState.getVotedFor()))
-            .build(),
-        compactor.restoreSnapshotEntry(recovered.snapshot()),
-        recovered.entries().stream().map(codec::decodeEntry).toList());
   }
 
   void handleMessage(String sender, RaftMessage message, Runnable onHandled) {
@@ -302,6 +272,10 @@ final class RaftReplica {
       failedElectionCount = 0;
     }
     ReplicaView view = createView();
+    if (effects.isEmpty() && view.equals(publishedView)) {
+      return;
+    }
+    publishedView = view;
     List<Runnable> stepEffects = List.copyOf(effects);
     effects.clear();
     mainLoop.execute(() -> listener.completeStep(view, () -> stepEffects.forEach(Runnable::run)));
@@ -342,6 +316,8 @@ final class RaftReplica {
         scheduleStep(addJitter((2 * delayMillis) << shift), () -> fixes.abandonCandidacy(term));
       } else if (task instanceof LeaderBackoffResetTask) {
         scheduleStep(delayMillis * RESEND_DELAY_FACTOR, task::run);
+      } else if (task instanceof HeartbeatTask && state.role() == RaftRole.LEADER) {
+        scheduleStep(addJitter(delayMillis * EMPTY_APPEND_DELAY_FACTOR), task::run);
       } else {
         scheduleStep(addJitter(delayMillis), task::run);
       }
