@@ -3,6 +3,9 @@ package io.tallystream.client;
 import io.tallystream.runtime.Endpoint;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Chooses the receiver to use. Each client has a home receiver; after a failure it tries the others
@@ -11,10 +14,11 @@ import java.util.random.RandomGenerator;
 final class ReceiverSelector {
   private static final long FIRST_BACKOFF_MILLIS = 20;
   private static final long MAX_BACKOFF_MILLIS = 1000;
+  private static final Pattern ADDRESS = Pattern.compile("(.+):([0-9]{1,5})");
   private static final int MAX_DOUBLING_COUNT = 6;
   private static final int MAX_REBALANCE_DOUBLING_COUNT = 3;
 
-  private final List<Endpoint> receivers;
+  private List<Endpoint> receivers;
   private final RandomGenerator random;
   private int homeIndex;
   private int currentIndex;
@@ -60,10 +64,7 @@ final class ReceiverSelector {
     if (isAtHome()) {
       homeFailureCount = Math.min(homeFailureCount + 1, MAX_REBALANCE_DOUBLING_COUNT + 1);
     }
-    int preferredIndex =
-        preferredReceiver.isEmpty()
-            ? -1
-            : receivers.stream().map(Endpoint::toString).toList().indexOf(preferredReceiver);
+    int preferredIndex = preferredReceiver.isEmpty() ? -1 : addReceiver(preferredReceiver);
     if (preferredIndex >= 0) {
       homeIndex = preferredIndex;
       currentIndex = preferredIndex;
@@ -82,6 +83,24 @@ final class ReceiverSelector {
   /** Returns the delay before the next return home, which grows while returns keep failing. */
   long drawRebalanceDelay(long intervalMillis) {
     return addJitter(intervalMillis << Math.max(0, homeFailureCount - 1));
+  }
+
+  /**
+   * Returns the index of {@code address}, which may name a worker that was added since this client
+   * started; -1 if invalid.
+   */
+  private int addReceiver(String address) {
+    int index = receivers.stream().map(Endpoint::toString).toList().indexOf(address);
+    Matcher parts = ADDRESS.matcher(address);
+    if (index < 0 && parts.matches()) {
+      index = receivers.size();
+      receivers =
+          Stream.concat(
+                  receivers.stream(),
+                  Stream.of(new Endpoint(parts.group(1), Integer.parseInt(parts.group(2)))))
+              .toList();
+    }
+    return index;
   }
 
   private long addJitter(long meanMillis) {

@@ -8,6 +8,7 @@ import io.tallystream.coordinator.log.RaftMetadataLog;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.runtime.NodeEnvironment;
@@ -85,6 +86,19 @@ public final class Coordinator implements MetadataLog.StateMachine {
         .ifPresentOrElse(
             current -> current.submitCommand(command, onResult),
             () -> onResult.accept(OptionalLong.empty()));
+  }
+
+  /** Makes the running worker {@code node} a member. The result is pending on a follower. */
+  public MembershipResult addWorker(NodeSpec node) {
+    return getLeader().map(current -> current.addWorker(node)).orElse(MembershipResult.PENDING);
+  }
+
+  /**
+   * Drains the worker {@code name}, live or not, and then removes it. The result is pending on a
+   * follower.
+   */
+  public MembershipResult removeWorker(String name) {
+    return getLeader().map(current -> current.removeWorker(name)).orElse(MembershipResult.PENDING);
   }
 
   @Override

@@ -9,12 +9,12 @@ final class MessagePolicy {
 
   static boolean maySend(Role sender, Envelope.BodyCase type) {
     return switch (type) {
-      case RAFT, WORKER_POLL, BATCH_LAUNCH, FENCE, PUBLISH, DISCARD -> sender == Role.COORDINATOR;
+      case RAFT, WORKER_POLL, BATCH_LAUNCH, RECORD_LOOKUP, FENCE, PUBLISH, DISCARD ->
+          sender == Role.COORDINATOR;
       case STORAGE,
           WORKER_REPORT,
           SLICE,
           RELAY_SLICE,
-          RECORD_LOOKUP,
           RECORD_LOOKUP_RESULT,
           COMMIT_REQUEST,
           SEED_REQUEST ->

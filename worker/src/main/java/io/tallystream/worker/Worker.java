@@ -9,6 +9,7 @@ import io.tallystream.worker.execution.Executor;
 import io.tallystream.worker.ingest.HttpIngest;
 import io.tallystream.worker.ingest.Receiver;
 import io.tallystream.worker.ingest.SiteServer;
+import io.tallystream.worker.ingest.SiteSteering;
 import io.tallystream.worker.ingest.TextIngest;
 import io.tallystream.worker.storage.StorageService;
 import io.tallystream.worker.storage.WorkerContext;
@@ -34,8 +35,9 @@ public final class Worker {
     WorkerContext context = WorkerContext.createContext(environment, cluster, nodeName, messenger);
     StorageService storage = StorageService.start(context);
     Receiver receiver = new Receiver(context, storage.getBlockLog());
-    SiteServer.start(context, receiver, job.getInputSchema());
-    Executor.start(environment, cluster, messenger, job, storage);
+    SiteSteering steering = new SiteSteering(context);
+    SiteServer.start(context, receiver, steering, job.getInputSchema());
+    Executor.start(context, job, storage, steering);
     return new Worker(storage, new TextIngest(context, receiver, job.getInputSchema()));
   }
 

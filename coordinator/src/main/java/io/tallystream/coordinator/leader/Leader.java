@@ -1,6 +1,8 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.MembershipResult;
+import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.StorageInventory;
@@ -32,6 +34,8 @@ public final class Leader {
   private final CheckpointScheduler checkpointScheduler;
   private final Rebalancer rebalancer;
   private final Repairer repairer;
+  private final MembershipManager members;
+  private final SiteBalancer siteBalancer;
   private final StatusReporter statusReporter;
   private boolean reconcileScheduled;
 
@@ -60,6 +64,8 @@ public final class Leader {
         new Rebalancer(
             context, workers, publisher, attempts, placer, checkpoints, checkpointScheduler);
     repairer = new Repairer(context, workers, blocks, checkpoints);
+    members = new MembershipManager(context, workers, repairer, blocks, checkpoints, attempts);
+    siteBalancer = new SiteBalancer(context, workers);
     statusReporter =
         new StatusReporter(
             context,
@@ -92,6 +98,14 @@ public final class Leader {
 
   public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
     commands.submitCommand(command, onResult);
+  }
+
+  public MembershipResult addWorker(NodeSpec node) {
+    return members.addWorker(node);
+  }
+
+  public MembershipResult removeWorker(String name) {
+    return members.removeWorker(name);
   }
 
   public void handleReport(String sender, WorkerReport report) {
@@ -145,6 +159,8 @@ public final class Leader {
     repairer.repairIfDue();
     checkpointScheduler.checkpointIfDue();
     rebalancer.rebalanceIfDue();
+    members.reconcileMembers();
+    siteBalancer.balanceIfDue();
     poller.pollIfDue();
     reconcile();
     context.schedule(TICK_MILLIS, this::runTick);

@@ -53,9 +53,12 @@ final class Repairer {
    * Returns whether every worker is live and, since the last change of that, nothing lacked a copy.
    */
   boolean isComplete() {
-    return complete
-        && workers.countUnreachable() == 0
-        && lastRunMillis > workers.getLastChangeMillis();
+    return hasAllCopies() && workers.countUnreachable() == 0;
+  }
+
+  /** Returns whether eligible workers hold every copy of the data that the leader knows of. */
+  boolean hasAllCopies() {
+    return complete && lastRunMillis > workers.getLastChangeMillis();
   }
 
   /** Forgets that repair was complete, because a worker's inventory was replaced. */

@@ -111,6 +111,9 @@ final class WorkerPoller {
             .setPublishedBatch(publisher.getPublishedBatch());
     if (worker.live) {
       addDeletions(worker);
+      if (worker.report.getMembershipVersion() != context.metadata.getMembership().getVersion()) {
+        poll.setMembership(context.metadata.getMembership());
+      }
       poll.setStorage(worker.nextStorageOrders);
       if (worker.report.getAssignmentVersion() != worker.assignmentVersion
           && publisher.hasFencedAll()) {

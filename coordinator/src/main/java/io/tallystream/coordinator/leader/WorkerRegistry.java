@@ -2,8 +2,10 @@ package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerReport;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -23,15 +25,41 @@ final class WorkerRegistry {
 
   private final LeaderContext context;
   private final Map<String, WorkerView> workersByName = new LinkedHashMap<>();
+  private long membershipVersion = -1;
   private long lastChangeMillis;
   private long lastFailureMillis = Long.MIN_VALUE;
 
   WorkerRegistry(LeaderContext context) {
     this.context = context;
-    lastChangeMillis = context.getMonotonicMillis();
-    for (NodeSpec node : context.cluster.getNodes(Role.WORKER)) {
-      workersByName.put(node.name(), new WorkerView(node.name(), node.domain(), lastChangeMillis));
+    applyMembership();
+  }
+
+  /** Follows the committed membership, and returns the workers that have left. */
+  List<WorkerView> applyMembership() {
+    Membership membership = context.metadata.getMembership();
+    List<WorkerView> removed = new ArrayList<>();
+    if (membership.getVersion() == membershipVersion) {
+      return removed;
     }
+    membershipVersion = membership.getVersion();
+    lastChangeMillis = context.getMonotonicMillis();
+    context.addPeers(membership);
+    for (WorkerMember member : Members.mergeWorkers(context.cluster, membership).values()) {
+      NodeSpec node = Members.toNode(member);
+      WorkerView current = workersByName.get(node.name());
+      if (current != null
+          && (member.getState() == WorkerMember.State.REMOVED || !current.node.equals(node))) {
+        workersByName.remove(node.name());
+        current.live = false;
+        removed.add(current);
+      }
+      if (member.getState() != WorkerMember.State.REMOVED) {
+        workersByName.computeIfAbsent(node.name(), name -> new WorkerView(node, lastChangeMillis))
+                .draining =
+            member.getState() == WorkerMember.State.DRAINING;
+      }
+    }
+    return removed;
   }
 
   Collection<WorkerView> getWorkers() {

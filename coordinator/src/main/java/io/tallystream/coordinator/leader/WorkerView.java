@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 
 /** What the leader knows about one worker, and the orders for its next poll. */
 final class WorkerView implements Comparable<WorkerView> {
+  final NodeSpec node;
   final String name;
   final String domain;
 
@@ -18,6 +20,7 @@ final class WorkerView implements Comparable<WorkerView> {
   WorkerReport report = WorkerReport.getDefaultInstance();
 
   boolean live;
+  boolean draining;
 
   /** Whether its connection closed since its last report, which suggests a crash. */
   boolean disconnected;
@@ -35,19 +38,16 @@ final class WorkerView implements Comparable<WorkerView> {
   WorkerPoll.Builder nextPoll = WorkerPoll.newBuilder();
   StorageOrders.Builder nextStorageOrders = StorageOrders.newBuilder();
 
-  WorkerView(String name, String domain, long nowMillis) {
-    this.name = name;
-    this.domain = domain;
+  WorkerView(NodeSpec node, long nowMillis) {
+    this.node = node;
+    name = node.name();
+    domain = node.domain();
     livenessChangeMillis = nowMillis;
-  }
-
-  boolean hasReported() {
-    return report.getReportNumber() > 0;
   }
 
   /** Returns whether new attempts and copies may be placed here. */
   boolean isEligible() {
-    return live;
+    return live && !draining;
   }
 
   @Override

@@ -8,10 +8,12 @@ import io.tallystream.protocol.proto.BatchCut;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.Release;
+import io.tallystream.protocol.proto.WorkerMember;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -44,6 +46,7 @@ public final class Metadata {
   private final TreeMap<Long, RetainedPlan> plans = new TreeMap<>();
 
   private Release release = Release.getDefaultInstance();
+  private Membership membership = Membership.getDefaultInstance();
   private long releasedBatch;
   private long intentBatch;
 
@@ -58,6 +61,7 @@ public final class Metadata {
       case CUT -> applyCut(entry.getCut(), computeHash(encoded));
       case PUBLISH_INTENT -> intentBatch = Math.max(intentBatch, entry.getPublishIntent());
       case RELEASE -> applyRelease(entry.getRelease());
+      case WORKER_CHANGE -> applyWorkerChange(entry.getWorkerChange());
       case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
   }
@@ -71,6 +75,10 @@ public final class Metadata {
 
   public long getPlannedBatch() {
     return plans.isEmpty() ? 0 : plans.lastKey();
+  }
+
+  public Membership getMembership() {
+    return membership;
   }
 
   public long getIntentBatch() {
@@ -136,6 +144,7 @@ public final class Metadata {
             .setFormatVersion(FORMAT_VERSION)
             .setIntentBatch(intentBatch)
             .setRelease(release)
+            .setMembership(membership)
             .addAllPlannedBlocks(plannedBlocks.listBlocks())
             .addAllReleasedBlocks(releasedBlocks.listBlocks())
             .setPlanCount(plans.size());
@@ -163,6 +172,7 @@ public final class Metadata {
     Metadata metadata = new Metadata();
     metadata.intentBatch = snapshot.getIntentBatch();
     metadata.release = snapshot.getRelease();
+    metadata.membership = snapshot.getMembership();
     metadata.releasedBatch = getLeastBatch(snapshot.getRelease());
     snapshot.getPlannedBlocksList().forEach(metadata.plannedBlocks::addBlocks);
     snapshot.getReleasedBlocksList().forEach(metadata.releasedBlocks::addBlocks);
@@ -206,6 +216,18 @@ public final class Metadata {
     long recordCount = plan.getManifest().getRecordCount() + plan.getManifest().getDuplicateCount();
     plans.put(
         batch, new RetainedPlan(plan, encoded, getCumulativeRecordCount(batch) + recordCount));
+  }
+
+  private void applyWorkerChange(WorkerMember changed) {
+    membership =
+        Membership.newBuilder()
+            .setVersion(membership.getVersion() + 1)
+            .addAllWorkers(
+                membership.getWorkersList().stream()
+                    .filter(member -> !member.getName().equals(changed.getName()))
+                    .toList())
+            .addWorkers(changed)
+            .build();
   }
 
   private void applyRelease(Release next) {

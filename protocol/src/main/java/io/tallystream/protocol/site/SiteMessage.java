@@ -49,8 +49,7 @@ public sealed interface SiteMessage {
    *
    * @param delayMillis the least time before the site sends to this receiver again
    * @param switchReceiver whether the site should resend to another receiver at once
-   * @param preferredReceiver the {@code host:port} to switch to if the site's own configuration
-   *     lists it, or the empty string
+   * @param preferredReceiver the {@code host:port} to switch to, or the empty string
    */
   record RetryLater(
       long requestId,

@@ -3,7 +3,6 @@ package io.tallystream.worker.execution;
 import com.google.protobuf.ByteString;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchLaunch;
@@ -15,7 +14,9 @@ import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
-import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.worker.ingest.SiteSteering;
+import io.tallystream.worker.storage.Roster;
+import io.tallystream.worker.storage.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.BitSet;
 import java.util.List;
@@ -31,6 +32,8 @@ public final class Executor {
   private static final long TICK_MILLIS = 1_000;
 
   private final ExecutorContext context;
+  private final Roster roster;
+  private final SiteSteering steering;
   private final long incarnation;
   private final AttemptSet attempts;
   private final ShuffleInbox inbox = new ShuffleInbox();
@@ -46,7 +49,9 @@ public final class Executor {
   private long publishedBatch;
   private boolean advanceScheduled;
 
-  private Executor(ExecutorContext context, ClusterSpec cluster) {
+  private Executor(ExecutorContext context, WorkerContext worker, SiteSteering steering) {
+    roster = worker.roster();
+    this.steering = steering;
     this.context = context;
     incarnation = context.environment().getRandom().nextLong();
     attempts = new AttemptSet(context);
@@ -54,21 +59,21 @@ public final class Executor {
     reduceRunner = new ReduceRunner(context, attempts, inbox, this::scheduleAdvance);
     ledgerWriter =
         new LedgerWriter(
-            context, attempts, cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList());
+            context,
+            attempts,
+            worker.cluster().getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList());
     rejectFetcher = new RejectFetcher(attempts);
   }
 
-  public static Executor start(
-      NodeEnvironment environment,
-      ClusterSpec cluster,
-      Messenger messenger,
-      CompiledJob job,
-      WorkerStorage storage) {
+  public static void start(
+      WorkerContext worker, CompiledJob job, WorkerStorage storage, SiteSteering steering) {
     Executor executor =
-        new Executor(new ExecutorContext(environment, messenger, job, storage), cluster);
-    executor.registerHandlers(messenger);
-    environment.getEventLoop().scheduleRepeating(TICK_MILLIS, executor::runTick);
-    return executor;
+        new Executor(
+            new ExecutorContext(worker.environment(), worker.messenger(), job, storage),
+            worker,
+            steering);
+    executor.registerHandlers(worker.messenger());
+    worker.getEventLoop().scheduleRepeating(TICK_MILLIS, executor::runTick);
   }
 
   private void registerHandlers(Messenger messenger) {
@@ -120,6 +125,10 @@ public final class Executor {
       assignmentVersion = poll.getAssignment().getVersion();
       attempts.applyAssignment(poll.getAssignment());
       ledgerWriter.setEpoch(epoch);
+    }
+    roster.applyMembership(poll.getMembership());
+    if (poll.hasSiteTransfer()) {
+      steering.startTransfer(poll.getSiteTransfer());
     }
     for (CheckpointOrder order : poll.getCheckpointOrdersList()) {
       PartitionAttempt attempt = attempts.findAttempt(order.getPartition());
@@ -193,6 +202,8 @@ public final class Executor {
             .setStorage(context.storage().applyOrders(orders))
             .setAssignmentVersion(assignmentVersion)
             .addAllRecordLookups(lookups)
+            .setMembershipVersion(roster.getVersion())
+            .setReceivedRecordCount(steering.getReceivedRecordCount())
             .setPendingMapCount(mapRunner.getPendingCount());
     Map<Long, BitSet> receivedByBatch = new TreeMap<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {

@@ -74,6 +74,9 @@ public final class Receiver {
 
   /** Returns why no input is admitted now, or null. */
   private @Nullable Deferral checkAvailability() {
+    if (context.roster().isDraining()) {
+      return Deferral.DRAINING;
+    }
     BlockLog.Status status = log.getStatus();
     if (status == BlockLog.Status.FULL) {
       fullDeferralCount.increment();

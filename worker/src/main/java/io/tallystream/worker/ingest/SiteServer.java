@@ -37,6 +37,7 @@ public final class SiteServer {
 
   private final WorkerContext context;
   private final Receiver receiver;
+  private final SiteSteering steering;
   private final FrameValidator validator;
   private final ByteSlice encodedWelcome;
   private final long maxConnectionCount;
@@ -47,9 +48,11 @@ public final class SiteServer {
   private int connectionCount;
   private int busyConnectionCount;
 
-  private SiteServer(WorkerContext context, Receiver receiver, Schema schema) {
+  private SiteServer(
+      WorkerContext context, Receiver receiver, SiteSteering steering, Schema schema) {
     this.context = context;
     this.receiver = receiver;
+    this.steering = steering;
     validator = new FrameValidator(schema);
     encodedWelcome =
         SiteCodec.encodeMessage(
@@ -70,8 +73,9 @@ public final class SiteServer {
   }
 
   /** Listens on the worker's site port. */
-  public static void start(WorkerContext context, Receiver receiver, Schema schema) {
-    SiteServer server = new SiteServer(context, receiver, schema);
+  public static void start(
+      WorkerContext context, Receiver receiver, SiteSteering steering, Schema schema) {
+    SiteServer server = new SiteServer(context, receiver, steering, schema);
     context
         .environment()
         .getNetwork()
@@ -98,10 +102,12 @@ public final class SiteServer {
   /** One site's connection. */
   private final class Session implements ConnectionHandler {
     private final Connection connection;
+    private final long connectedMillis = context.getMonotonicMillis();
 
     /** Present until the hello has arrived. */
     private EventLoop.@Nullable Timer helloTimer;
 
+    private long recordCount;
     private long pendingBytes;
     private boolean readSuspended;
     private boolean closed;
@@ -180,7 +186,16 @@ public final class SiteServer {
         refuseRequest(requestId, RefusalCode.INVALID_FRAME, String.valueOf(exception.getMessage()));
         return;
       }
-      submitFrame(requestId, validFrame);
+      recordCount += frame.recordCount();
+      String preferredReceiver =
+          steering.steerFrame(frame.recordCount(), recordCount, connectedMillis);
+      if (preferredReceiver.isEmpty()) {
+        submitFrame(requestId, validFrame);
+      } else {
+        sendAnswer(
+            new RetryLater(
+                requestId, 0, true, preferredReceiver, "another receiver has less input"));
+      }
     }
 
     private void submitFrame(long requestId, ValidFrame frame) {

@@ -21,16 +21,28 @@ final class PeerSelector {
 
   private final NodeSpec ownNode;
   private final int durableDomainCount;
-  private final int ringIndex;
-  private final List<NodeSpec> successors;
+
   private final Map<String, Long> lastProbeMillisBySuspect = new TreeMap<>();
+  private int ringIndex;
+  private List<NodeSpec> successors = List.of();
   private List<NodeSpec> peers = List.of();
   private int domainCount;
 
   PeerSelector(ClusterSpec cluster, NodeSpec ownNode) {
     this.ownNode = ownNode;
     durableDomainCount = cluster.getDurableDomainCount();
-    List<NodeSpec> ring = createRing(cluster.getNodes(Role.WORKER));
+    setWorkers(cluster.getNodes(Role.WORKER));
+  }
+
+  /** Chooses among {@code activeWorkers} from now on. They lack this worker while it drains. */
+  void setWorkers(List<NodeSpec> activeWorkers) {
+    List<NodeSpec> workers = new ArrayList<>(activeWorkers);
+    workers.replaceAll(worker -> worker.name().equals(ownNode.name()) ? ownNode : worker);
+    if (!workers.contains(ownNode)) {
+      workers.add(ownNode);
+    }
+    lastProbeMillisBySuspect.keySet().retainAll(workers.stream().map(NodeSpec::name).toList());
+    List<NodeSpec> ring = createRing(workers);
     ringIndex = ring.indexOf(ownNode);
     successors = new ArrayList<>(ring.subList(ringIndex + 1, ring.size()));
     successors.addAll(ring.subList(0, ringIndex));

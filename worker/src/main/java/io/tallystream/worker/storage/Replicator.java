@@ -96,6 +96,7 @@ final class Replicator implements BlockLog {
     resendCount = context.getMetric("block_resends_total", "Blocks sent to a replacement peer.");
     timeoutCount =
         context.getMetric("block_timeouts_total", "Blocks that did not become durable in time.");
+    context.roster().addListener(() -> selector.setWorkers(context.roster().getActiveWorkers()));
     context.messenger().addDisconnectListener(peer -> replacePeer(peer, "disconnected"));
   }
 

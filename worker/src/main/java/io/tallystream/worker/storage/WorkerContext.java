@@ -21,6 +21,7 @@ public record WorkerContext(
     ClusterSpec cluster,
     NodeSpec node,
     Messenger messenger,
+    Roster roster,
     int hostWorkerCount) {
   /** The number of workers per host for which the default memory and file sizes are chosen. */
   private static final int NOMINAL_HOST_WORKER_COUNT = 8;
@@ -41,7 +42,13 @@ public record WorkerContext(
         cluster.getNodes(Role.WORKER).stream()
             .filter(worker -> worker.host().equals(node.host()))
             .count();
-    return new WorkerContext(environment, cluster, node, messenger, (int) hostWorkerCount);
+    return new WorkerContext(
+        environment,
+        cluster,
+        node,
+        messenger,
+        new Roster(cluster, nodeName, messenger),
+        (int) hostWorkerCount);
   }
 
   public EventLoop getEventLoop() {
