@@ -15,6 +15,7 @@ import io.tallystream.worker.TestRecords.StoredRow;
 import io.tallystream.worker.ingest.HttpIngest;
 import io.tallystream.worker.ingest.Receiver;
 import io.tallystream.worker.ingest.SiteServer;
+import io.tallystream.worker.ingest.SiteSteering;
 import io.tallystream.worker.ingest.TextIngest;
 import io.tallystream.worker.storage.StorageService;
 import io.tallystream.worker.storage.WorkerContext;
@@ -45,7 +46,7 @@ public final class TestWorker {
                   environment, cluster, node.name(), faults.wrapMessenger(host, messenger));
           StorageService service = StorageService.start(context);
           Receiver receiver = new Receiver(context, service.getBlockLog());
-          SiteServer.start(context, receiver, TestRecords.SCHEMA);
+          SiteServer.start(context, receiver, new SiteSteering(context), TestRecords.SCHEMA);
           routes = new HttpRoutes();
           HttpIngest.addRoutes(routes, new TextIngest(context, receiver, TestRecords.SCHEMA));
           storage = service;
