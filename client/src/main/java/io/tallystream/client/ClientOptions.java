@@ -2,6 +2,7 @@ package io.tallystream.client;
 
 import io.tallystream.api.data.Schema;
 import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.security.Credential;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param receivers the site endpoints of the workers
  * @param schema the fields that frames hold, or null to adopt the schema of the cluster's job
+ * @param credential the TLS certificate that {@link TallyClient} presents, or null for plain TCP
  * @param minTimeoutMillis the least time without an answer after which a receiver is left
  * @param rebalanceIntervalMillis the mean time until a client returns to its home receiver
  * @param maxPendingBytes the size of unacknowledged frames at which backpressure starts
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record ClientOptions(
     List<Endpoint> receivers,
     @Nullable Schema schema,
+    @Nullable Credential credential,
     long minTimeoutMillis,
     long rebalanceIntervalMillis,
     int maxPendingBytes) {
@@ -34,23 +37,31 @@ public record ClientOptions(
   }
 
   public static ClientOptions forReceivers(List<Endpoint> receivers) {
-    return new ClientOptions(receivers, null, 400, 10_000, 16 << 20);
+    return new ClientOptions(receivers, null, null, 400, 10_000, 16 << 20);
   }
 
   public ClientOptions withSchema(Schema value) {
     return new ClientOptions(
-        receivers, value, minTimeoutMillis, rebalanceIntervalMillis, maxPendingBytes);
+        receivers, value, credential, minTimeoutMillis, rebalanceIntervalMillis, maxPendingBytes);
+  }
+
+  public ClientOptions withCredential(@Nullable Credential value) {
+    return new ClientOptions(
+        receivers, schema, value, minTimeoutMillis, rebalanceIntervalMillis, maxPendingBytes);
   }
 
   public ClientOptions withMinTimeoutMillis(long value) {
-    return new ClientOptions(receivers, schema, value, rebalanceIntervalMillis, maxPendingBytes);
+    return new ClientOptions(
+        receivers, schema, credential, value, rebalanceIntervalMillis, maxPendingBytes);
   }
 
   public ClientOptions withRebalanceIntervalMillis(long value) {
-    return new ClientOptions(receivers, schema, minTimeoutMillis, value, maxPendingBytes);
+    return new ClientOptions(
+        receivers, schema, credential, minTimeoutMillis, value, maxPendingBytes);
   }
 
   public ClientOptions withMaxPendingBytes(int value) {
-    return new ClientOptions(receivers, schema, minTimeoutMillis, rebalanceIntervalMillis, value);
+    return new ClientOptions(
+        receivers, schema, credential, minTimeoutMillis, rebalanceIntervalMillis, value);
   }
 }

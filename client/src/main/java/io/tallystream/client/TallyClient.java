@@ -30,7 +30,7 @@ public final class TallyClient implements AutoCloseable {
   /** Covers a frame's memory apart from its body. */
   private static final int FRAME_OVERHEAD_BYTES = 512;
 
-  private final ProcessEnvironment environment = ProcessEnvironment.createForClient("tally-client");
+  private final ProcessEnvironment environment;
   private final SecureRandom random = new SecureRandom();
   private final long ownStreamId = random.nextLong() & Long.MAX_VALUE;
   private final Map<Long, Long> nextSequencesBySite = new HashMap<>();
@@ -43,6 +43,7 @@ public final class TallyClient implements AutoCloseable {
   private volatile @Nullable SendException terminalFailure;
 
   private TallyClient(ClientOptions options) {
+    environment = ProcessEnvironment.createForClient("tally-client", options.credential());
     maxPendingBytes = options.maxPendingBytes();
     freeBytes = new Semaphore(maxPendingBytes, true);
     schema = options.schema();
