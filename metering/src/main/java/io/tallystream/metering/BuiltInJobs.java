@@ -6,13 +6,14 @@ import java.util.Optional;
 
 /** The jobs that need no JAR, by name. */
 public final class BuiltInJobs {
-  public static final List<String> NAMES = List.of(UsageTotalsJob.NAME);
+  public static final List<String> NAMES = List.of(UsageTotalsJob.NAME, PeriodTotalsJob.NAME);
 
   private BuiltInJobs() {}
 
   public static Optional<Job> findJob(String name) {
     return switch (name) {
       case UsageTotalsJob.NAME -> Optional.of(new UsageTotalsJob());
+      case PeriodTotalsJob.NAME -> Optional.of(new PeriodTotalsJob());
       default -> Optional.empty();
     };
   }

@@ -1,0 +1,182 @@
+package io.tallystream.engine.testkit;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.job.Job;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.engine.JobCompiler;
+import io.tallystream.engine.JobVersions;
+import io.tallystream.engine.LookupChunks;
+import io.tallystream.engine.PartitionState;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.proto.PartitionOutput;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Runs a job on the production engine in the calling thread. Every batch is also recomputed from a
+ * checkpoint, so a nondeterministic job fails the test.
+ *
+ * <p>A row is a list with a {@code Long} for an integer field, an {@code Instant} for a timestamp,
+ * a {@code LocalDate} for a date, and a {@code String} for a string or digits field. Records get
+ * {@code site_id} 0, {@code stream_id} 0 and sequences from 0.
+ */
+public final class JobTester {
+  /**
+   * What one batch wrote to the ledger.
+   *
+   * @param changedRows the new values of the keys that changed
+   * @param finalRows the last values of the keys that left the state
+   * @param rejects the record id, the input fields and the reason
+   */
+  public record BatchResult(
+      List<List<Object>> changedRows,
+      List<List<Object>> finalRows,
+      List<List<Object>> rejects,
+      long processedCount,
+      long filteredCount) {
+    public List<String> getRejectReasons() {
+      return rejects.stream().map(row -> (String) row.get(row.size() - 1)).toList();
+    }
+  }
+
+  private static final int PARTITION_COUNT = 3;
+  private static final int FRAME_RECORD_COUNT = 50;
+
+  private final JobSchemas schemas;
+  private final LocalRunner runner;
+  private final Columns pendingRecords;
+  private final List<Pipeline> versions = new ArrayList<>();
+  private final Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
+  private final BatchHeader.Builder nextHeader = BatchHeader.newBuilder().setBatch(1);
+  private JobParameters parameters;
+  private long nextSequence;
+
+  public JobTester(Job job, Instant startTime) {
+    this(job, startTime, Map.of());
+  }
+
+  public JobTester(Job job, Instant startTime, Map<String, String> parameterValues) {
+    parameters = new JobParameters(parameterValues);
+    Pipeline pipeline = job.definePipeline(parameters);
+    versions.add(pipeline);
+    schemas = pipeline.getSchemas();
+    pendingRecords = new Columns(schemas.inputSchema(), 0);
+    runner =
+        new LocalRunner(
+            JobCompiler.compileVersions(
+                pipeline, version -> versions.get((int) version.getNumber()), PARTITION_COUNT),
+            PARTITION_COUNT);
+    nextHeader.setCutTimeMillis(startTime.toEpochMilli());
+  }
+
+  /** Returns {@code values} as a row, with each {@code Integer} widened to a {@code Long}. */
+  public static List<Object> createRow(Object... values) {
+    return Arrays.stream(values)
+        .map(value -> value instanceof Integer number ? (Object) number.longValue() : value)
+        .toList();
+  }
+
+  /** Adds a record, with one value per input field, to the next batch. */
+  public JobTester addRecord(Object... values) {
+    RowValues.appendRow(createRow(values), pendingRecords);
+    return this;
+  }
+
+  /** Moves the plan time of the following batches forward. */
+  public JobTester advanceTime(Duration duration) {
+    if (duration.isNegative()) {
+      throw new IllegalArgumentException("duration=%s must not be negative".formatted(duration));
+    }
+    nextHeader.setCutTimeMillis(nextHeader.getCutTimeMillis() + duration.toMillis());
+    return this;
+  }
+
+  /** Replaces the content of {@code table} from the next batch on. */
+  public JobTester loadLookupTable(LookupTable table, List<List<Object>> rows) {
+    Columns columns = new Columns(table.getSchema(), 0);
+    rows.forEach(row -> RowValues.appendRow(row, columns));
+    LookupChunk chunk =
+        LookupChunks.encodeChunk(table, columns, PARTITION_COUNT).setLast(true).build();
+    nextHeader.addCommands(
+        ControlCommand.newBuilder()
+            .setType(JobCommands.LOOKUP_TABLE)
+            .setPayload(chunk.toByteString()));
+    return this;
+  }
+
+  /**
+   * Switches to {@code job}, with changed parameters, from the next batch on.
+   *
+   * @throws IllegalArgumentException if a cluster would refuse the upgrade
+   */
+  public JobTester upgradeJob(Job job, Map<String, String> parameterChanges) {
+    JobParameters nextParameters = parameters.withChanges(parameterChanges);
+    Pipeline pipeline = job.definePipeline(nextParameters);
+    job.checkParameterChange(parameters, nextParameters);
+    JobVersions.checkCompatible(versions.get(versions.size() - 1), pipeline);
+    parameters = nextParameters;
+    nextHeader.setJobVersion(JobVersion.newBuilder().setNumber(versions.size()));
+    versions.add(pipeline);
+    return this;
+  }
+
+  /** Runs one batch of the records that were added since the last one. */
+  public BatchResult runBatch() {
+    TestRange range = TestRange.encodeRange(0, 0, nextSequence, pendingRecords, FRAME_RECORD_COUNT);
+    List<PartitionOutput> outputs =
+        runner.runBatch(nextHeader.setRangeCount(1).build(), List.of(range));
+    advanceWatermark();
+    nextHeader.setBatch(nextHeader.getBatch() + 1).clearCommands();
+    nextSequence += pendingRecords.getRowCount();
+    pendingRecords.clear();
+    List<List<Object>> changedRows = new ArrayList<>();
+    List<List<Object>> finalRows = new ArrayList<>();
+    List<List<Object>> rejects = new ArrayList<>();
+    for (PartitionOutput output : outputs) {
+      changedRows.addAll(RowValues.decodeRows(schemas.outputSchema(), output.getRows()));
+      finalRows.addAll(RowValues.decodeRows(schemas.outputSchema(), output.getFinalRows()));
+      rejects.addAll(RowValues.decodeRows(schemas.getRejectSchema(), output.getRejects()));
+    }
+    for (List<List<Object>> rows : List.of(changedRows, finalRows)) {
+      rows.forEach(row -> rowsByKey.put(row.subList(0, schemas.keyFieldCount()), row));
+    }
+    return new BatchResult(
+        changedRows,
+        finalRows,
+        rejects,
+        outputs.stream().mapToLong(output -> output.getTotals().getProcessed()).sum(),
+        outputs.stream().mapToLong(output -> output.getTotals().getFiltered()).sum());
+  }
+
+  /** Returns the latest row of every key, as the ledger would, in no particular order. */
+  public List<List<Object>> getLedgerRows() {
+    return List.copyOf(rowsByKey.values());
+  }
+
+  /** Returns the number of keys that the workers would hold. */
+  public long getKeyCount() {
+    return runner.getStates().stream().mapToLong(PartitionState::getKeyCount).sum();
+  }
+
+  private void advanceWatermark() {
+    int timeField = schemas.inputSchema().findEventTimeIndex();
+    for (int index = 0; timeField >= 0 && index < pendingRecords.getRowCount(); index++) {
+      long time = Math.min(pendingRecords.getLong(timeField, index), nextHeader.getCutTimeMillis());
+      if (!nextHeader.hasWatermarkMillis() || time > nextHeader.getWatermarkMillis()) {
+        nextHeader.setWatermarkMillis(time);
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.tallystream.engine.testkit;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.PartitionState;
+import io.tallystream.engine.ReduceResult;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.PartitionOutput;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Runs batches on all partitions of a compiled job. It also recovers each partition as a worker
+ * would, from a checkpoint and a filtered map, and checks that the result is the same.
+ */
+public final class LocalRunner {
+  private final CompiledJob job;
+  private final List<PartitionState> states = new ArrayList<>();
+
+  public LocalRunner(CompiledJob job, int partitionCount) {
+    this.job = job;
+    for (int partition = 0; partition < partitionCount; partition++) {
+      states.add(job.createState(partition));
+    }
+  }
+
+  public List<PartitionState> getStates() {
+    return List.copyOf(states);
+  }
+
+  /**
+   * Returns each partition's output.
+   *
+   * @throws IllegalStateException if a recomputed partition differs
+   */
+  public List<PartitionOutput> runBatch(BatchHeader header, List<TestRange> ranges) {
+    List<ByteSlice[]> sections = mapRanges(header, ranges, 0, states.size());
+    List<PartitionOutput> outputs = new ArrayList<>();
+    for (int partition = 0; partition < states.size(); partition++) {
+      PartitionState recovered = job.readCheckpoint(states.get(partition).writeCheckpoint());
+      ReduceResult result = states.get(partition).applyBatch(header, select(sections, partition));
+      Map<Integer, ByteSlice> records = new TreeMap<>();
+      result
+          .getRejectedRecordIndexes()
+          .forEach(
+              (rangeIndex, recordIndexes) ->
+                  records.put(
+                      rangeIndex,
+                      job.extractRecords(ranges.get(rangeIndex).blocks(), recordIndexes)));
+      outputs.add(result.completeOutput(records));
+      recovered.replayBatch(
+          header, select(mapRanges(header, ranges, partition, partition + 1), partition));
+      if (recovered.getOutputHash() != states.get(partition).getOutputHash()) {
+        throw new IllegalStateException(
+            "the job is nondeterministic: recomputing partition=%d of batch=%d gave another output"
+                .formatted(partition, header.getBatch()));
+      }
+      // Alternating checks that a restored state continues exactly as the original one would.
+      if (header.getBatch() % 2 == 0) {
+        states.set(partition, recovered);
+      }
+    }
+    return outputs;
+  }
+
+  private List<ByteSlice[]> mapRanges(
+      BatchHeader header, List<TestRange> ranges, int firstPartition, int endPartition) {
+    BitSet partitions = new BitSet();
+    partitions.set(firstPartition, endPartition);
+    return ranges.stream()
+        .map(range -> job.mapRange(header, range.plan(), range.blocks(), partitions))
+        .toList();
+  }
+
+  private static List<ByteSlice> select(List<ByteSlice[]> sections, int partition) {
+    return sections.stream().map(rangeSections -> rangeSections[partition]).toList();
+  }
+}

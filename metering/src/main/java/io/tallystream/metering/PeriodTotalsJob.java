@@ -1,0 +1,113 @@
+package io.tallystream.metering;
+
+import static io.tallystream.metering.UsageRecord.EVENT_TIME;
+import static io.tallystream.metering.UsageRecord.RATING_GROUP;
+import static io.tallystream.metering.UsageRecord.SUBSCRIBER_ID;
+
+import io.tallystream.api.data.Field;
+import io.tallystream.api.job.Job;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.RecordStream;
+import io.tallystream.api.job.Row;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Optional;
+
+/**
+ * Keeps totals by subscriber, billing period and rating group.
+ *
+ * <p>A closed period's totals never change and leave the workers. Its later records are summed in
+ * separate rows, one per batch, whose {@code adjustment_batch} is that batch instead of 0.
+ */
+public final class PeriodTotalsJob implements Job {
+  public static final String NAME = "period-totals";
+
+  /** The parameter that closes every period that starts on or before its date. */
+  public static final String CLOSED_THROUGH = "closed_through";
+
+  /** The parameter that names the zone in which days start, such as {@code Europe/Berlin}. */
+  public static final String TIME_ZONE = "time_zone";
+
+  private static final String MAX_RECORD_AGE = "max_record_age";
+  private static final String MAX_FUTURE_TIME = "max_future_time";
+
+  private static final Field CYCLE_DAY = Field.ofInteger("cycle_day", 1, 31);
+  private static final Field BILLING_PERIOD = Field.ofDate("billing_period");
+  private static final Field ADJUSTMENT_BATCH =
+      Field.ofInteger("adjustment_batch", 0, Long.MAX_VALUE);
+
+  /** The day of the month on which a subscriber's periods start; 1 for unlisted subscribers. */
+  public static final LookupTable CYCLE_DAYS =
+      LookupTable.of("cycle_days", SUBSCRIBER_ID, CYCLE_DAY);
+
+  @Override
+  public Pipeline definePipeline(JobParameters parameters) {
+    parameters.checkNames(TIME_ZONE, MAX_RECORD_AGE, MAX_FUTURE_TIME, CLOSED_THROUGH);
+    BillingCalendar calendar = new BillingCalendar(getTimeZone(parameters));
+    long lastClosedDay = getLastClosedDay(parameters);
+    return rejectOutsideLimits(UsageRecord.readBillableRecords(), parameters)
+        .join(CYCLE_DAYS)
+        .withLong(
+            BILLING_PERIOD,
+            row ->
+                calendar.getPeriodStart(
+                    row.getLong(EVENT_TIME), (int) Math.max(1, row.getLong(CYCLE_DAY))))
+        .withLong(
+            ADJUSTMENT_BATCH,
+            row -> row.getLong(BILLING_PERIOD) <= lastClosedDay ? row.getBatchContext().batch() : 0)
+        .keyBy(SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, ADJUSTMENT_BATCH)
+        .aggregate(UsageRecord.createTotals())
+        .finalizeWhen(row -> row.getLong(BILLING_PERIOD) <= lastClosedDay);
+  }
+
+  @Override
+  public void checkParameterChange(JobParameters current, JobParameters next) {
+    if (getLastClosedDay(next) < getLastClosedDay(current)) {
+      throw new IllegalArgumentException(
+          "%s=%s cannot move back: the totals of a closed period are final"
+              .formatted(CLOSED_THROUGH, current.values().get(CLOSED_THROUGH)));
+    }
+  }
+
+  public static ZoneId getTimeZone(JobParameters parameters) {
+    return parameters.findValue(TIME_ZONE, ZoneId::of).orElse(ZoneOffset.UTC);
+  }
+
+  /** Returns the epoch day of {@link #CLOSED_THROUGH}, or {@link Long#MIN_VALUE}. */
+  public static long getLastClosedDay(JobParameters parameters) {
+    return parameters
+        .findValue(CLOSED_THROUGH, text -> LocalDate.parse(text).toEpochDay())
+        .orElse(Long.MIN_VALUE);
+  }
+
+  private static RecordStream rejectOutsideLimits(RecordStream records, JobParameters parameters) {
+    RecordStream limited = records;
+    Optional<Long> maxAge = parameters.findValue(MAX_RECORD_AGE, PeriodTotalsJob::parseMillis);
+    if (maxAge.isPresent()) {
+      long maxAgeMillis = maxAge.get();
+      limited = limited.rejectIf(row -> getAgeMillis(row) > maxAgeMillis, "record_too_old");
+    }
+    Optional<Long> maxLead = parameters.findValue(MAX_FUTURE_TIME, PeriodTotalsJob::parseMillis);
+    if (maxLead.isPresent()) {
+      long maxLeadMillis = maxLead.get();
+      limited = limited.rejectIf(row -> -getAgeMillis(row) > maxLeadMillis, "record_in_future");
+    }
+    return limited;
+  }
+
+  private static long getAgeMillis(Row row) {
+    return row.getBatchContext().planTimeMillis() - row.getLong(EVENT_TIME);
+  }
+
+  private static long parseMillis(String isoDuration) {
+    Duration duration = Duration.parse(isoDuration);
+    if (duration.isNegative()) {
+      throw new IllegalArgumentException("the duration must not be negative");
+    }
+    return duration.toMillis();
+  }
+}
