@@ -1,0 +1,155 @@
+package io.tallystream.benchmarks.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.job.Job;
+import io.tallystream.benchmarks.workload.Traffic;
+import io.tallystream.benchmarks.workload.Workload;
+import io.tallystream.benchmarks.workload.WorkloadParser;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.JobCompiler;
+import io.tallystream.engine.PartitionState;
+import io.tallystream.engine.testkit.TestRange;
+import io.tallystream.metering.BuiltInJobs;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.PartitionOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Times each stage of the engine in one thread, on the keys and volumes of a workload file. A batch
+ * holds one second of a phase, in one range per worker; the first phase only fills the state.
+ *
+ * <p>Arguments: the workload file, then JSON objects that override its fields.
+ */
+public final class EngineBenchmark {
+  private static final int MEASURED_BATCH_COUNT = 21;
+
+  /** Recovery reruns the maps for the partitions of one worker in this many. */
+  private static final int RECOVERY_SHARE = 8;
+
+  private final CompiledJob job;
+  private final int rangeCount;
+  private final List<PartitionState> states;
+  private final RangeGenerator generator;
+  private final Map<String, List<Double>> samples = new LinkedHashMap<>();
+  private long batch;
+
+  private EngineBenchmark(Workload workload) throws ReflectiveOperationException {
+    int partitionCount = workload.cluster().partitionCount();
+    job = JobCompiler.compileJob(createJob(workload.cluster().job()), partitionCount);
+    rangeCount = workload.cluster().workerCount();
+    states = IntStream.range(0, partitionCount).mapToObj(job::createState).toList();
+    generator = new RangeGenerator(workload.traffic());
+  }
+
+  public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
+    List<String> overrides = new ArrayList<>(Arrays.asList(arguments).subList(1, arguments.length));
+    overrides.add("{\"sites\": 1}");
+    Workload workload =
+        WorkloadParser.parseWorkload(Files.readString(Path.of(arguments[0])), overrides);
+    EngineBenchmark benchmark = new EngineBenchmark(workload);
+    benchmark.runPhases(workload.traffic());
+    benchmark.samples.forEach(
+        (name, values) -> {
+          values.sort(null);
+          System.out.printf(
+              "%-36s median %7.1f   min %7.1f   max %7.1f%n",
+              name, values.get(values.size() / 2), values.get(0), values.get(values.size() - 1));
+        });
+  }
+
+  private static Job createJob(String name) throws ReflectiveOperationException {
+    Optional<Job> builtIn = BuiltInJobs.findJob(name);
+    return builtIn.isPresent()
+        ? builtIn.get()
+        : Class.forName(name).asSubclass(Job.class).getConstructor().newInstance();
+  }
+
+  private void runPhases(Traffic traffic) {
+    Traffic.Phase fill = traffic.phases().get(0);
+    for (long millis = 0; millis < fill.durationMillis(); millis += 1000) {
+      runBatch((int) fill.getRecordsPerSecond(), false);
+    }
+    List<Double> insertSamples = samples.getOrDefault("reduce, ns/record", List.of());
+    samples.clear();
+    samples.put("reduce of new keys, ns/record", insertSamples);
+    for (int index = 0; index < MEASURED_BATCH_COUNT; index++) {
+      runBatch((int) traffic.phases().get(1).getRecordsPerSecond(), index % 3 == 2);
+    }
+    states.stream().limit(200).filter(state -> state.getKeyCount() > 0).forEach(this::runCheckpoint);
+  }
+
+  private void runBatch(int recordCount, boolean replay) {
+    List<TestRange> ranges = generator.generateBatch(recordCount, rangeCount);
+    BatchHeader header = BatchHeader.newBuilder().setBatch(++batch).setRangeCount(rangeCount).build();
+    if (replay) {
+      mapRanges("map of 1/8 partitions, ns/record", header, ranges, RECOVERY_SHARE, recordCount);
+    }
+    List<ByteSlice[]> sections = mapRanges("map, ns/record", header, ranges, 1, recordCount);
+    List<List<ByteSlice>> inputs =
+        IntStream.range(0, states.size())
+            .mapToObj(partition -> sections.stream().map(array -> array[partition]).toList())
+            .toList();
+    long rowCount = 0;
+    long outputBytes = 0;
+    long startNanos = System.nanoTime();
+    for (int partition = 0; partition < states.size(); partition++) {
+      if (replay) {
+        states.get(partition).replayBatch(header, inputs.get(partition));
+      } else {
+        PartitionOutput output =
+            states.get(partition).applyBatch(header, inputs.get(partition)).completeOutput(Map.of());
+        rowCount += output.getRows().getRowCount();
+        outputBytes += output.getSerializedSize();
+      }
+    }
+    addSample(replay ? "replay, ns/record" : "reduce, ns/record", System.nanoTime() - startNanos, recordCount);
+    addSample(
+        "shuffle, bytes/record", inputs.stream().mapToLong(EngineBenchmark::countBytes).sum(), recordCount);
+    if (!replay) {
+      addSample("output, bytes/row", outputBytes, rowCount);
+    }
+  }
+
+  private List<ByteSlice[]> mapRanges(
+      String sampleName, BatchHeader header, List<TestRange> ranges, int stride, int recordCount) {
+    BitSet partitions = new BitSet();
+    IntStream.range(0, states.size()).filter(index -> index % stride == 0).forEach(partitions::set);
+    long startNanos = System.nanoTime();
+    List<ByteSlice[]> sections =
+        ranges.stream()
+            .map(range -> job.mapRange(header, range.plan(), range.blocks(), partitions))
+            .toList();
+    addSample(sampleName, System.nanoTime() - startNanos, recordCount);
+    return sections;
+  }
+
+  private void runCheckpoint(PartitionState state) {
+    long keyCount = state.getKeyCount();
+    long startNanos = System.nanoTime();
+    List<ByteSlice> image = state.writeCheckpoint();
+    long writtenNanos = System.nanoTime();
+    PartitionState restored = job.readCheckpoint(image);
+    addSample("checkpoint write, ns/key", writtenNanos - startNanos, keyCount);
+    addSample("checkpoint read, ns/key", System.nanoTime() - writtenNanos, restored.getKeyCount());
+    addSample("checkpoint, bytes/key", countBytes(image), keyCount);
+    addSample("memory, bytes/key", state.getRetainedBytes(), keyCount);
+  }
+
+  private void addSample(String name, long amount, long count) {
+    samples.computeIfAbsent(name, key -> new ArrayList<>()).add((double) amount / count);
+  }
+
+  private static long countBytes(List<ByteSlice> slices) {
+    return slices.stream().mapToLong(ByteSlice::length).sum();
+  }
+}
