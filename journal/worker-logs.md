@@ -1,0 +1,50 @@
+# Blocks and checkpoints share one record store, and copies are pulled
+
+One small layer of deletable records over the write-ahead log serves both kinds of data, and one paged fetch serves new checkpoints, repair and single-copy tails.
+
+These choices were made by reasoning from the hardware study; measured figures are in [group-commit.md](group-commit.md).
+
+## Checkpoints: a file each, or a log?
+
+A file per checkpoint is the obvious design, and deleting is trivial. But a new file is a buffered append (1.9 to 4.7 ns of CPU per
+byte in the hardware study, against 0.36 for overwriting a recycled file) and needs a directory sync. With 90 million keys, three copies
+are several gigabytes per checkpoint cycle. Overwriting per-checkpoint files in place would need three syncs each to keep an old header
+from describing a new body.
+
+A log has neither cost, and brings one problem: a single long-lived record keeps its whole file. `LogMaintainer` rewrites the live
+records of the sparsest file once such pinned bytes exceed the live bytes plus two files. In steady state records die in the order
+in which they were written, and nothing is rewritten.
+
+The two logs are separate so that a 2 MB checkpoint write never sits in front of a block's sync.
+
+Deletions are not logged. A record that reappears after a restart is reported, and the leader orders it deleted again.
+
+## Push or pull?
+
+Pushing a new checkpoint's chunks to its holders saves one round trip, but the messenger drops what overflows its queue, and a
+cluster with few partitions has checkpoints of hundreds of megabytes. Push would have needed its own window and retransmission.
+Repair needed a paged pull anyway, so the author now only offers a checkpoint and serves it from memory. One page is in flight per
+transfer, and the next is requested after the sync, so a slow disk slows the transfer instead of filling memory.
+
+## The disk reserve
+
+A fixed reserve is wrong in both directions. Eight workers on one disk each see the same free space and would all count on the same
+gigabyte, while a reserve larger than a small file system refuses everything. The reserve is therefore one more checkpoint of what the
+worker holds, times the workers on the host, plus a fixed part capped at a quarter of the space.
+
+Recycled files count as used space. Without a rule for them, a full disk would stay full after the release that emptied the log, so they
+are deleted whenever the free space is below the reserve. `BlockStorageTest` fills and drains a small disk three times.
+
+## Limiting streams and gaps
+
+Each gap costs the coordinators an index entry forever, but only they know whether a frame opens or fills one, and they must plan
+whatever was acknowledged. So the limit sits in the receiver and is approximate.
+
+| option | problem |
+|---|---|
+| charge every frame that does not continue its stream | A shuffled file, and a burst of resends, exhaust the budget although they leave no gap. |
+| keep each stream's exact interval set | Unbounded memory, and still wrong once a site has used two receivers. |
+| **keep each stream's lowest and highest sequence; charge frames that do not touch that span** | A site that splits the inside of its own span is not charged. |
+
+The limit protects against a broken site, such as one that opens a stream per record. It is not a hard bound against a hostile one
+that holds a valid credential.
