@@ -20,6 +20,9 @@ public final class Receiver {
   /** The default interval is stretched so that a host's workers make this many blocks a second. */
   private static final int MAX_HOST_BLOCKS_PER_SECOND = 2_000;
 
+  /** Keeps acknowledgements well within the time after which a site tries another receiver. */
+  private static final long MAX_DEFAULT_INTERVAL_MILLIS = 250;
+
   /** The phase difference of ring neighbours, which spreads a large host's syncs over time. */
   private static final double PHASE_STEP_MILLIS = 1_000.0 / MAX_HOST_BLOCKS_PER_SECOND;
 
@@ -184,7 +187,8 @@ public final class Receiver {
       return configuredMillis;
     }
     long affordableMillis = 1_000L * context.hostWorkerCount() / MAX_HOST_BLOCKS_PER_SECOND;
-    long maxMillis = Math.max(1, context.cluster().batchIntervalMillis() / 2);
+    long maxMillis =
+        Math.min(MAX_DEFAULT_INTERVAL_MILLIS, (context.cluster().batchIntervalMillis() + 3) / 4);
     return Math.min(maxMillis, Math.max(configuredMillis, affordableMillis));
   }
 }

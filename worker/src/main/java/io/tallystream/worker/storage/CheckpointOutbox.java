@@ -6,6 +6,8 @@ import io.tallystream.protocol.proto.CheckpointOffer;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.runtime.Metrics.Metric;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +23,7 @@ final class CheckpointOutbox {
     final List<ByteSlice> chunks;
     final long byteCount;
     final Set<String> remainingHolders;
+    int stepCount;
     int idleStepCount;
 
     Offer(List<ByteSlice> chunks, List<String> holders) {
@@ -35,8 +38,12 @@ final class CheckpointOutbox {
   /** The calls of {@link #repeatOffers} without a fetch after which an offer is dropped. */
   private static final int MAX_IDLE_STEPS = 10;
 
+  /** The calls after which it is dropped in any case, as when a holder's disk stays full. */
+  private static final int MAX_STEPS = 60;
+
   private final WorkerContext context;
   private final Map<CheckpointRef, Offer> offers = new TreeMap<>(CheckpointStore.CHECKPOINT_ORDER);
+  private final Set<String> activeHolders = new TreeSet<>();
   private final Metric dropCount;
   private long retainedBytes;
 
@@ -62,13 +69,13 @@ final class CheckpointOutbox {
     sendOffer(checkpoint, offer);
   }
 
-  /** Returns the chunks of an offered checkpoint and extends the offer, or an empty list. */
-  List<ByteSlice> accessChunks(CheckpointRef checkpoint) {
+  /** Returns the chunks of an offered checkpoint that {@code holder} fetches, or an empty list. */
+  List<ByteSlice> accessChunks(String holder, CheckpointRef checkpoint) {
     Offer offer = offers.get(checkpoint);
     if (offer == null) {
       return List.of();
     }
-    offer.idleStepCount = 0;
+    activeHolders.add(holder);
     return offer.chunks;
   }
 
@@ -81,23 +88,27 @@ final class CheckpointOutbox {
     }
   }
 
-  void removeOffer(CheckpointRef checkpoint) {
+  private void removeOffer(CheckpointRef checkpoint) {
     Offer offer = offers.remove(checkpoint);
     if (offer != null) {
       retainedBytes -= offer.byteCount;
     }
   }
 
+  /** Repeats or drops the open offers. A holder that fetches any offer keeps all of its own. */
   void repeatOffers() {
-    for (CheckpointRef checkpoint : List.copyOf(offers.keySet())) {
-      Offer offer = offers.get(checkpoint);
-      if (offer != null && ++offer.idleStepCount > MAX_IDLE_STEPS) {
+    for (Map.Entry<CheckpointRef, Offer> entry : new LinkedHashMap<>(offers).entrySet()) {
+      Offer offer = entry.getValue();
+      boolean idle = Collections.disjoint(offer.remainingHolders, activeHolders);
+      offer.idleStepCount = idle ? offer.idleStepCount + 1 : 0;
+      if (offer.idleStepCount > MAX_IDLE_STEPS || ++offer.stepCount > MAX_STEPS) {
         dropCount.increment();
-        removeOffer(checkpoint);
-      } else if (offer != null && offer.idleStepCount > 1) {
-        sendOffer(checkpoint, offer);
+        removeOffer(entry.getKey());
+      } else if (offer.stepCount > 1) {
+        sendOffer(entry.getKey(), offer);
       }
     }
+    activeHolders.clear();
   }
 
   private void sendOffer(CheckpointRef checkpoint, Offer offer) {

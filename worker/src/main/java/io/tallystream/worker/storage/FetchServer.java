@@ -42,7 +42,7 @@ final class FetchServer {
       readAndRespond(sender, response, blocks.createReader(page));
       return;
     }
-    List<ByteSlice> offered = outbox.accessChunks(request.getCheckpoint());
+    List<ByteSlice> offered = outbox.accessChunks(sender, request.getCheckpoint());
     if (!offered.isEmpty()) {
       int end = request.getFirstChunk();
       for (long byteCount = 0; end < offered.size() && byteCount < pageBytes; end++) {

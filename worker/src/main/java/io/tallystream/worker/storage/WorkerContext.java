@@ -40,7 +40,7 @@ public record WorkerContext(
                         "nodeName=%s is not a worker of the cluster".formatted(nodeName)));
     long hostWorkerCount =
         cluster.getNodes(Role.WORKER).stream()
-            .filter(worker -> worker.host().equals(node.host()))
+            .filter(worker -> isSameMachine(worker.host(), node.host()))
             .count();
     return new WorkerContext(
         environment,
@@ -74,6 +74,10 @@ public record WorkerContext(
     }
     int divisor = Math.max(1, hostWorkerCount / NOMINAL_HOST_WORKER_COUNT);
     return setting.defaultValue() / Math.min(divisor, MAX_SCALE_DIVISOR);
+  }
+
+  private static boolean isSameMachine(String host, String otherHost) {
+    return host.equals(otherHost) || (host.startsWith("127.") && otherHost.startsWith("127."));
   }
 
   void sendMessage(String nodeName, Messenger.Lane lane, StorageMessage.Builder message) {
