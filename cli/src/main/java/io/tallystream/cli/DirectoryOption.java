@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** The {@code --directory} option of commands that act on a cluster. */
-final class DirectoryOption {
+public final class DirectoryOption {
   @Option(
       names = {"-d", "--directory"},
       required = true,
@@ -14,7 +14,7 @@ final class DirectoryOption {
       description = "The directory that holds the cluster's cluster.conf.")
   Path directory;
 
-  LocalCluster openCluster() {
+  public LocalCluster openCluster() {
     return LocalCluster.openCluster(directory, LaunchOptions.DEFAULT);
   }
 }

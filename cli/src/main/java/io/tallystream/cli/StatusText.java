@@ -1,25 +1,102 @@
 package io.tallystream.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.LocalClusterStatus;
+import io.tallystream.cluster.LocalClusterStatus.Node;
 import io.tallystream.formats.TextTable;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 
 /** Formats a cluster's status for a terminal. */
 final class StatusText {
+  /** Further healthy workers are only counted. */
+  private static final int MAX_HEALTHY_WORKER_ROWS = 12;
+
+  private static final String RUNNING = "running";
+
   private StatusText() {}
 
   static String formatStatus(LocalClusterStatus status) {
-    TextTable nodes = new TextTable(List.of("NODE", "STATE", "PID", "HTTP", "SITE PROTOCOL"));
-    for (LocalClusterStatus.Node node : status.nodes()) {
-      nodes.addRow(
+    JsonNode leader =
+        Objects.requireNonNullElse(status.leaderReport(), MissingNode.getInstance())
+            .path("leader_status");
+    return (formatSummary(status, leader) + "\n\n" + formatNodes(status, leader)).stripTrailing();
+  }
+
+  private static String formatSummary(LocalClusterStatus status, JsonNode leader) {
+    if (status.nodes().stream().noneMatch(Node::running)) {
+      return "The cluster is stopped.";
+    }
+    List<String> lines = new ArrayList<>();
+    leader.path("alarms").forEach(alarm -> lines.add(formatLine("ALARM", alarm.asText())));
+    lines.add(
+        formatLine(
+            "Leader",
+            status.leader() == null ? "none" : status.leader() + ", epoch " + status.epoch()));
+    lines.add(formatLine("Visible batch", Objects.toString(status.visibleBatch(), "unknown")));
+    lines.add(formatLine("Fully replicated", status.fullyReplicated() ? "yes" : "no"));
+    if (!leader.isMissingNode()) {
+      lines.add(
+          formatLine(
+              "Backlog",
+              String.format(
+                  Locale.ROOT, "%,d records", leader.path("pending_record_count").asLong())));
+      lines.add(formatLine("Next", leader.path("waiting_for").asText()));
+    }
+    status.nodes().stream()
+        .filter(node -> node.name().equals(status.leader()))
+        .forEach(node -> lines.add(formatLine("Dashboard", node.httpUrl() + "/")));
+    return String.join("\n", lines);
+  }
+
+  private static String formatLine(String label, String value) {
+    return "%-18s%s".formatted(label + ":", value);
+  }
+
+  private static String formatNodes(LocalClusterStatus status, JsonNode leader) {
+    Set<String> unreachableWorkers = new HashSet<>();
+    for (JsonNode worker : leader.path("workers")) {
+      if (!worker.path("live").asBoolean()) {
+        unreachableWorkers.add(worker.path("name").asText());
+      }
+    }
+    TextTable table = new TextTable(List.of("NODE", "STATE", "PID", "HTTP", "SITE PROTOCOL"));
+    int healthyWorkerCount = 0;
+    for (Node node : status.nodes()) {
+      String state = describeState(node, status, unreachableWorkers);
+      if (node.role().equals("worker")
+          && state.equals(RUNNING)
+          && ++healthyWorkerCount > MAX_HEALTHY_WORKER_ROWS) {
+        continue;
+      }
+      table.addRow(
           List.of(
               node.name(),
-              node.running() ? "running" : "stopped",
+              state,
               Objects.toString(node.pid(), ""),
               node.httpUrl(),
               Objects.toString(node.siteAddress(), "")));
     }
-    return nodes.formatTable();
+    int omittedCount = healthyWorkerCount - MAX_HEALTHY_WORKER_ROWS;
+    return table.formatTable()
+        + (omittedCount > 0
+            ? "and %d more running workers (--json lists all)".formatted(omittedCount)
+            : "");
+  }
+
+  private static String describeState(
+      Node node, LocalClusterStatus status, Set<String> unreachableWorkers) {
+    if (!node.running()) {
+      return "stopped";
+    }
+    if (unreachableWorkers.contains(node.name())) {
+      return "unreachable";
+    }
+    return node.name().equals(status.leader()) ? "leading" : RUNNING;
   }
 }

@@ -1,6 +1,7 @@
 package io.tallystream.cli;
 
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cli.send.SendCommand;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.config.ConfigurationException;
 import java.io.IOException;
@@ -37,6 +38,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DemoCommand.class,
       ClusterCommand.class, CredentialsCommand.class,
       RunNodeCommand.class,
+      SendCommand.class,
       BenchCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -3,6 +3,7 @@ package io.tallystream.cluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.node.JobLoader;
 import io.tallystream.cluster.security.SecureClusterSetup;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Endpoint;
@@ -28,6 +29,7 @@ public final class LocalCluster {
   static final String RUN_DIRECTORY_NAME = "run";
 
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration TERMINATE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
 
@@ -61,6 +63,7 @@ public final class LocalCluster {
     ClusterConfig config = template.createConfig(file);
     checkNoOrphanedData(config);
     // Checked first, so that a cluster that cannot start leaves no configuration behind.
+    JobLoader.loadJob(config.job());
     checkLimits(config);
     config.spec().nodes().forEach(node -> checkPorts(node, launchOptions, Duration.ZERO));
     try {
@@ -138,6 +141,8 @@ public final class LocalCluster {
           "%s is not ready after %d s; see %s"
               .formatted(name, READY_TIMEOUT.toSeconds(), getLogFile(name)));
     }
+    // A long repair does not delay readiness.
+    Polling.waitUntil(REPLICATION_TIMEOUT, () -> getStatus().fullyReplicated());
   }
 
   /** Starts {@code nodeName} unless it is running, and returns once its process exists. */

@@ -1,5 +1,6 @@
 package io.tallystream.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The output of {@code tally cluster status}. A null value is unknown.
  *
- * @param leaderStatus the leader's answer to {@code GET /v1/status}
+ * @param leaderReport the leader's answer to {@code GET /v1/status}
  */
 public record LocalClusterStatus(
     @Nullable String leader,
@@ -15,7 +16,7 @@ public record LocalClusterStatus(
     @Nullable Long visibleBatch,
     boolean fullyReplicated,
     List<Node> nodes,
-    @Nullable JsonNode leaderStatus) {
+    @JsonIgnore @Nullable JsonNode leaderReport) {
   /**
    * One node.
    *

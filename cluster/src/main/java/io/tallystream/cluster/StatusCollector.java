@@ -47,8 +47,8 @@ final class StatusCollector {
     // A deposed leader may not know it yet, so the highest epoch decides.
     JsonNode leader =
         joinAnswers(coordinatorQueries).stream()
-            .filter(status -> isOwnCluster(status) && status.path("leading").asBoolean())
-            .max(Comparator.comparingLong(status -> status.path("epoch").asLong()))
+            .filter(status -> isOwnCluster(status) && status.hasNonNull("leader_status"))
+            .max(Comparator.comparingLong(status -> status.at("/leader_status/epoch").asLong()))
             .orElse(null);
     List<JsonNode> shards = joinAnswers(ledgerQueries);
     boolean ledgerRunning =
@@ -61,12 +61,12 @@ final class StatusCollector {
             .orElse(null);
     boolean fullyReplicated =
         leader != null
-            && leader.path("fully_replicated").asBoolean()
+            && leader.at("/leader_status/fully_replicated").asBoolean()
             && shards.size() == getNodes(Role.LEDGER).size()
             && pidsByName.size() == config.spec().nodes().size();
     return new LocalClusterStatus(
         leader == null ? null : leader.path("name").asText(),
-        leader == null ? null : leader.path("epoch").asLong(),
+        leader == null ? null : leader.at("/leader_status/epoch").asLong(),
         visibleBatch,
         fullyReplicated,
         config.spec().nodes().stream()

@@ -9,7 +9,6 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.api.data.Schema;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 
@@ -40,8 +39,7 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
   }
 
   /** Finds the first row of {@code prefix}, under any delimiter, that names the most fields. */
-  static CsvHeader findHeader(byte[] prefix, Schema schema) {
-    FieldNames names = new FieldNames(schema);
+  static CsvHeader findHeader(byte[] prefix, FieldNames names) {
     List<CsvRecord> rowsThroughHeader = List.of();
     char bestDelimiter = DELIMITERS[0];
     long bestMatchCount = 0;
@@ -63,12 +61,12 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
       throw createLineError(
           1,
           "no header row; expected the field names "
-              + String.join(", ", schema.fields().stream().map(Field::name).toList()));
+              + String.join(", ", names.getSchema().fields().stream().map(Field::name).toList()));
     }
     long lineNumber = rowsThroughHeader.get(rowsThroughHeader.size() - 1).getStartingLineNumber();
     CsvHeader header =
-        parseHeader(readRow(prefix, bestDelimiter, lineNumber), bestDelimiter, schema);
-    checkTitleRows(rowsThroughHeader.subList(0, rowsThroughHeader.size() - 1), lineNumber, schema);
+        parseHeader(readRow(prefix, bestDelimiter, lineNumber), bestDelimiter, names);
+    checkTitleRows(rowsThroughHeader.subList(0, rowsThroughHeader.size() - 1), lineNumber, names);
     return header;
   }
 
@@ -92,10 +90,9 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
         .toList();
   }
 
-  private static CsvHeader parseHeader(CsvRecord header, char delimiter, Schema schema) {
-    FieldNames names = new FieldNames(schema);
+  private static CsvHeader parseHeader(CsvRecord header, char delimiter, FieldNames names) {
     int[] fieldIndexes = header.getFields().stream().mapToInt(names::findFieldIndex).toArray();
-    boolean[] presentFields = new boolean[schema.getFieldCount()];
+    boolean[] presentFields = new boolean[names.getSchema().getFieldCount()];
     String unknownName = null;
     int namedColumnCount = 0;
     try {
@@ -119,10 +116,10 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
   }
 
   /** Refuses a row with enough values to be a record, which would otherwise be skipped. */
-  private static void checkTitleRows(List<CsvRecord> rows, long headerLineNumber, Schema schema) {
-    long requiredCount = schema.fields().stream().filter(field -> !field.optional()).count();
+  private static void checkTitleRows(
+      List<CsvRecord> rows, long headerLineNumber, FieldNames names) {
     for (CsvRecord row : rows) {
-      if (countValues(row) >= Math.max(2, requiredCount)) {
+      if (countValues(row) >= Math.max(2, names.countRequiredFields())) {
         throw createLineError(
             row.getStartingLineNumber(),
             "a row of %d values precedes the header on line %d; only a title may"

@@ -1,11 +1,11 @@
 package io.tallystream.formats;
 
-import de.siegmar.fastcsv.reader.CsvReader;
 import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
 import static io.tallystream.formats.FieldNames.createLineError;
 
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.RecordType;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
@@ -26,25 +26,28 @@ final class CsvRowReader implements RowReader {
   private static final char REPLACEMENT_CHARACTER = '\ufffd';
 
   private final Schema schema;
+  private final FieldNames names;
   private final CsvHeader header;
   private final int[] absentFields;
   private final RowBuffer row;
   private final Iterator<RowBuffer> rows;
 
-  CsvRowReader(InputStream input, Schema schema) throws IOException {
-    this.schema = schema;
+  CsvRowReader(InputStream input, FieldNames names) throws IOException {
+    this.names = names;
+    schema = names.getSchema();
     byte[] prefix = input.readNBytes(CsvHeader.SEARCH_BYTES);
-    header = CsvHeader.findHeader(prefix, schema);
+    header = CsvHeader.findHeader(prefix, names);
     absentFields =
         IntStream.range(0, schema.getFieldCount())
             .filter(field -> Arrays.stream(header.fieldIndexes()).noneMatch(each -> each == field))
             .toArray();
     row = new RowBuffer(header.fieldIndexes().length);
-    CsvReader<RowBuffer> parser = CsvHeader.createParserBuilder(header.delimiter())
+    CsvReader<RowBuffer> parser =
+        CsvHeader.createParserBuilder(header.delimiter())
             .build(row, new SequenceInputStream(new ByteArrayInputStream(prefix), input));
- // A title need not be valid CSV.
- parser.skipLines((int) header.lineNumber() - 1);
- rows = parser.iterator();
+    // A title need not be valid CSV.
+    parser.skipLines((int) header.lineNumber() - 1);
+    rows = parser.iterator();
   }
 
   @Override
@@ -90,7 +93,7 @@ final class CsvRowReader implements RowReader {
       }
     }
     for (int fieldIndex : absentFields) {
-      FieldValues.setDefault(target, fieldIndex, rowIndex);
+      target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex));
     }
   }
 

@@ -14,14 +14,33 @@ import org.jspecify.annotations.Nullable;
 final class FieldNames {
   static final int UNKNOWN_FIELD = -1;
 
+  /** The cell of an omissible field that the input does not have. */
+  static final long OMITTED = -1;
+
   private final Schema schema;
+  private final int firstOmissibleField;
   private final Map<String, Integer> indexesByName = new HashMap<>();
 
-  FieldNames(Schema schema) {
+  /** The fields from {@code firstOmissibleField} on may be absent, but not empty. */
+  FieldNames(Schema schema, int firstOmissibleField) {
     this.schema = schema;
+    this.firstOmissibleField = firstOmissibleField;
     for (int fieldIndex = 0; fieldIndex < schema.getFieldCount(); fieldIndex++) {
       indexesByName.put(schema.getField(fieldIndex).name(), fieldIndex);
     }
+  }
+
+  Schema getSchema() {
+    return schema;
+  }
+
+  int countRequiredFields() {
+    return listMissingRequiredNames(new boolean[firstOmissibleField]).size();
+  }
+
+  /** Returns the cell of a field that the input does not have; 0 is also the empty string. */
+  long getAbsentValue(int fieldIndex) {
+    return fieldIndex < firstOmissibleField ? 0 : OMITTED;
   }
 
   /** Ignores letter case and surrounding spaces, and takes an inner space for an underscore. */
@@ -47,7 +66,7 @@ final class FieldNames {
    * missing too, because a misspelling would then silently become the default value.
    */
   void checkMissingFields(boolean[] presentFields, @Nullable String unknownName) {
-    for (int fieldIndex = 0; fieldIndex < presentFields.length; fieldIndex++) {
+    for (int fieldIndex = 0; fieldIndex < firstOmissibleField; fieldIndex++) {
       Field field = schema.getField(fieldIndex);
       if (!presentFields[fieldIndex] && !field.optional()) {
         throw new MalformedDataException(
@@ -59,7 +78,7 @@ final class FieldNames {
       }
     }
     for (int fieldIndex = 0;
-        unknownName != null && fieldIndex < presentFields.length;
+        unknownName != null && fieldIndex < firstOmissibleField;
         fieldIndex++) {
       if (!presentFields[fieldIndex]) {
         throw new MalformedDataException(
@@ -70,7 +89,7 @@ final class FieldNames {
   }
 
   private List<String> listMissingRequiredNames(boolean[] presentFields) {
-    return IntStream.range(0, presentFields.length)
+    return IntStream.range(0, firstOmissibleField)
         .filter(fieldIndex -> !presentFields[fieldIndex])
         .mapToObj(schema::getField)
         .filter(field -> !field.optional())

@@ -63,12 +63,6 @@ public final class FieldValues {
     target.setLong(fieldIndex, rowIndex, value);
   }
 
-  /** Sets the cell of an optional field that the input omits. */
-  static void setDefault(Columns target, int fieldIndex, int rowIndex) {
-    // The cell 0 is also the empty string.
-    target.setLong(fieldIndex, rowIndex, 0);
-  }
-
   static boolean isPadding(char character) {
     return character == ' ' || character == '\t' || character == '\u00a0';
   }

@@ -34,9 +34,9 @@ final class JsonRowReader implements RowReader {
   private final boolean[] presentFields;
   private long lineNumber;
 
-  JsonRowReader(InputStream input, Schema schema) throws IOException {
-    this.schema = schema;
-    names = new FieldNames(schema);
+  JsonRowReader(InputStream input, FieldNames names) throws IOException {
+    this.names = names;
+    schema = names.getSchema();
     presentFields = new boolean[schema.getFieldCount()];
     // A factory per input, so that no input's field names stay in a shared symbol table.
     JsonFactory factory =
@@ -99,7 +99,7 @@ final class JsonRowReader implements RowReader {
     names.checkMissingFields(presentFields, unknownName);
     for (int fieldIndex = 0; fieldIndex < presentFields.length; fieldIndex++) {
       if (!presentFields[fieldIndex]) {
-        FieldValues.setDefault(target, fieldIndex, rowIndex);
+        target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex));
       }
     }
   }
@@ -108,7 +108,7 @@ final class JsonRowReader implements RowReader {
     Field field = schema.getField(fieldIndex);
     JsonToken token = parser.currentToken();
     if (token == JsonToken.VALUE_NULL && field.optional()) {
-      FieldValues.setDefault(target, fieldIndex, rowIndex);
+      target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex));
     } else if (token == JsonToken.VALUE_STRING
         || (token == JsonToken.VALUE_NUMBER_INT && field.type() != FieldType.STRING)) {
       char[] text = parser.getTextCharacters();

@@ -2,14 +2,17 @@ package io.tallystream.formats;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads input records with their ids and groups them into runs. Errors are {@link RowReader}'s. */
 public final class RecordReader {
@@ -18,6 +21,11 @@ public final class RecordReader {
       Stream.of("site_id", "stream_id", "sequence")
           .map(name -> Field.ofInteger(name, 0, Long.MAX_VALUE))
           .toList();
+
+  /** The site id and stream id of records that have none; see {@link #allowMissingIds}. */
+  public static final long NO_ID = FieldNames.OMITTED;
+
+  private static final int MAX_CHUNK_STRING_BYTES = 32 << 20;
 
   /** Rows {@code firstRow} onwards of a chunk, with consecutive sequences of one stream. */
   public record Run(long siteId, long streamId, long firstSequence, int firstRow, int rowCount) {}
@@ -31,16 +39,34 @@ public final class RecordReader {
   private final int siteField;
   private final int streamField;
   private final int sequenceField;
+  private final int[] stringFields;
+  private @Nullable ContentHash contentHash;
+  private long nextAssignedSequence;
 
   /** Reads the id fields and those of {@code inputSchema}. The caller closes {@code input}. */
   public RecordReader(TextFormat format, InputStream input, Schema inputSchema) throws IOException {
     this.inputSchema = inputSchema;
     Schema schema = appendIdFields(inputSchema);
-    reader = format.openReader(input, schema);
+    reader = format.openReader(input, new FieldNames(schema, inputSchema.getFieldCount()));
     rows = new Columns(schema, 64);
     siteField = inputSchema.getFieldCount();
     streamField = siteField + 1;
     sequenceField = siteField + 2;
+    stringFields =
+        IntStream.range(0, siteField)
+            .filter(fieldIndex -> schema.getField(fieldIndex).type() == FieldType.STRING)
+            .toArray();
+  }
+
+  /**
+   * Accepts records without a complete id, instead of refusing them. They get {@link #NO_ID} and
+   * consecutive sequences from 0.
+   *
+   * @return the hash of the values of those records, which grows as they are read
+   */
+  public ContentHash allowMissingIds() {
+    contentHash = new ContentHash();
+    return contentHash;
   }
 
   /** Returns {@code inputSchema} followed by {@link #ID_FIELDS}. */
@@ -53,8 +79,8 @@ public final class RecordReader {
    * the input. Records with equal ids keep their input order.
    */
   public Chunk readChunk(int maxRowCount, int maxRunLength) throws IOException {
-    rows.clear();
-    int rowCount = reader.readRows(rows, maxRowCount);
+    readRows(maxRowCount);
+    int rowCount = rows.getRowCount();
     int[] order = sortRowsById();
     Columns records = new Columns(inputSchema, rowCount);
     List<Run> runs = new ArrayList<>();
@@ -77,6 +103,43 @@ public final class RecordReader {
       }
     }
     return new Chunk(records, runs);
+  }
+
+  private void readRows(int maxRowCount) throws IOException {
+    rows.clear();
+    long stringBytes = 0;
+    while (rows.getRowCount() < maxRowCount
+        && stringBytes < MAX_CHUNK_STRING_BYTES
+        && reader.readRow(rows)) {
+      int rowIndex = rows.getRowCount() - 1;
+      if ((rows.getLong(siteField, rowIndex)
+              | rows.getLong(streamField, rowIndex)
+              | rows.getLong(sequenceField, rowIndex))
+          == NO_ID) {
+        handleMissingId(rowIndex);
+      }
+      for (int fieldIndex : stringFields) {
+        stringBytes += rows.getUtf8(fieldIndex, rowIndex).length();
+      }
+    }
+  }
+
+  private void handleMissingId(int rowIndex) {
+    if (contentHash == null) {
+      String missingNames =
+          IntStream.rangeClosed(siteField, sequenceField)
+              .filter(fieldIndex -> rows.getLong(fieldIndex, rowIndex) == NO_ID)
+              .mapToObj(fieldIndex -> rows.getSchema().getField(fieldIndex).name())
+              .collect(Collectors.joining(", "));
+      throw FieldNames.createLineError(
+          reader.getLineNumber(),
+          "missing %s; every record needs an id, which 'tally send --assign-ids' can derive"
+              .formatted(missingNames));
+    }
+    contentHash.addRow(rows, rowIndex);
+    rows.setLong(siteField, rowIndex, NO_ID);
+    rows.setLong(streamField, rowIndex, NO_ID);
+    rows.setLong(sequenceField, rowIndex, nextAssignedSequence++);
   }
 
   private int[] sortRowsById() {

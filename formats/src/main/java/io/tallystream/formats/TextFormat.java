@@ -32,7 +32,11 @@ public enum TextFormat {
 
   /** Returns a reader of {@code input}, which the caller closes. */
   public RowReader openReader(InputStream input, Schema schema) throws IOException {
-    return this == CSV ? new CsvRowReader(input, schema) : new JsonRowReader(input, schema);
+    return openReader(input, new FieldNames(schema, schema.getFieldCount()));
+  }
+
+  RowReader openReader(InputStream input, FieldNames names) throws IOException {
+    return this == CSV ? new CsvRowReader(input, names) : new JsonRowReader(input, names);
   }
 
   /** Returns a writer to {@code output}, which the caller closes. */

@@ -21,6 +21,8 @@ final class MessagePolicy {
           sender == Role.WORKER;
       case SHARD_STATUS, COMMIT_RESPONSE -> sender == Role.LEDGER;
       case LEDGER -> sender != Role.WORKER;
+      case METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
+      case METRICS_RESPONSE -> sender == Role.LEDGER;
       // A revocation list is signed, and a newer version's unknown message has no handler.
       case REVOCATIONS, BODY_NOT_SET -> true;
     };

@@ -1,6 +1,10 @@
 package io.tallystream.cluster.config;
 
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.log.MetadataLogSettings;
+import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.worker.WorkerSettings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,8 +13,13 @@ import java.util.stream.Stream;
 public final class KnownSettings {
   /** Every setting, ordered by name. */
   public static final List<Setting> ALL =
-      Stream.<List<Setting>>of()
+      Stream.of(
+              CoordinatorSettings.ALL,
+              MessengerSettings.ALL,
+              MetadataLogSettings.ALL,
+              WorkerSettings.ALL)
           .flatMap(List::stream)
+          .distinct()
           .sorted(Comparator.comparing(Setting::name))
           .toList();
 

@@ -1,14 +1,112 @@
 package io.tallystream.cluster.node;
 
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.monitor.MetricsExporter;
+import io.tallystream.protocol.NetworkMessenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.http.HttpRoutes;
+import io.tallystream.runtime.http.HttpServer;
+import io.tallystream.runtime.log.DirectoryIdentity;
+import io.tallystream.runtime.process.ProcessEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The entry point of a node process. Its arguments are the configuration file and the name. */
+/**
+ * The entry point of a node process. Its arguments are the configuration file and the node's name.
+ *
+ * <p>There is no shutdown sequence: SIGTERM ends the JVM as a crash would, so recovery, the only
+ * start-up path, is exercised by every restart.
+ */
 public final class NodeMain {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
+  private static final int START_FAILURE_EXIT_CODE = 1;
+  private static final int CONFIGURATION_EXIT_CODE = 2;
+  private static final int MAX_COMPUTE_THREADS = 16;
+
+  /** The identity is a file name, whose length is limited. */
+  private static final int MAX_IDENTITY_JOB_LENGTH = 40;
+
   private NodeMain() {}
 
   public static void main(String[] arguments) {
-    ClusterConfig config = ClusterConfig.readFile(Path.of(arguments[0]));
-    throw new UnsupportedOperationException("No role for " + config.getNode(arguments[1]));
+    try {
+      ClusterConfig config = ClusterConfig.readFile(Path.of(arguments[0]));
+      startNode(config, config.getNode(arguments[1])).getTermination().join();
+    } catch (ConfigurationException invalid) {
+      exitWithError(invalid, CONFIGURATION_EXIT_CODE);
+    } catch (IOException | UncheckedIOException failure) {
+      exitWithError(failure, START_FAILURE_EXIT_CODE);
+    }
+  }
+
+  private static ProcessEnvironment startNode(ClusterConfig config, NodeSpec node)
+      throws IOException {
+    Path dataDirectory = config.getDataDirectory(node.name());
+    ProcessEnvironment environment =
+        ProcessEnvironment.createForNode(
+            node.name(), dataDirectory, computeThreadCount(config, node));
+    try {
+      DirectoryIdentity.claimDirectory(environment.getDisk(), formatIdentity(config), node.name());
+    } catch (IOException mismatch) {
+      throw new ConfigurationException(dataDirectory + ": " + mismatch.getMessage(), mismatch);
+    }
+    HttpRoutes routes = new HttpRoutes();
+    environment.callOnEventLoop(() -> startRole(config, node, environment, routes));
+    // Started last, so that no route is missing while the node recovers.
+    HttpServer.startServer(environment, node.getHttpEndpoint(), routes);
+    LOGGER.info("Started {} with pid={}", node, ProcessHandle.current().pid());
+    return environment;
+  }
+
+  private static NodeContext startRole(
+      ClusterConfig config, NodeSpec node, ProcessEnvironment environment, HttpRoutes routes)
+      throws IOException {
+    NodeContext context =
+        new NodeContext(
+            config,
+            node,
+            environment,
+            NetworkMessenger.start(environment, config.spec(), node.name()),
+            routes);
+    HealthRoutes.addRoutes(context, RoleAssembly.startRole(context));
+    MetricsExporter.start(context);
+    return context;
+  }
+
+  /** Stored data is valid only for the values in this identity. */
+  private static String formatIdentity(ClusterConfig config) {
+    ClusterSpec spec = config.spec();
+    String job = config.job().name();
+    return String.join(
+        ".",
+        spec.clusterId(),
+        "partitions-" + spec.partitionCount(),
+        "shards-" + spec.getNodes(Role.LEDGER).size(),
+        "job-" + job.substring(Math.max(0, job.length() - MAX_IDENTITY_JOB_LENGTH)));
+  }
+
+  /** The nodes of one role on one host share its cores; the roles peak at different times. */
+  private static int computeThreadCount(ClusterConfig config, NodeSpec node) {
+    long siblingCount =
+        config.spec().getNodes(node.role()).stream()
+            .filter(other -> other.host().equals(node.host()))
+            .count();
+    long share = Runtime.getRuntime().availableProcessors() / siblingCount;
+    return (int) Math.max(2, Math.min(MAX_COMPUTE_THREADS, share));
+  }
+
+  private static void exitWithError(Exception failure, int exitCode) {
+    boolean messageIsOnlyPath = failure instanceof FileSystemException;
+    System.err.println(
+        "tally: " + (messageIsOnlyPath ? failure : Objects.toString(failure.getMessage())));
+    System.exit(exitCode);
   }
 }

@@ -1,0 +1,102 @@
+package io.tallystream.cli.send;
+
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.formats.TextFormat;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.FileInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+
+/** A file or pipe, read once. Its first bytes tell whether it is gzip, and then its format. */
+final class InputFile implements Closeable {
+  private static final int BUFFER_BYTES = 1 << 16;
+  private static final int PEEK_BYTES = 4096;
+  private static final String GZIP_MAGIC = "\u001f\u008b";
+  private static final String ZIP_MAGIC = "PK\u0003\u0004";
+
+  /** An object or an array of objects, after a byte-order mark and white space of any encoding. */
+  private static final Pattern JSON_START =
+      Pattern.compile("[\\x00\\s\\xef\\xbb\\xbf\\xfe\\xff]*+(\\[[\\x00\\s]*+)?\\{");
+
+  private final long sizeBytes;
+  private final InputStream content;
+  private long readBytes;
+
+  /** Opens {@code file}, where {@code -} is standard input. */
+  InputFile(Path file) throws IOException {
+    boolean standardInput = file.toString().equals("-");
+    if (!standardInput && !Files.exists(file)) {
+      throw new NoSuchFileException(file.toString());
+    }
+    sizeBytes = standardInput ? 0 : Files.size(file);
+    InputStream raw =
+        new BufferedInputStream(
+            new CountingStream(standardInput ? System.in : new FileInputStream(file.toFile())),
+            BUFFER_BYTES);
+    content =
+        peekText(raw).startsWith(GZIP_MAGIC)
+            ? new BufferedInputStream(new GZIPInputStream(raw, BUFFER_BYTES), BUFFER_BYTES)
+            : raw;
+  }
+
+  TextFormat detectFormat() throws IOException {
+    String start = peekText(content);
+    if (start.startsWith(ZIP_MAGIC)) {
+      throw new MalformedDataException(
+          "line 1: this is a ZIP archive or a spreadsheet; extract it or save it as CSV");
+    }
+    return JSON_START.matcher(start).lookingAt() ? TextFormat.JSON_LINES : TextFormat.CSV;
+  }
+
+  InputStream getContent() {
+    return content;
+  }
+
+  /** Returns the stored size, or 0 for a pipe. */
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  long getReadBytes() {
+    return readBytes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    content.close();
+  }
+
+  private static String peekText(InputStream input) throws IOException {
+    input.mark(PEEK_BYTES);
+    byte[] start = input.readNBytes(PEEK_BYTES);
+    input.reset();
+    return new String(start, StandardCharsets.ISO_8859_1);
+  }
+
+  private final class CountingStream extends FilterInputStream {
+    CountingStream(InputStream source) {
+      super(source);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      int count = super.read(target, offset, length);
+      readBytes += Math.max(0, count);
+      return count;
+    }
+
+    /** At 0, GZIPInputStream would silently drop the members that a pipe has yet to deliver. */
+    @Override
+    public int available() throws IOException {
+      return Math.max(1, super.available());
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.tallystream.cli.send;
+
+import io.tallystream.client.ClientOptions;
+import io.tallystream.client.TallyClient;
+import io.tallystream.cluster.ClusterException;
+import io.tallystream.formats.ContentHash.StreamIdentity;
+import io.tallystream.formats.RecordReader;
+import io.tallystream.formats.RecordReader.Chunk;
+import io.tallystream.formats.RecordReader.Run;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Sends a spool with at most two chunks in flight, and waits for every acknowledgement. */
+final class SpoolSender implements AutoCloseable {
+  private static final int MAX_PENDING_RUNS = 20_000;
+
+  private record PendingRun(Future<?> acknowledgement, int rowCount) {}
+
+  private final TallyClient client;
+  private final ChunkSpool spool;
+  private final Duration timeout;
+  private final ProgressBar progress;
+  private final Deque<PendingRun> pendingRuns = new ArrayDeque<>();
+  private long acknowledgedCount;
+
+  /** Fails once no record has been acknowledged for {@code timeout}. */
+  SpoolSender(ClientOptions options, ChunkSpool spool, Duration timeout, ProgressBar progress) {
+    // The client's own bound would block without a timeout.
+    client = TallyClient.connect(options.withMaxPendingBytes(Integer.MAX_VALUE));
+    this.spool = spool;
+    this.timeout = timeout;
+    this.progress = progress;
+  }
+
+  /** Sends all records; those without an id go into {@code assignedStream}. */
+  void sendRecords(StreamIdentity assignedStream) throws IOException, InterruptedException {
+    while (spool.hasNextChunk()) {
+      Chunk chunk = spool.readChunk();
+      for (Run run : chunk.runs()) {
+        boolean assigned = run.siteId() == RecordReader.NO_ID;
+        Future<?> acknowledgement =
+            client.sendRecords(
+                assigned ? assignedStream.siteId() : run.siteId(),
+                assigned ? assignedStream.streamId() : run.streamId(),
+                run.firstSequence(),
+                chunk.records(),
+                run.firstRow(),
+                run.rowCount());
+        pendingRuns.addLast(new PendingRun(acknowledgement, run.rowCount()));
+        awaitAcknowledgements(MAX_PENDING_RUNS);
+      }
+      awaitAcknowledgements(chunk.runs().size());
+    }
+    awaitAcknowledgements(0);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private void awaitAcknowledgements(int maxPendingCount) throws InterruptedException {
+    while (pendingRuns.size() > maxPendingCount) {
+      PendingRun oldest = pendingRuns.removeFirst();
+      try {
+        oldest.acknowledgement().get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException expired) {
+        throw createFailure(
+            "no acknowledgement within %d ms (last problem: %s)"
+                .formatted(timeout.toMillis(), client.getLastProblem()),
+            expired);
+      } catch (ExecutionException refused) {
+        throw createFailure(
+            String.valueOf(Objects.requireNonNull(refused.getCause()).getMessage()), refused);
+      }
+      acknowledgedCount += oldest.rowCount();
+      progress.updateProgress(acknowledgedCount, spool.getRecordCount(), acknowledgedCount);
+    }
+  }
+
+  private ClusterException createFailure(String reason, Exception cause) {
+    return new ClusterException(
+        "%s; %d of %d records are acknowledged, and sending the file again bills none twice"
+            .formatted(reason, acknowledgedCount, spool.getRecordCount()),
+        cause);
+  }
+}

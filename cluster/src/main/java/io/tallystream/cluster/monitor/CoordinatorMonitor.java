@@ -1,0 +1,186 @@
+package io.tallystream.cluster.monitor;
+
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.node.NodeContext;
+import io.tallystream.coordinator.ClusterStatus;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.MetricsRequest;
+import io.tallystream.protocol.proto.ReportRequest;
+import io.tallystream.protocol.proto.ReportResponse;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpResponse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Samples a coordinator's status and serves it: {@code GET /v1/status} is this node's report, and
+ * {@code GET /v1/leader/status} is the leader's, or this node's while no leader answers. Runs on
+ * the main event loop.
+ */
+public final class CoordinatorMonitor {
+  private static final long SAMPLE_INTERVAL_MILLIS = 1000;
+  private static final long FORWARD_TIMEOUT_MILLIS = 800;
+  private static final int MAX_PENDING_REQUESTS = 64;
+
+  private final NodeContext context;
+  private final Supplier<ClusterStatus> statusSource;
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final TaskExecutor serializer;
+  private final SampleHistory history;
+  private final LeaderGauges gauges;
+  private final Map<String, Map<String, Long>> metricsByShard = new TreeMap<>();
+  private final Map<Long, Consumer<String>> forwardedRequests = new HashMap<>();
+  private long requestNumber;
+  private int pendingRequestCount;
+
+  private CoordinatorMonitor(NodeContext context, Supplier<ClusterStatus> statusSource) {
+    this.context = context;
+    this.statusSource = statusSource;
+    loop = context.environment().getEventLoop();
+    messenger = context.messenger();
+    serializer = context.environment().createSerialExecutor("monitor");
+    history = new SampleHistory(context.config().spec().batchIntervalMillis());
+    gauges = new LeaderGauges(context.environment().getMetrics());
+  }
+
+  public static void start(NodeContext context, Supplier<ClusterStatus> statusSource) {
+    new CoordinatorMonitor(context, statusSource).startServing();
+  }
+
+  private void startServing() {
+    addRoute("/v1/status", this::formatReport);
+    addRoute("/v1/leader/status", this::fetchLeaderReport);
+    messenger.setHandler(
+        Envelope.BodyCase.METRICS_RESPONSE,
+        (sender, envelope) ->
+            metricsByShard.put(sender, envelope.getMetricsResponse().getValuesMap()));
+    messenger.setHandler(
+        Envelope.BodyCase.REPORT_REQUEST,
+        (sender, envelope) -> answerFollower(sender, envelope.getReportRequest()));
+    messenger.setHandler(
+        Envelope.BodyCase.REPORT_RESPONSE,
+        (sender, envelope) -> {
+          ReportResponse response = envelope.getReportResponse();
+          takeForwardedRequest(response.getRequestNumber())
+              .ifPresent(onReport -> onReport.accept(response.getJson()));
+        });
+    sampleStatus();
+    loop.scheduleRepeating(SAMPLE_INTERVAL_MILLIS, this::sampleStatus);
+    // Loads the JSON library now, so that the first status request does not time out.
+    formatReport(json -> {});
+  }
+
+  private void addRoute(String path, Consumer<Consumer<String>> reportSource) {
+    context
+        .routes()
+        .addRoute(
+            "GET",
+            path,
+            Access.MONITOR,
+            (request, responder) ->
+                loop.execute(() -> answerRequest(reportSource, responder::sendResponse)));
+  }
+
+  private void answerRequest(
+      Consumer<Consumer<String>> reportSource, Consumer<HttpResponse> onResponse) {
+    if (pendingRequestCount >= MAX_PENDING_REQUESTS) {
+      onResponse.accept(HttpResponse.createUnavailable("too many status requests are pending"));
+      return;
+    }
+    pendingRequestCount++;
+    reportSource.accept(
+        json -> {
+          pendingRequestCount--;
+          onResponse.accept(HttpResponse.createJson(200, json));
+        });
+  }
+
+  private void sampleStatus() {
+    ClusterStatus status = statusSource.get();
+    long timeMillis = context.environment().getWallClockMillis();
+    gauges.updateGauges(status, timeMillis);
+    if (status.leaderStatus().isPresent()) {
+      history.addSample(timeMillis, status.leaderStatus().get());
+      for (NodeSpec shard : context.config().spec().getNodes(Role.LEDGER)) {
+        messenger.sendMessage(
+            shard.name(), Envelope.newBuilder().setMetricsRequest(MetricsRequest.newBuilder()));
+      }
+    }
+  }
+
+  private void fetchLeaderReport(Consumer<String> onReport) {
+    Optional<String> leader = statusSource.get().log().leader();
+    if (leader.isEmpty() || leader.get().equals(context.node().name())) {
+      formatReport(onReport);
+      return;
+    }
+    long number = ++requestNumber;
+    forwardedRequests.put(number, onReport);
+    messenger.sendMessage(
+        leader.get(),
+        Envelope.newBuilder()
+            .setReportRequest(ReportRequest.newBuilder().setRequestNumber(number)));
+    loop.schedule(
+        FORWARD_TIMEOUT_MILLIS, () -> takeForwardedRequest(number).ifPresent(this::formatReport));
+  }
+
+  private Optional<Consumer<String>> takeForwardedRequest(long number) {
+    return Optional.ofNullable(forwardedRequests.remove(number));
+  }
+
+  private void answerFollower(String follower, ReportRequest request) {
+    formatReport(
+        json -> {
+          ReportResponse.Builder response =
+              ReportResponse.newBuilder()
+                  .setRequestNumber(request.getRequestNumber())
+                  .setJson(json);
+          messenger.sendMessage(
+              follower,
+              Messenger.Lane.BULK,
+              Envelope.newBuilder().setReportResponse(response).build());
+        });
+  }
+
+  private void formatReport(Consumer<String> onReport) {
+    ClusterStatus status = statusSource.get();
+    ClusterSpec spec = context.config().spec();
+    boolean leading = status.leaderStatus().isPresent();
+    Map<String, Long> ledgerMetrics = new TreeMap<>();
+    if (leading) {
+      metricsByShard
+          .values()
+          .forEach(
+              values ->
+                  values.forEach((name, value) -> ledgerMetrics.merge(name, value, Long::sum)));
+    }
+    CoordinatorReport report =
+        new CoordinatorReport(
+            spec.clusterId(),
+            context.node().name(),
+            context.environment().getWallClockMillis(),
+            context.config().job().name(),
+            spec.partitionCount(),
+            spec.batchIntervalMillis(),
+            status.log(),
+            status.plannedBatch(),
+            status.releasedBatch(),
+            status.leaderStatus(),
+            leading ? history.listSamples() : List.of(),
+            MetricsExporter.readValues(context.environment().getMetrics()),
+            ledgerMetrics);
+    serializer.submitTask(() -> Json.formatJson(report), onReport);
+  }
+}

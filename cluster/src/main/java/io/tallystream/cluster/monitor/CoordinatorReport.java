@@ -1,0 +1,44 @@
+package io.tallystream.cluster.monitor;
+
+import io.tallystream.coordinator.ClusterStatus;
+import io.tallystream.coordinator.log.MetadataLog;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A coordinator's answer to {@code GET /v1/status}.
+ *
+ * @param leaderStatus present only on the leader, as are the samples and the ledger's metrics
+ * @param samples one per second of this epoch, oldest first
+ * @param metrics this node's metrics
+ * @param ledgerMetrics the sums of the ledger shards' metrics
+ */
+public record CoordinatorReport(
+    String clusterId,
+    String name,
+    long timeMillis,
+    String job,
+    int partitionCount,
+    long batchIntervalMillis,
+    MetadataLog.Status log,
+    long plannedBatch,
+    long releasedBatch,
+    Optional<ClusterStatus.LeaderStatus> leaderStatus,
+    List<Sample> samples,
+    Map<String, Long> metrics,
+    Map<String, Long> ledgerMetrics) {
+  /**
+   * One point of the charts.
+   *
+   * @param recordsPerSecond the records that were cut into batches, without resends, averaged over
+   *     a few batch intervals
+   * @param latencyMillis the longest time from cut to publication among the batches that were
+   *     published since the previous sample or are still unpublished; empty if there is none
+   */
+  public record Sample(
+      long timeMillis,
+      long recordsPerSecond,
+      long pendingRecordCount,
+      Optional<Long> latencyMillis) {}
+}

@@ -1,0 +1,71 @@
+package io.tallystream.cluster.monitor;
+
+import io.tallystream.coordinator.ClusterStatus;
+import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
+import io.tallystream.runtime.Metrics;
+import java.util.List;
+
+/** Copies a coordinator's status into gauges. The leader's gauges are 0 on a follower. */
+final class LeaderGauges {
+  private static final LeaderStatus NOT_LEADING =
+      new LeaderStatus(0, 0, false, 0, 0, 0, "", List.of(), List.of(), List.of());
+
+  private final Metrics metrics;
+
+  LeaderGauges(Metrics metrics) {
+    this.metrics = metrics;
+  }
+
+  void updateGauges(ClusterStatus status, long timeMillis) {
+    LeaderStatus leader = status.leaderStatus().orElse(NOT_LEADING);
+    setGauge("leader", "1 if this coordinator leads.", status.leaderStatus().isPresent() ? 1 : 0);
+    setGauge("epoch", "The metadata log's term.", status.log().term());
+    setGauge("planned_batch", "The latest planned batch.", status.plannedBatch());
+    setGauge(
+        "released_batch", "The latest batch whose input may be deleted.", status.releasedBatch());
+    setGauge(
+        "published_batch", "The latest batch published on every shard.", leader.publishedBatch());
+    setGauge(
+        "fully_replicated",
+        "1 if no node or data awaits repair.",
+        leader.fullyReplicated() ? 1 : 0);
+    setGauge(
+        "backlog_records", "Stored records that are not published.", leader.pendingRecordCount());
+    setGauge(
+        "lineage_batches",
+        "The most batches that a recovery would replay.",
+        leader.lineageBatchCount());
+    setGauge(
+        "checkpoint_age_millis",
+        "Age of the oldest batch that a recovery would replay.",
+        leader.checkpointAgeMillis());
+    setGauge("alarms", "Conditions that need an operator.", leader.alarms().size());
+    long liveCount = leader.workers().stream().filter(WorkerStatus::live).count();
+    setGauge("live_workers", "Workers that answer the leader.", liveCount);
+    setGauge(
+        "unreachable_workers",
+        "Workers that do not answer the leader.",
+        leader.workers().size() - liveCount);
+    setGauge(
+        "batch_latency_millis",
+        "Time from cut to publication of the latest published batch.",
+        leader.batches().stream()
+            .mapToLong(BatchTimeline::publishedMillis)
+            .filter(millis -> millis >= 0)
+            .reduce(0, (earlier, later) -> later));
+    setGauge(
+        "unpublished_batch_age_millis",
+        "Time since the cut of the oldest unpublished batch.",
+        leader.batches().stream()
+            .filter(batch -> batch.batch() > leader.publishedBatch())
+            .mapToLong(batch -> Math.max(0, timeMillis - batch.cutTimeMillis()))
+            .max()
+            .orElse(0));
+  }
+
+  private void setGauge(String name, String help, long value) {
+    metrics.getMetric(name, help).set(value);
+  }
+}

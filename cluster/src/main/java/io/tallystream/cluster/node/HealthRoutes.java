@@ -1,0 +1,43 @@
+package io.tallystream.cluster.node;
+
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpResponse;
+import java.util.function.Supplier;
+
+/** {@code GET /health} and {@code GET /ready}. A node whose main loop is stuck answers neither. */
+final class HealthRoutes {
+  private HealthRoutes() {}
+
+  static void addRoutes(NodeContext context, Readiness readiness) {
+    // The configuration allows no character in these names that JSON would escape.
+    HttpResponse healthy =
+        HttpResponse.createJson(
+            200,
+            "{\"cluster_id\": \"%s\", \"name\": \"%s\", \"role\": \"%s\", \"pid\": %s}"
+                .formatted(
+                    context.config().spec().clusterId(),
+                    context.node().name(),
+                    ClusterConfig.formatRole(context.node().role()),
+                    ProcessHandle.current().pid()));
+    addRoute(context, "/health", () -> healthy);
+    addRoute(
+        context,
+        "/ready",
+        () -> readiness.findObstacle().map(HttpResponse::createUnavailable).orElse(healthy));
+  }
+
+  private static void addRoute(NodeContext context, String path, Supplier<HttpResponse> response) {
+    context
+        .routes()
+        .addRoute(
+            "GET",
+            path,
+            Access.PUBLIC,
+            (request, responder) ->
+                context
+                    .environment()
+                    .getEventLoop()
+                    .execute(() -> responder.sendResponse(response.get())));
+  }
+}

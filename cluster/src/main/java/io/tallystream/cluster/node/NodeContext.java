@@ -1,0 +1,15 @@
+package io.tallystream.cluster.node;
+
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.http.HttpRoutes;
+
+/** What the assembly of every role receives. */
+public record NodeContext(
+    ClusterConfig config,
+    NodeSpec node,
+    NodeEnvironment environment,
+    Messenger messenger,
+    HttpRoutes routes) {}

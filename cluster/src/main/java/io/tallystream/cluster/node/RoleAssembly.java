@@ -1,0 +1,61 @@
+package io.tallystream.cluster.node;
+
+import io.tallystream.cluster.monitor.CoordinatorMonitor;
+import io.tallystream.cluster.monitor.DashboardAssets;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.log.MetadataLog;
+import io.tallystream.engine.JobCompiler;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.worker.Worker;
+import java.util.Optional;
+
+/** Starts a role's state machines and mounts its HTTP routes, on the main event loop. */
+final class RoleAssembly {
+  private RoleAssembly() {}
+
+  static Readiness startRole(NodeContext context) {
+    return switch (context.node().role()) {
+      case COORDINATOR -> startCoordinator(context);
+      case WORKER -> startWorker(context);
+      case LEDGER -> startLedgerShard(context);
+    };
+  }
+
+  private static Readiness startCoordinator(NodeContext context) {
+    Coordinator coordinator =
+        Coordinator.start(
+            context.environment(),
+            context.config().spec(),
+            context.node().name(),
+            context.messenger());
+    CoordinatorMonitor.start(context, coordinator::getStatus);
+    DashboardAssets.addRoutes(context.routes());
+    return () -> findLogObstacle(coordinator.getStatus().log());
+  }
+
+  private static Optional<String> findLogObstacle(MetadataLog.Status log) {
+    if (!log.caughtUp()) {
+      return Optional.of(
+          "the metadata log is catching up; awaited members: " + log.awaitedMembers());
+    }
+    return log.leader().isEmpty() ? Optional.of("no leader is known") : Optional.empty();
+  }
+
+  /** A worker accepts records as soon as it has recovered its disk; it needs no leader. */
+  private static Readiness startWorker(NodeContext context) {
+    ClusterSpec spec = context.config().spec();
+    Worker.start(
+            context.environment(),
+            spec,
+            context.node().name(),
+            context.messenger(),
+            JobCompiler.compileJob(
+                JobLoader.loadJob(context.config().job()), spec.partitionCount()))
+        .addRoutes(context.routes());
+    return Optional::empty;
+  }
+
+  private static Readiness startLedgerShard(NodeContext context) {
+    throw new UnsupportedOperationException("No ledger shard for " + context.node().name());
+  }
+}
