@@ -74,6 +74,20 @@ public final class RecordLog implements Closeable {
    */
   public static RecordLog openLog(Disk disk, Options options, long randomSeed, Visitor visitor)
       throws IOException {
+    return recoverLog(disk, options, randomSeed, visitor);
+  }
+
+  /**
+   * Opens or creates a log without reading it, for a caller that stores the locations of its synced
+   * records elsewhere. Damage is found only by {@link #readRecord}.
+   */
+  public static RecordLog openWithoutScan(Disk disk, Options options, long randomSeed)
+      throws IOException {
+    return recoverLog(disk, options, randomSeed, null);
+  }
+
+  private static RecordLog recoverLog(
+      Disk disk, Options options, long randomSeed, @Nullable Visitor visitor) throws IOException {
     RecordLog log = new RecordLog(disk, options, randomSeed);
     try {
       log.recoverFiles(visitor);
@@ -211,7 +225,7 @@ public final class RecordLog implements Closeable {
     }
   }
 
-  private synchronized void recoverFiles(Visitor visitor) throws IOException {
+  private synchronized void recoverFiles(@Nullable Visitor visitor) throws IOException {
     Pattern namePattern =
         Pattern.compile(
             Pattern.quote(options.prefix()) + "-v(\\d{1,9})-(\\d{12})-([0-9a-f]{16})\\.log");
@@ -229,6 +243,10 @@ public final class RecordLog implements Closeable {
       } else if (name.startsWith(options.prefix() + "-recycled-")) {
         recycledFileNames.add(name);
       }
+    }
+    if (visitor == null) {
+      createFile();
+      return;
     }
     List<Long> emptyFileIds = new ArrayList<>();
     for (LogFile file : filesById.values()) {

@@ -1,0 +1,43 @@
+package io.tallystream.api.sink;
+
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
+
+/** Rows as {@link Columns#writeRows} encodes them. */
+public record PackedRows(int rowCount, ByteSlice bytes) {
+  public static final PackedRows EMPTY = new PackedRows(0, ByteSlice.EMPTY);
+
+  public static PackedRows encodeRows(Columns source) {
+    int rowCount = source.getRowCount();
+    ByteWriter output = new ByteWriter(source.getSchema().getFieldCount() * (5 * rowCount + 20));
+    source.writeRows(0, rowCount, output);
+    return new PackedRows(rowCount, output.asSlice());
+  }
+
+  /** Replaces the rows of {@code target} with these, or throws {@link MalformedDataException}. */
+  public void decodeInto(Columns target) {
+    target.clear();
+    appendTo(target);
+  }
+
+  /** Appends these rows to {@code target}, or throws {@link MalformedDataException}. */
+  public void appendTo(Columns target) {
+    if (rowCount == 0) {
+      return;
+    }
+    // Distinct rows take at least one bit each, which bounds the allocation by the input's size.
+    if (rowCount < 0 || rowCount > 8L * bytes.length()) {
+      throw new MalformedDataException(
+          "rowCount=%d does not fit in %d bytes".formatted(rowCount, bytes.length()));
+    }
+    ByteReader input = new ByteReader(bytes);
+    target.readRows(input, rowCount);
+    if (input.getRemaining() != 0) {
+      throw new MalformedDataException(
+          "%d bytes follow rowCount=%d rows".formatted(input.getRemaining(), rowCount));
+    }
+  }
+}

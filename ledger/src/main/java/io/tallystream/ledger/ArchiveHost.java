@@ -1,0 +1,124 @@
+package io.tallystream.ledger;
+
+import io.tallystream.ledger.audit.AuditStore;
+import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ArchiveRequest;
+import io.tallystream.protocol.proto.ArchiveResponse;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds, in a coordinator's process, a copy of every shard's audit trail. The shards drive it. */
+public final class ArchiveHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveHost.class);
+
+  private static final class Archive {
+    final int shardIndex;
+    boolean busy;
+
+    /** Used on the executor only. Null before the first request and after a failure. */
+    @Nullable AuditStore store;
+
+    Archive(int shardIndex) {
+      this.shardIndex = shardIndex;
+    }
+  }
+
+  private final NodeEnvironment environment;
+  private final ClusterSpec cluster;
+  private final Messenger messenger;
+  private final TaskExecutor executor;
+  private final Map<String, Archive> archivesByShard = new TreeMap<>();
+
+  private ArchiveHost(
+      NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.messenger = messenger;
+    executor = environment.createSerialExecutor(nodeName + "-archive");
+    for (NodeSpec shard : cluster.getNodes(Role.LEDGER)) {
+      archivesByShard.put(shard.name(), new Archive(archivesByShard.size()));
+    }
+  }
+
+  /** Starts the host. Call it on the main event loop. */
+  public static ArchiveHost start(
+      NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
+    ArchiveHost host = new ArchiveHost(environment, cluster, nodeName, messenger);
+    messenger.setHandler(
+        Envelope.BodyCase.LEDGER,
+        (sender, envelope) -> host.handleMessage(sender, envelope.getLedger()));
+    return host;
+  }
+
+  private void handleMessage(String sender, LedgerMessage message) {
+    Archive archive = archivesByShard.get(sender);
+    if (archive == null || archive.busy || !message.hasArchiveRequest()) {
+      return;
+    }
+    archive.busy = true;
+    StoreContext context = LedgerSettings.createStoreContext(environment, cluster);
+    executor.submitTask(
+        () -> executeRequest(archive, context, message.getArchiveRequest()),
+        response -> {
+          archive.busy = false;
+          response.ifPresent(
+              value ->
+                  messenger.sendMessage(
+                      sender,
+                      Messenger.Lane.BULK,
+                      Envelope.newBuilder()
+                          .setLedger(LedgerMessage.newBuilder().setArchiveResponse(value))
+                          .build()));
+        });
+  }
+
+  private Optional<ArchiveResponse> executeRequest(
+      Archive archive, StoreContext context, ArchiveRequest request) throws IOException {
+    try {
+      if (archive.store == null) {
+        archive.store =
+            AuditStore.openStore(
+                context, archive.shardIndex, cluster.getSetting(LedgerSettings.AUDIT_BYTES));
+      }
+      AuditStore store = archive.store;
+      ArchiveResponse.Builder response =
+          ArchiveResponse.newBuilder()
+              .setRequestId(request.getRequestId())
+              .setPosition(
+                  request.hasPage() ? store.appendPage(request.getPage()) : store.getPosition());
+      if (request.hasFetchPosition()) {
+        response.setPage(
+            store.readPage(
+                request.getFetchPosition(), cluster.getSetting(LedgerSettings.PAGE_BYTES)));
+      }
+      return Optional.of(response.build());
+    } catch (IOException failure) {
+      LOGGER.warn(
+          "The archive of shard {} failed and will be opened again: {}",
+          archive.shardIndex,
+          failure.toString());
+      context
+          .metrics()
+          .getMetric("archive_failures_total", "Disk failures of the ledger's archive.")
+          .increment();
+      if (archive.store != null) {
+        archive.store.close();
+        archive.store = null;
+      }
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.tallystream.ledger;
+
+import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Setting;
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.List;
+
+/** The tuning parameters of ledger shards and their archives. Sizes are per shard. */
+public final class LedgerSettings {
+  public static final Setting HISTORY_BYTES =
+      new Setting(
+          "ledger_history_bytes",
+          8_000_000_000L,
+          0,
+          Long.MAX_VALUE / 4,
+          "Size of the rows of past batches, above which the oldest batches are deleted.");
+  public static final Setting AUDIT_BYTES =
+      new Setting(
+          "ledger_audit_bytes",
+          32_000_000_000L,
+          0,
+          Long.MAX_VALUE / 4,
+          "Size of compacted manifests and rejects, above which the oldest batches are deleted.");
+  public static final Setting AUDIT_CHECKPOINT_BATCHES =
+      new Setting(
+          "ledger_audit_checkpoint_batches",
+          256,
+          1,
+          65_536,
+          "Batches between two cumulative checkpoints of the audit trail.");
+  public static final Setting FILE_BYTES =
+      new Setting("ledger_file_bytes", 32 << 20, 1024, 1 << 30, "Size of one data file.");
+  public static final Setting PAGE_BYTES =
+      new Setting(
+          "ledger_page_bytes",
+          1 << 20,
+          64,
+          4 << 20,
+          "Size of one message with audit items or a part of a read.");
+  public static final Setting COMPACTION_RATIO_PERCENT =
+      new Setting(
+          "ledger_compaction_ratio_percent",
+          200,
+          1,
+          10_000,
+          "Size of a partition's deltas, relative to its snapshot, at which they are merged. A higher value saves CPU and slows reads.");
+  public static final Setting COMPACTION_MIN_BYTES =
+      new Setting(
+          "ledger_compaction_min_bytes",
+          1 << 20,
+          1,
+          1 << 30,
+          "Size of a partition's deltas below which their size alone does not trigger a merge.");
+  public static final Setting GROUP_COMMIT_MILLIS =
+      new Setting(
+          "ledger_group_commit_millis",
+          5,
+          0,
+          1000,
+          "Least interval between the starts of two synced groups of commits.");
+  public static final Setting WRITE_QUEUE_BYTES =
+      new Setting(
+          "ledger_write_queue_bytes",
+          256 << 20,
+          1,
+          1L << 34,
+          "Size of the queued commits and seeds, above which workers must retry.");
+  public static final Setting READ_FLOOR_MILLIS =
+      new Setting(
+          "ledger_read_floor_millis",
+          2000,
+          0,
+          600_000,
+          "Time for which a superseded version of the totals stays readable without a running scan.");
+
+  public static final List<Setting> ALL =
+      List.of(
+          HISTORY_BYTES,
+          AUDIT_BYTES,
+          AUDIT_CHECKPOINT_BATCHES,
+          FILE_BYTES,
+          PAGE_BYTES,
+          COMPACTION_RATIO_PERCENT,
+          COMPACTION_MIN_BYTES,
+          GROUP_COMMIT_MILLIS,
+          WRITE_QUEUE_BYTES,
+          READ_FLOOR_MILLIS);
+
+  private LedgerSettings() {}
+
+  /** Call it on the main event loop, once for each opening of a store. */
+  static StoreContext createStoreContext(NodeEnvironment environment, ClusterSpec cluster) {
+    return new StoreContext(
+        environment.getDisk(),
+        environment.getMetrics(),
+        cluster.getSetting(FILE_BYTES),
+        environment.getRandom().nextLong());
+  }
+}

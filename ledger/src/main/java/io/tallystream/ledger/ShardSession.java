@@ -1,0 +1,162 @@
+package io.tallystream.ledger;
+
+import io.tallystream.api.sink.Retention;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.audit.ArchiveReplicator;
+import io.tallystream.ledger.contract.ContractMetrics;
+import io.tallystream.ledger.contract.WriteQueue;
+import io.tallystream.ledger.read.QueryExecutor;
+import io.tallystream.ledger.read.VersionFloor;
+import io.tallystream.ledger.store.StorageTasks;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ArchiveResponse;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * A shard from the opening of its storage until that fails. Each session has its own start nonce.
+ */
+final class ShardSession {
+  private static final long TICK_MILLIS = 250;
+
+  /** What outlives a session. */
+  record Context(
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      SinkSpec spec,
+      Messenger messenger,
+      TaskExecutor writeExecutor,
+      TaskExecutor auditExecutor,
+      TaskExecutor compactionExecutor) {}
+
+  private final EventLoop eventLoop;
+  private final Sink sink;
+  private final LongConsumer onPublished;
+  private final long historyBytes;
+  private final StorageTasks tasks;
+  private final StorageTasks.Lane compactionTasks;
+  private final VersionFloor floor;
+  private final ArchiveReplicator archive;
+  private final WriteQueue writes;
+  private final QueryExecutor queries;
+  private boolean compacting;
+
+  /** Calls {@code onFailed} once the storage has failed and no task uses it any more. */
+  ShardSession(
+      Context context,
+      ShardStorage storage,
+      LongConsumer onPublished,
+      Consumer<IOException> onFailed) {
+    NodeEnvironment environment = context.environment();
+    ClusterSpec cluster = context.cluster();
+    eventLoop = environment.getEventLoop();
+    sink = storage.sink();
+    this.onPublished = onPublished;
+    historyBytes = cluster.getSetting(LedgerSettings.HISTORY_BYTES);
+    tasks = new StorageTasks(onFailed);
+    compactionTasks = tasks.createLane(context.compactionExecutor());
+    StorageTasks.Lane auditTasks = tasks.createLane(context.auditExecutor());
+    floor = new VersionFloor(cluster.getSetting(LedgerSettings.READ_FLOOR_MILLIS));
+    floor.recordPublishedBatch(
+        storage.initialView().status().getPublishedBatch(), eventLoop.getMonotonicMillis());
+    archive =
+        new ArchiveReplicator(
+            environment,
+            cluster,
+            cluster.getNodes(Role.LEDGER).get(context.spec().shardIndex()),
+            context.messenger(),
+            new ArchiveReplicator.LocalCopy(
+                storage.auditTrail(),
+                storage.auditStore(),
+                auditTasks,
+                cluster.getSetting(LedgerSettings.PAGE_BYTES)));
+    writes =
+        new WriteQueue(
+            environment,
+            cluster,
+            context.messenger(),
+            new WriteQueue.Writer(
+                storage.enforcer(),
+                storage.initialView(),
+                tasks.createLane(context.writeExecutor())),
+            archive,
+            this::handlePublished);
+    queries =
+        new QueryExecutor(
+            eventLoop,
+            context.spec(),
+            new QueryExecutor.Sources(
+                sink,
+                tasks.createLane(environment.getComputeExecutor()),
+                storage.auditTrail(),
+                auditTasks),
+            floor,
+            ContractMetrics.registerMetrics(environment.getMetrics()));
+    eventLoop.execute(this::runTick);
+  }
+
+  boolean hasFailed() {
+    return tasks.hasFailed();
+  }
+
+  boolean isReadable() {
+    return writes.getView().readable();
+  }
+
+  void submitWrite(String sender, Envelope envelope) {
+    writes.submitRequest(sender, envelope);
+  }
+
+  void executeQuery(ShardQuery query, Consumer<ShardResult> onResult) {
+    queries.executeQuery(writes.getView(), query, onResult);
+  }
+
+  void handleArchiveResponse(String sender, ArchiveResponse response) {
+    archive.handleResponse(sender, response);
+  }
+
+  private long getPublishedBatch() {
+    return writes.getView().status().getPublishedBatch();
+  }
+
+  private void handlePublished() {
+    floor.recordPublishedBatch(getPublishedBatch(), eventLoop.getMonotonicMillis());
+    onPublished.accept(getPublishedBatch());
+    archive.advanceCopies(getPublishedBatch());
+  }
+
+  private void runTick() {
+    if (!hasFailed()) {
+      archive.advanceCopies(getPublishedBatch());
+      if (!compacting) {
+        compactSink();
+      }
+      eventLoop.schedule(TICK_MILLIS, this::runTick);
+    }
+  }
+
+  private void compactSink() {
+    compacting = true;
+    Retention retention =
+        floor.getRetention(
+            eventLoop.getMonotonicMillis(), archive.getArchivedBatch(), historyBytes);
+    compactionTasks.submitTask(
+        () -> sink.compactStorage(retention),
+        moreDue -> {
+          compacting = false;
+          if (moreDue) {
+            compactSink();
+          }
+        });
+  }
+}

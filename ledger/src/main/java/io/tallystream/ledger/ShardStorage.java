@@ -1,0 +1,53 @@
+package io.tallystream.ledger;
+
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.audit.AuditStore;
+import io.tallystream.ledger.audit.AuditTrail;
+import io.tallystream.ledger.contract.ContractEnforcer;
+import io.tallystream.ledger.contract.ContractMetrics;
+import io.tallystream.ledger.contract.ShardView;
+import io.tallystream.ledger.store.Resources;
+import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.config.ClusterSpec;
+import java.io.IOException;
+
+/** The blocking parts of a shard, which are opened and closed together. */
+record ShardStorage(
+    Sink sink,
+    AuditStore auditStore,
+    AuditTrail auditTrail,
+    ContractEnforcer enforcer,
+    ShardView initialView,
+    Resources resources) {
+  /** Recovers the storage. The context's random seed also serves as the start nonce. */
+  static ShardStorage openStorage(
+      ClusterSpec cluster, SinkSpec spec, StoreContext context, Sink.Factory sinkFactory)
+      throws IOException {
+    return Resources.openWith(
+        resources -> {
+          Sink sink = resources.addResource(sinkFactory.openSink(spec));
+          AuditStore store =
+              resources.addResource(
+                  AuditStore.openStore(
+                      context, spec.shardIndex(), cluster.getSetting(LedgerSettings.AUDIT_BYTES)));
+          AuditTrail trail =
+              new AuditTrail(
+                  spec,
+                  sink,
+                  store,
+                  cluster.getSetting(LedgerSettings.AUDIT_CHECKPOINT_BATCHES),
+                  (int) cluster.getSetting(LedgerSettings.PAGE_BYTES));
+          // A Fence that carries no nonce has 0.
+          long startNonce = context.randomSeed() | 1;
+          ContractEnforcer enforcer =
+              new ContractEnforcer(
+                  spec,
+                  sink,
+                  store,
+                  ContractMetrics.registerMetrics(context.metrics()),
+                  startNonce);
+          return new ShardStorage(sink, store, trail, enforcer, enforcer.getView(), resources);
+        });
+  }
+}

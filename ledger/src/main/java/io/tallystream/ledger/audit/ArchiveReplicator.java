@@ -1,0 +1,206 @@
+package io.tallystream.ledger.audit;
+
+import io.tallystream.ledger.store.StorageTasks;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ArchiveRequest;
+import io.tallystream.protocol.proto.ArchiveResponse;
+import io.tallystream.protocol.proto.AuditPage;
+import io.tallystream.protocol.proto.AuditPosition;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.Metrics;
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the copies of a shard's audit trail equal, on the main event loop: it records published
+ * batches, sends pages to each coordinator that is behind, and fetches pages from one that is
+ * ahead.
+ */
+public final class ArchiveReplicator {
+  private static final long REQUEST_TIMEOUT_MILLIS = 1500;
+  private static final long PROBE_INTERVAL_MILLIS = 500;
+
+  /** The shard's own copy, and the thread that uses it. */
+  public record LocalCopy(
+      AuditTrail trail, AuditStore store, StorageTasks.Lane tasks, long pageBytes) {}
+
+  private static final class Host {
+    final NodeSpec node;
+    AuditPosition position = AuditPosition.getDefaultInstance();
+    boolean responsive;
+    boolean waiting;
+    long requestId;
+    long requestMillis = Long.MIN_VALUE / 2;
+
+    Host(NodeSpec node) {
+      this.node = node;
+    }
+  }
+
+  private final EventLoop eventLoop;
+  private final RandomGenerator random;
+  private final Messenger messenger;
+  private final LocalCopy local;
+  private final List<Host> hosts;
+  private final List<Host> otherDomainHosts;
+  private final Metrics.Metric restoredPages;
+  private AuditPosition localPosition;
+  private long publishedBatch;
+  private boolean recording;
+  private @Nullable Host fetchHost;
+
+  public ArchiveReplicator(
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      NodeSpec shard,
+      Messenger messenger,
+      LocalCopy local) {
+    eventLoop = environment.getEventLoop();
+    random = environment.getRandom();
+    this.messenger = messenger;
+    this.local = local;
+    hosts = cluster.getNodes(Role.COORDINATOR).stream().map(Host::new).toList();
+    otherDomainHosts =
+        hosts.stream().filter(host -> !host.node.domain().equals(shard.domain())).toList();
+    localPosition = local.store().getPosition();
+    restoredPages =
+        environment
+            .getMetrics()
+            .getMetric(
+                "ledger_restored_pages_total",
+                "Audit pages that the shard fetched from its archive.");
+  }
+
+  /**
+   * Returns the last batch that a majority of the coordinators hold, one of them in another domain.
+   */
+  public long getArchivedBatch() {
+    long[] batches = hosts.stream().mapToLong(host -> host.position.getBatch()).sorted().toArray();
+    long majorityBatch = batches[(batches.length - 1) / 2];
+    return Math.min(
+        majorityBatch,
+        otherDomainHosts.stream()
+            .mapToLong(host -> host.position.getBatch())
+            .max()
+            .orElse(majorityBatch));
+  }
+
+  public long getFullyArchivedBatch() {
+    return hosts.stream().mapToLong(host -> host.position.getBatch()).min().orElse(0);
+  }
+
+  /** Starts whatever work is due. It is called periodically and after every publish. */
+  public void advanceCopies(long currentPublishedBatch) {
+    publishedBatch = currentPublishedBatch;
+    if (!recording && localPosition.getBatch() < publishedBatch) {
+      recording = true;
+      local
+          .tasks()
+          .submitTask(
+              () -> local.trail().recordBatches(currentPublishedBatch),
+              position -> {
+                recording = false;
+                updateLocalPosition(position);
+              });
+    }
+    long nowMillis = eventLoop.getMonotonicMillis();
+    for (Host host : hosts) {
+      if (host.waiting && nowMillis - host.requestMillis > REQUEST_TIMEOUT_MILLIS) {
+        host.waiting = false;
+        host.responsive = false;
+      }
+      if (!host.waiting) {
+        contactHost(host, nowMillis);
+      }
+    }
+  }
+
+  public void handleResponse(String sender, ArchiveResponse response) {
+    for (Host host : hosts) {
+      if (host.node.name().equals(sender)
+          && host.waiting
+          && host.requestId == response.getRequestId()) {
+        host.position = response.getPosition();
+        host.responsive = true;
+        if (response.hasPage()) {
+          restorePage(host, response.getPage());
+        } else {
+          host.waiting = false;
+          contactHost(host, eventLoop.getMonotonicMillis());
+        }
+      }
+    }
+  }
+
+  private void contactHost(Host host, long nowMillis) {
+    long hostBatch = host.position.getBatch();
+    if (host.responsive && hostBatch < localPosition.getBatch()) {
+      long requestId = startRequest(host, nowMillis);
+      AuditPosition start = host.position;
+      local
+          .tasks()
+          .submitTask(
+              () -> local.store().readPage(start, local.pageBytes()),
+              page ->
+                  sendRequest(
+                      host, ArchiveRequest.newBuilder().setRequestId(requestId).setPage(page)));
+    } else if (canFetchFrom(host)
+        && (fetchHost == null || fetchHost.equals(host) || !canFetchFrom(fetchHost))) {
+      // A batch of several pages must come from one host.
+      fetchHost = host;
+      sendRequest(
+          host,
+          ArchiveRequest.newBuilder()
+              .setRequestId(startRequest(host, nowMillis))
+              .setFetchPosition(localPosition));
+    } else if (nowMillis - host.requestMillis >= PROBE_INTERVAL_MILLIS) {
+      sendRequest(host, ArchiveRequest.newBuilder().setRequestId(startRequest(host, nowMillis)));
+    }
+  }
+
+  private boolean canFetchFrom(Host host) {
+    return host.responsive && host.position.getBatch() > localPosition.getBatch();
+  }
+
+  private long startRequest(Host host, long nowMillis) {
+    host.waiting = true;
+    host.requestMillis = nowMillis;
+    host.requestId = random.nextLong();
+    return host.requestId;
+  }
+
+  private void sendRequest(Host host, ArchiveRequest.Builder request) {
+    LedgerMessage.Builder message = LedgerMessage.newBuilder().setArchiveRequest(request);
+    messenger.sendMessage(
+        host.node.name(), Messenger.Lane.BULK, Envelope.newBuilder().setLedger(message).build());
+  }
+
+  private void restorePage(Host host, AuditPage page) {
+    restoredPages.increment();
+    host.requestId = 0;
+    local
+        .tasks()
+        .submitTask(
+            () -> local.store().appendPage(page),
+            position -> {
+              localPosition = position;
+              host.waiting = false;
+              advanceCopies(publishedBatch);
+            });
+  }
+
+  private void updateLocalPosition(AuditPosition position) {
+    boolean advanced = position.getBatch() > localPosition.getBatch();
+    localPosition = position;
+    if (advanced) {
+      advanceCopies(publishedBatch);
+    }
+  }
+}

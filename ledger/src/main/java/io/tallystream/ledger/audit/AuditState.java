@@ -1,0 +1,226 @@
+package io.tallystream.ledger.audit;
+
+import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.BatchSummary;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Every stream's accepted sequences and every site's counters as of one batch. It is also the
+ * dictionary against which the next manifest is compacted.
+ *
+ * <p>A compacted run is the varint {@code count << 2 | flags}. Runs are ordered by stream index,
+ * the order of first appearance. With flag 1, the index's distance from the previous run's follows;
+ * otherwise it is 1. A new stream's site and stream ids come next. With flag 2, the first sequence
+ * follows; otherwise the run continues the stream's previous one.
+ */
+final class AuditState {
+  private static final int HAS_INDEX_DISTANCE = 1;
+  private static final int HAS_FIRST_SEQUENCE = 2;
+  private static final int LAST_CUT_TIME_FIELD = 1;
+  private static final int ACCEPTED_FIELD = 2;
+  private static final Schema INTERVALS =
+      AuditSchemas.createSchema("stream_index", "first_sequence", "count");
+  private static final Schema STREAMS =
+      AuditSchemas.createSchema("site_id", "stream_id", "next_sequence");
+
+  private record StreamKey(long siteId, long streamId) implements Comparable<StreamKey> {
+    /** Lets the hash map keep colliding keys, which sites choose, in a tree. */
+    @Override
+    public int compareTo(StreamKey other) {
+      int order = Long.compare(siteId, other.siteId);
+      return order != 0 ? order : Long.compare(streamId, other.streamId);
+    }
+  }
+
+  private final List<StreamCoverage> streams = new ArrayList<>();
+  private final Map<StreamKey, Integer> streamIndexes = new HashMap<>();
+  private final Columns sites = new Columns(AuditSchemas.SITE_COUNTERS, 0);
+  private final Map<Long, Integer> siteRows = new HashMap<>();
+  private long batch;
+
+  static AuditState decodeCheckpoint(long batch, ByteSlice encoded) {
+    AuditState state = new AuditState();
+    state.batch = batch;
+    ByteReader input = new ByteReader(encoded);
+    Columns streamRows = new Columns(STREAMS, 0);
+    Columns intervals = new Columns(INTERVALS, 0);
+    for (Columns table : List.of(state.sites, streamRows, intervals)) {
+      table.readRows(
+          input, input.readCount((int) Math.min(Integer.MAX_VALUE, 8L * encoded.length())));
+    }
+    for (int row = 0; row < state.sites.getRowCount(); row++) {
+      state.siteRows.put(state.sites.getLong(0, row), row);
+    }
+    for (int row = 0; row < streamRows.getRowCount(); row++) {
+      state.addStream(streamRows.getLong(0, row), streamRows.getLong(1, row));
+    }
+    for (int row = 0; row < intervals.getRowCount(); row++) {
+      state
+          .getStream(intervals.getLong(0, row))
+          .addRun(intervals.getLong(1, row), intervals.getLong(2, row));
+    }
+    for (int row = 0; row < streamRows.getRowCount(); row++) {
+      state.streams.get(row).addRun(streamRows.getLong(2, row), 0);
+    }
+    return state;
+  }
+
+  ByteSlice encodeCheckpoint() {
+    Columns streamRows = new Columns(STREAMS, streams.size());
+    Columns intervals = new Columns(INTERVALS, streams.size());
+    for (int index = 0; index < streams.size(); index++) {
+      StreamCoverage stream = streams.get(index);
+      appendValues(streamRows, stream.siteId, stream.streamId, stream.getNextSequence());
+      for (IntervalSet.Interval interval : stream.listIntervals()) {
+        appendValues(intervals, index, interval.start() + 1, interval.end() - interval.start());
+      }
+    }
+    ByteWriter output = new ByteWriter(64 + 40 * streams.size());
+    for (Columns table : List.of(sites, streamRows, intervals)) {
+      output.writeVarLong(table.getRowCount());
+      table.writeRows(0, table.getRowCount(), output);
+    }
+    return output.asSlice();
+  }
+
+  long getBatch() {
+    return batch;
+  }
+
+  /** Encodes the runs of the next batch, without changing this state. */
+  ByteString compactRuns(RunList runs) {
+    Map<StreamKey, Integer> newIndexes = new HashMap<>();
+    long[] order = new long[runs.getRunCount()];
+    for (int run = 0; run < order.length; run++) {
+      StreamKey key = new StreamKey(runs.getSiteId(run), runs.getStreamId(run));
+      Integer index = streamIndexes.get(key);
+      if (index == null) {
+        index = newIndexes.getOrDefault(key, streams.size() + newIndexes.size());
+        newIndexes.put(key, index);
+      }
+      order[run] = (long) index << 32 | run;
+    }
+    Arrays.sort(order);
+    ByteWriter output = new ByteWriter(2 * order.length);
+    int previousIndex = -1;
+    long nextSequence = 0;
+    for (long entry : order) {
+      int index = (int) (entry >>> 32);
+      int run = (int) entry;
+      int distance = index - previousIndex;
+      if (distance > 0) {
+        nextSequence = index < streams.size() ? streams.get(index).getNextSequence() : 0;
+      }
+      boolean continues = runs.getFirstSequence(run) == nextSequence;
+      output.writeVarLong(
+          runs.getCount(run) << 2
+              | (distance == 1 ? 0 : HAS_INDEX_DISTANCE)
+              | (continues ? 0 : HAS_FIRST_SEQUENCE));
+      if (distance != 1) {
+        output.writeVarLong(distance);
+      }
+      if (distance > 0 && index >= streams.size()) {
+        output.writeVarLong(runs.getSiteId(run));
+        output.writeVarLong(runs.getStreamId(run));
+      }
+      if (!continues) {
+        output.writeVarLong(runs.getFirstSequence(run));
+      }
+      previousIndex = index;
+      nextSequence = runs.getFirstSequence(run) + runs.getCount(run);
+    }
+    return ByteStrings.wrapSlice(output.asSlice());
+  }
+
+  /** Advances to the next batch, and replaces the rows of {@code runs} with its accepted runs. */
+  void applySummary(BatchSummary summary, Columns runs) {
+    runs.clear();
+    ByteReader input = new ByteReader(ByteStrings.toSlice(summary.getCompactedRuns()));
+    long index = -1;
+    while (input.getRemaining() > 0) {
+      long header = input.readVarLong();
+      index += (header & HAS_INDEX_DISTANCE) == 0 ? 1 : input.readVarLong();
+      if (index == streams.size()) {
+        addStream(input.readVarLong(), input.readVarLong());
+      }
+      StreamCoverage stream = getStream(index);
+      long firstSequence =
+          (header & HAS_FIRST_SEQUENCE) == 0 ? stream.getNextSequence() : input.readVarLong();
+      long count = header >>> 2;
+      stream.addRun(firstSequence, count);
+      sites.getColumn(ACCEPTED_FIELD)[stream.siteRow] += count;
+      sites.setLong(LAST_CUT_TIME_FIELD, stream.siteRow, summary.getCutTimeMillis());
+      appendValues(runs, stream.siteId, stream.streamId, firstSequence, count);
+    }
+    Columns counts = EncodedRowsCodec.decodeRows(summary.getSiteCounts(), AuditSchemas.SITE_COUNTS);
+    for (int row = 0; row < counts.getRowCount(); row++) {
+      int siteRow = findOrAddSite(counts.getLong(0, row));
+      for (int field = 1; field < AuditSchemas.SITE_COUNTS.getFieldCount(); field++) {
+        sites.getColumn(ACCEPTED_FIELD + field)[siteRow] += counts.getLong(field, row);
+      }
+    }
+    batch++;
+  }
+
+  boolean containsRecord(long siteId, long streamId, long sequence) {
+    Integer index = streamIndexes.get(new StreamKey(siteId, streamId));
+    return index != null && streams.get(index).containsSequence(sequence);
+  }
+
+  /** Returns rows of {@link AuditSchemas#SITE_COUNTERS}, which the next batch changes. */
+  Columns getSiteCounters() {
+    return sites;
+  }
+
+  /** Returns the missing sequences between the accepted runs of each stream. */
+  Columns listGaps() {
+    Columns gaps = new Columns(AuditSchemas.RUNS, 0);
+    for (StreamCoverage stream : streams) {
+      List<IntervalSet.Interval> intervals = stream.listIntervals();
+      for (int index = 1; index < intervals.size(); index++) {
+        long start = intervals.get(index - 1).end();
+        appendValues(
+            gaps, stream.siteId, stream.streamId, start + 1, intervals.get(index).start() - start);
+      }
+    }
+    return gaps;
+  }
+
+  private StreamCoverage getStream(long index) {
+    if (index < 0 || index >= streams.size()) {
+      throw new MalformedDataException(
+          "stream index=%d must be below %d".formatted(index, streams.size()));
+    }
+    return streams.get((int) index);
+  }
+
+  private void addStream(long siteId, long streamId) {
+    streamIndexes.put(new StreamKey(siteId, streamId), streams.size());
+    streams.add(new StreamCoverage(siteId, streamId, findOrAddSite(siteId)));
+  }
+
+  private int findOrAddSite(long siteId) {
+    return siteRows.computeIfAbsent(
+        siteId,
+        key -> {
+          appendValues(sites, siteId, 0, 0, 0, 0, 0, 0);
+          return sites.getRowCount() - 1;
+        });
+  }
+}

@@ -1,0 +1,287 @@
+package io.tallystream.ledger.audit;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.ledger.store.DataLog;
+import io.tallystream.ledger.store.IndexLog;
+import io.tallystream.ledger.store.Resources;
+import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.AuditIndexUpdate;
+import io.tallystream.protocol.proto.AuditItem;
+import io.tallystream.protocol.proto.AuditPage;
+import io.tallystream.protocol.proto.AuditPosition;
+import io.tallystream.protocol.proto.StoredAuditItem;
+import io.tallystream.runtime.log.CorruptDataException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One copy of a shard's audit trail: the items of a gap-free prefix of the batches. The shard and
+ * each coordinator hold one, and whichever is behind copies pages from another. Thread-safe.
+ *
+ * <p>If it finds damage, it throws, and is empty when opened again.
+ */
+public final class AuditStore implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditStore.class);
+
+  /** How much of the newest data is read at the start. Older data is checked when it is used. */
+  private static final long VERIFIED_BYTES = 256 << 20;
+
+  private final StoreContext context;
+  private final long retentionBytes;
+  private final Resources resources;
+  private final IndexLog indexLog;
+  private final DataLog expirableLog;
+  private final DataLog permanentLog;
+  private final List<StoredAuditItem> pendingItems = new ArrayList<>();
+  private AuditIndex index = new AuditIndex();
+  private AuditPosition position;
+  private boolean erased;
+
+  private AuditStore(StoreContext context, int shardIndex, long retentionBytes, Resources resources)
+      throws IOException {
+    this.context = context;
+    this.retentionBytes = retentionBytes;
+    this.resources = resources;
+    String prefix = "audit-" + shardIndex;
+    indexLog = resources.addResource(new IndexLog(context, prefix + "-index"));
+    expirableLog = resources.addResource(new DataLog(context, prefix + "-batches", 0));
+    permanentLog = resources.addResource(new DataLog(context, prefix + "-final-rows", 0));
+    try {
+      for (ByteSlice record : indexLog.takeRecoveredRecords()) {
+        index.applyUpdate(ByteStrings.parseMessage(AuditIndexUpdate.parser(), record));
+      }
+      verifyItems();
+    } catch (CorruptDataException damage) {
+      reportDamage(damage);
+      index = new AuditIndex();
+    }
+    indexLog.writeImage(index.toImage());
+    deleteUnreferencedFiles();
+    position = createPosition(index.getLastBatch(), 0);
+  }
+
+  public static AuditStore openStore(StoreContext context, int shardIndex, long retentionBytes)
+      throws IOException {
+    return Resources.openWith(
+        resources -> new AuditStore(context, shardIndex, retentionBytes, resources));
+  }
+
+  /** Returns the position at which the next page must start; its batch is durable. */
+  public synchronized AuditPosition getPosition() {
+    return position;
+  }
+
+  /** Returns about {@code pageBytes} of the items after {@code requested}. */
+  public synchronized AuditPage readPage(AuditPosition requested, long pageBytes)
+      throws IOException {
+    // Another store may have cut the unfinished batch into different items.
+    AuditPosition start =
+        requested.getStoreId() == context.randomSeed()
+            ? requested
+            : createPosition(requested.getBatch(), 0);
+    AuditPage.Builder page =
+        AuditPage.newBuilder().setStart(start).setFirstBatch(index.getFirstBatch());
+    long byteCount = 0;
+    for (Map.Entry<Long, List<StoredAuditItem>> entry :
+        index.itemsByBatch.tailMap(start.getBatch(), false).entrySet()) {
+      List<StoredAuditItem> items = entry.getValue();
+      int firstIndex = entry.getKey() == start.getBatch() + 1 ? start.getItemCount() : 0;
+      for (int itemIndex = firstIndex; itemIndex < items.size(); itemIndex++) {
+        if (byteCount >= pageBytes) {
+          return page.setEnd(createPosition(entry.getKey() - 1, itemIndex)).build();
+        }
+        StoredAuditItem item = items.get(itemIndex);
+        page.addItems(
+            AuditItem.newBuilder()
+                .setBatch(item.getBatch())
+                .setKindValue(item.getKind())
+                .setPayload(ByteStrings.wrapSlice(readItem(item))));
+        byteCount += item.getPayload().getLength();
+      }
+    }
+    return page.setEnd(createPosition(Math.max(start.getBatch(), index.getLastBatch()), 0)).build();
+  }
+
+  /** Appends {@code page} if it starts at this store's position, and returns the new position. */
+  public synchronized AuditPosition appendPage(AuditPage page) throws IOException {
+    AuditPosition start = page.getStart();
+    if (start.getBatch() != position.getBatch()
+        || (start.getItemCount() > 0 && !start.equals(position))) {
+      return position;
+    }
+    if (start.getItemCount() == 0) {
+      pendingItems.clear();
+    }
+    for (AuditItem item : page.getItemsList()) {
+      appendItem(item.getBatch(), item.getKindValue(), item.getPayload());
+    }
+    if (page.getEnd().getBatch() > start.getBatch()) {
+      boolean skipsExpiredBatches = page.getFirstBatch() > start.getBatch() + 1;
+      commitItems(page.getEnd().getBatch(), skipsExpiredBatches ? page.getFirstBatch() : 0);
+    }
+    position = page.getEnd();
+    return position;
+  }
+
+  /** Returns the batches up to {@code lastBatch} that have final rows, newest first. */
+  public synchronized List<Long> listFinalRowBatches(long lastBatch) {
+    return index.itemsByBatch.headMap(lastBatch, true).descendingMap().entrySet().stream()
+        .filter(entry -> AuditIndex.isPermanent(entry.getValue().get(0)))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Receives the payload of one item. */
+  public interface PayloadVisitor {
+    void visitPayload(ByteSlice payload) throws IOException;
+  }
+
+  public synchronized void readItems(long batch, AuditItem.Kind kind, PayloadVisitor visitor)
+      throws IOException {
+    for (StoredAuditItem item : index.itemsByBatch.getOrDefault(batch, List.of())) {
+      if (item.getKind() == kind.getNumber()) {
+        visitor.visitPayload(readItem(item));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+
+  synchronized long getFirstBatch() {
+    return index.getFirstBatch();
+  }
+
+  /** Returns the retained batches that have a checkpoint; batch 0 has an implicit, empty one. */
+  synchronized List<Long> listCheckpointBatches() {
+    List<Long> batches = new ArrayList<>(index.checkpointBatches);
+    if (index.getFirstBatch() == 0) {
+      batches.add(0, 0L);
+    }
+    return batches;
+  }
+
+  /** Returns the latest checkpoint at or before {@code batch}, or 0. */
+  synchronized long findCheckpointBatch(long batch) {
+    return Objects.requireNonNullElse(index.checkpointBatches.floor(batch), 0L);
+  }
+
+  /** Drops the items of a batch that pages left unfinished, before the caller appends its own. */
+  synchronized void discardPendingItems() {
+    pendingItems.clear();
+    position = createPosition(index.getLastBatch(), 0);
+  }
+
+  synchronized void appendItem(long batch, int kind, ByteString payload) throws IOException {
+    StoredAuditItem.Builder item = StoredAuditItem.newBuilder().setBatch(batch).setKind(kind);
+    pendingItems.add(
+        item.setPayload(selectLog(item.build()).appendBytes(ByteStrings.toSlice(payload))).build());
+  }
+
+  /** Makes the appended items up to {@code lastBatch} durable, and applies the retention limit. */
+  synchronized void commitItems(long lastBatch, long minFirstBatch) throws IOException {
+    if (erased) {
+      throw new IOException("the audit store was erased after damage");
+    }
+    long previousFirstBatch = index.getFirstBatch();
+    AuditIndexUpdate update =
+        AuditIndexUpdate.newBuilder()
+            .setFirstBatch(Math.max(minFirstBatch, index.findRetainedBatch(retentionBytes)))
+            .setLastBatch(lastBatch)
+            .addAllAddedItems(
+                pendingItems.stream().filter(item -> item.getBatch() <= lastBatch).toList())
+            .build();
+    pendingItems.removeIf(item -> item.getBatch() <= lastBatch);
+    expirableLog.sync();
+    permanentLog.sync();
+    indexLog.writeChange(update);
+    index.applyUpdate(update);
+    indexLog.compactIfDue(index::toImage);
+    position = createPosition(lastBatch, 0);
+    if (index.getFirstBatch() > previousFirstBatch) {
+      deleteUnreferencedFiles();
+    }
+  }
+
+  /**
+   * Erases the index, so that the store is empty when it is next opened, and returns {@code cause}.
+   */
+  synchronized CorruptDataException eraseIndex(CorruptDataException cause) throws IOException {
+    reportDamage(cause);
+    erased = true;
+    indexLog.writeImage(AuditIndexUpdate.getDefaultInstance());
+    return cause;
+  }
+
+  private ByteSlice readItem(StoredAuditItem item) throws IOException {
+    try {
+      return selectLog(item).readBytes(item.getPayload());
+    } catch (CorruptDataException damage) {
+      throw eraseIndex(damage);
+    }
+  }
+
+  /** Reads the newest items, and the last item of every file. */
+  private void verifyItems() throws IOException {
+    long byteCount = 0;
+    Set<Long> verifiedFiles = new HashSet<>();
+    for (List<StoredAuditItem> items : index.itemsByBatch.descendingMap().values()) {
+      for (StoredAuditItem item : items) {
+        long fileKey = item.getPayload().getFileId() * (AuditIndex.isPermanent(item) ? -1 : 1);
+        if (verifiedFiles.add(fileKey) || byteCount < VERIFIED_BYTES) {
+          byteCount += selectLog(item).readBytes(item.getPayload()).length();
+        }
+      }
+    }
+  }
+
+  private void deleteUnreferencedFiles() throws IOException {
+    for (DataLog log : List.of(expirableLog, permanentLog)) {
+      long firstBatch = log.equals(permanentLog) ? 0 : index.getFirstBatch();
+      log.deleteFilesBefore(
+          Stream.concat(
+                  index.itemsByBatch.tailMap(firstBatch).values().stream().flatMap(List::stream),
+                  pendingItems.stream())
+              .filter(item -> selectLog(item).equals(log))
+              .mapToLong(item -> item.getPayload().getFileId())
+              .findFirst()
+              .orElse(Long.MAX_VALUE));
+    }
+  }
+
+  private DataLog selectLog(StoredAuditItem item) {
+    return AuditIndex.isPermanent(item) ? permanentLog : expirableLog;
+  }
+
+  private AuditPosition createPosition(long batch, int itemCount) {
+    return AuditPosition.newBuilder()
+        .setBatch(batch)
+        .setItemCount(itemCount)
+        .setStoreId(context.randomSeed())
+        .build();
+  }
+
+  private void reportDamage(CorruptDataException damage) {
+    LOGGER.error(
+        "This copy of the audit trail is damaged and will be restored: {}", damage.getMessage());
+    context
+        .metrics()
+        .getMetric(
+            "ledger_audit_damage_total",
+            "Times that a damaged copy of the audit trail was dropped.")
+        .increment();
+  }
+}

@@ -1,0 +1,166 @@
+package io.tallystream.ledger.audit;
+
+import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.sink.CommitSummary;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.PublishedBatch;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.contract.ControlTotalsCheck;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.AuditItem;
+import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.CommitDetails;
+import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.PartitionRowsPage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Copies what the audit trail keeps of one published batch from the sink to the audit store. */
+final class BatchRecorder {
+  private static final int PARTITIONS_PER_READ = 32;
+  private static final String CONFLICT_REASON = "sequence_conflict";
+
+  /** In the order of {@link AuditSchemas#SITE_COUNTS}. */
+  private enum Counter {
+    EXCLUDED(0),
+    FILTERED(1),
+    REJECTED(2),
+    CONFLICTS(3);
+
+    private final int index;
+
+    Counter(int index) {
+      this.index = index;
+    }
+  }
+
+  private final SinkSpec spec;
+  private final Sink sink;
+  private final AuditStore store;
+  private final long batch;
+  private final long pageBytes;
+  private final Map<Long, long[]> countsBySite = new TreeMap<>();
+
+  BatchRecorder(SinkSpec spec, Sink sink, AuditStore store, long batch, long pageBytes) {
+    this.spec = spec;
+    this.sink = sink;
+    this.store = store;
+    this.batch = batch;
+    this.pageBytes = pageBytes;
+  }
+
+  /**
+   * Appends the batch's final rows and rejects to the store, and returns its summary; or returns
+   * empty if the sink no longer has the batch.
+   */
+  Optional<BatchSummary> recordBatch(AuditState previous) throws IOException {
+    PublishedBatch published = sink.readBatch(batch).orElse(null);
+    if (published == null) {
+      return Optional.empty();
+    }
+    Columns partitions = new Columns(AuditSchemas.PARTITIONS, published.commits().size());
+    List<ControlTotals> totals = new ArrayList<>();
+    List<Integer> finalRowPartitions = new ArrayList<>();
+    List<Integer> rejectPartitions = new ArrayList<>();
+    for (CommitSummary commit : published.commits()) {
+      int partition = commit.head().partition();
+      CommitDetails details = ByteStrings.parseMessage(CommitDetails.parser(), commit.details());
+      appendValues(
+          partitions, partition, details.getEpoch(), details.getAttempt(), details.getRowCount());
+      totals.add(details.getTotals());
+      if (details.getFinalRowCount() > 0) {
+        finalRowPartitions.add(partition);
+      }
+      if (details.getRejectCount() > 0) {
+        rejectPartitions.add(partition);
+      }
+      for (int index = 0; index < details.getFilteredSiteIdsCount(); index++) {
+        addCount(
+            details.getFilteredSiteIds(index), Counter.FILTERED, details.getFilteredCounts(index));
+      }
+    }
+    if (!copyRows(finalRowPartitions, Sink.Output.FINAL_ROWS, AuditItem.Kind.FINAL_ROWS)
+        || !copyRows(rejectPartitions, Sink.Output.REJECTS, AuditItem.Kind.REJECTS)) {
+      return Optional.empty();
+    }
+    Manifest manifest = ByteStrings.parseMessage(Manifest.parser(), published.manifest());
+    RunList excluded = RunList.decodeRuns(manifest.getExcludedRuns());
+    for (int run = 0; run < excluded.getRunCount(); run++) {
+      addCount(excluded.getSiteId(run), Counter.EXCLUDED, excluded.getCount(run));
+    }
+    Columns siteCounts = new Columns(AuditSchemas.SITE_COUNTS, countsBySite.size());
+    countsBySite.forEach(
+        (siteId, counts) ->
+            appendValues(siteCounts, siteId, counts[0], counts[1], counts[2], counts[3]));
+    return Optional.of(
+        BatchSummary.newBuilder()
+            .setCutTimeMillis(manifest.getHeader().getCutTimeMillis())
+            .setRecordCount(manifest.getRecordCount())
+            .setExcludedCount(manifest.getDuplicateCount())
+            .setCompactedRuns(previous.compactRuns(RunList.decodeRuns(manifest.getAcceptedRuns())))
+            .setTotals(ControlTotalsCheck.sumTotals(totals))
+            .setPartitions(RowCodec.encodeRows(partitions))
+            .setSiteCounts(RowCodec.encodeRows(siteCounts))
+            .build());
+  }
+
+  private boolean copyRows(List<Integer> partitions, Sink.Output output, AuditItem.Kind kind)
+      throws IOException {
+    PartitionRowsPage.Builder page = PartitionRowsPage.newBuilder();
+    long byteCount = 0;
+    for (int start = 0; start < partitions.size(); start += PARTITIONS_PER_READ) {
+      List<Integer> group =
+          partitions.subList(start, Math.min(partitions.size(), start + PARTITIONS_PER_READ));
+      List<PackedRows> outputs = sink.readOutput(batch, group, output).orElse(null);
+      if (outputs == null) {
+        return false;
+      }
+      for (int index = 0; index < group.size(); index++) {
+        PackedRows rows = outputs.get(index);
+        if (output == Sink.Output.REJECTS) {
+          countRejects(rows);
+        }
+        if (byteCount > 0 && byteCount + rows.bytes().length() > pageBytes) {
+          store.appendItem(batch, kind.getNumber(), page.build().toByteString());
+          page.clear();
+          byteCount = 0;
+        }
+        page.addEntries(
+            PartitionRows.newBuilder()
+                .setPartition(group.get(index))
+                .setRows(EncodedRowsCodec.toEncoded(rows)));
+        byteCount += rows.bytes().length();
+      }
+    }
+    if (byteCount > 0) {
+      store.appendItem(batch, kind.getNumber(), page.build().toByteString());
+    }
+    return true;
+  }
+
+  private void countRejects(PackedRows packed) {
+    Columns rejects = new Columns(spec.schemas().getRejectSchema(), 0);
+    packed.decodeInto(rejects);
+    int reasonField = rejects.getSchema().getFieldCount() - 1;
+    for (int row = 0; row < rejects.getRowCount(); row++) {
+      boolean conflict = rejects.getString(reasonField, row).equals(CONFLICT_REASON);
+      addCount(rejects.getLong(0, row), conflict ? Counter.CONFLICTS : Counter.REJECTED, 1);
+    }
+  }
+
+  private void addCount(long siteId, Counter counter, long count) {
+    countsBySite.computeIfAbsent(siteId, key -> new long[4])[counter.index] += count;
+  }
+}

@@ -1,0 +1,357 @@
+package io.tallystream.ledger.contract;
+
+import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_CHECKSUM_CONFLICT;
+import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_COMMITTED;
+import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_DUPLICATE;
+import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_RETRY;
+import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_STALE_EPOCH;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.sink.Commit;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.api.sink.SinkState;
+import io.tallystream.api.sink.WriteToken;
+import io.tallystream.ledger.audit.AuditStore;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.CommitRequest;
+import io.tallystream.protocol.proto.CommitResponse;
+import io.tallystream.protocol.proto.CommitResult;
+import io.tallystream.protocol.proto.CommitStatus;
+import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.Discard;
+import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.PartitionCommit;
+import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.Publish;
+import io.tallystream.protocol.proto.SeedRequest;
+import io.tallystream.protocol.proto.ShardStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides every write of one shard, and passes the accepted ones to the sink. All calls block and
+ * come from one thread. Results may be revealed only after {@link #flushCommits}; after an
+ * exception, the instance is discarded.
+ */
+public final class ContractEnforcer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ContractEnforcer.class);
+
+  /** Bounds the unpublished commits of one partition. */
+  private static final int MAX_UNPUBLISHED_BATCHES = 1024;
+
+  private final SinkSpec spec;
+  private final Sink sink;
+  private final AuditStore audit;
+  private final ContractMetrics metrics;
+  private final long startNonce;
+  private final RowValidator validator;
+  private final SeedAssembler seeds = new SeedAssembler();
+  private final List<Commit> bufferedCommits = new ArrayList<>();
+  private List<PartitionChain> chains = List.of();
+  private WriteToken token = new WriteToken(0, 0);
+  private long publishedBatch;
+  private long publishedPlanHash;
+  private boolean reseeding;
+  private String conflict = "";
+
+  /** The leader that fenced this start of the shard; empty until one has. */
+  private String leader = "";
+
+  /** No reader has seen a later batch, so reads resume once it is published. */
+  private long requiredBatch;
+
+  public ContractEnforcer(
+      SinkSpec spec, Sink sink, AuditStore audit, ContractMetrics metrics, long startNonce)
+      throws IOException {
+    this.spec = spec;
+    this.sink = sink;
+    this.audit = audit;
+    this.metrics = metrics;
+    this.startNonce = startNonce;
+    validator = new RowValidator(spec.schemas());
+    loadState();
+  }
+
+  public void handleFence(String sender, Fence fence) throws IOException {
+    if (countIfStale(fence.getEpoch()) || fence.getStartNonce() != startNonce) {
+      return;
+    }
+    if (fence.getEpoch() > token.epoch()) {
+      flushCommits();
+      sink.raiseEpoch(fence.getEpoch());
+      token = new WriteToken(fence.getEpoch(), token.generation());
+    }
+    if (leader.isEmpty()) {
+      requiredBatch = fence.getLoggedBatch();
+    }
+    leader = sender;
+  }
+
+  public CommitResponse handleCommits(CommitRequest request) {
+    CommitResponse.Builder response = CommitResponse.newBuilder();
+    for (PartitionCommit commit : request.getCommitsList()) {
+      CommitStatus status = checkToken(request.getEpoch(), request.getGeneration());
+      response.addResults(
+          createResult(commit, status == COMMIT_STATUS_COMMITTED ? applyCommit(commit) : status));
+    }
+    return response.build();
+  }
+
+  /** Returns no result while the seed is incomplete. */
+  public CommitResponse handleSeed(SeedRequest request) throws IOException {
+    CommitStatus status = checkToken(request.getEpoch(), request.getGeneration());
+    Optional<CommitStatus> outcome =
+        status == COMMIT_STATUS_COMMITTED ? applySeed(request) : Optional.of(status);
+    CommitResponse.Builder response = CommitResponse.newBuilder();
+    outcome.ifPresent(value -> response.addResults(createResult(request, value)));
+    return response.build();
+  }
+
+  public void handlePublish(Publish publish) throws IOException {
+    BatchHeader header = publish.getManifest().getHeader();
+    long batch = header.getBatch();
+    if (checkToken(publish.getEpoch(), publish.getGeneration()) != COMMIT_STATUS_COMMITTED
+        || !canPublish(batch)) {
+      return;
+    }
+    try {
+      ControlTotalsCheck.checkManifest(publish.getManifest());
+      if (!reseeding) {
+        ControlTotalsCheck.checkTotals(
+            publish, sumNextTotals(), spec.shardIndex(), spec.shardCount());
+      }
+    } catch (MalformedDataException mismatch) {
+      reportConflict("batch=%d: %s".formatted(batch, mismatch.getMessage()));
+      return;
+    }
+    flushCommits();
+    if (reseeding) {
+      new FinalRowRestorer(sink, token)
+          .restoreRows(audit, batch, partition -> getChain(partition).getBaseBatch());
+    }
+    sink.publishBatch(
+        token, batch, header.getPlanHash(), ByteSlice.wrap(publish.getManifest().toByteArray()));
+    if (reseeding) {
+      LOGGER.info("Reseeded at batch {}", batch);
+      metrics.reseeds().increment();
+      seeds.clear();
+      reseeding = false;
+    } else {
+      metrics.rejectedRecords().add(sumNextTotals().getRejected());
+    }
+    chains.forEach(chain -> chain.publishCommits(batch));
+    publishedBatch = batch;
+    publishedPlanHash = header.getPlanHash();
+    metrics.publishedBatch().set(batch);
+  }
+
+  public void handleDiscard(Discard discard) throws IOException {
+    if (checkToken(discard.getEpoch(), discard.getGeneration()) != COMMIT_STATUS_COMMITTED) {
+      return;
+    }
+    LOGGER.warn(
+        "Discarding the commits after batch {}, reseed={}", publishedBatch, discard.getReseed());
+    flushCommits();
+    sink.discardCommits(token, discard.getReseed());
+    requiredBatch = Math.max(requiredBatch, publishedBatch);
+    conflict = "";
+    seeds.clear();
+    metrics.discards().increment();
+    loadState();
+  }
+
+  /** Makes all accepted commits durable in one write. */
+  public void flushCommits() throws IOException {
+    if (!bufferedCommits.isEmpty()) {
+      sink.commitPartitions(token, List.copyOf(bufferedCommits));
+      bufferedCommits.clear();
+    }
+  }
+
+  public ShardView getView() {
+    ShardStatus.Builder status =
+        ShardStatus.newBuilder()
+            .setStartNonce(startNonce)
+            .setFenced(!leader.isEmpty())
+            .setEpoch(token.epoch())
+            .setGeneration(token.generation())
+            .setPublishedBatch(publishedBatch)
+            .setPublishedPlanHash(publishedPlanHash)
+            .setReseeding(reseeding)
+            .setConflict(conflict);
+    chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
+    if (!reseeding && canPublish(publishedBatch + 1)) {
+      status.setNextTotals(sumNextTotals());
+    }
+    return new ShardView(
+        status.build(),
+        leader,
+        status.getFenced() && !reseeding && publishedBatch >= requiredBatch);
+  }
+
+  static CommitResult createResult(PartitionCommit commit, CommitStatus status) {
+    return CommitResult.newBuilder()
+        .setPartition(commit.getOutput().getPartition())
+        .setBatch(commit.getOutput().getBatch())
+        .setAttempt(commit.getAttempt())
+        .setStatus(status)
+        .build();
+  }
+
+  static CommitResult createResult(SeedRequest seed, CommitStatus status) {
+    return CommitResult.newBuilder()
+        .setPartition(seed.getPartition())
+        .setBatch(seed.getBatch())
+        .setAttempt(seed.getAttempt())
+        .setStatus(status)
+        .setSeed(true)
+        .build();
+  }
+
+  private void loadState() throws IOException {
+    SinkState state = sink.loadState();
+    token = state.token();
+    publishedBatch = state.publishedBatch();
+    publishedPlanHash = state.publishedPlanHash();
+    reseeding = state.reseeding();
+    chains = spec.listPartitions().stream().map(partition -> new PartitionChain()).toList();
+    state.heads().forEach(head -> getChain(head.partition()).setBase(head));
+    state
+        .unpublishedCommits()
+        .forEach(commit -> getChain(commit.head().partition()).addCommit(commit));
+    metrics.publishedBatch().set(publishedBatch);
+  }
+
+  private CommitStatus applyCommit(PartitionCommit request) {
+    PartitionOutput output = request.getOutput();
+    try {
+      PartitionChain chain = findChain(output.getPartition(), output.getBatch(), 1);
+      CommitStatus status = chain.classifyOutput(output);
+      if (status == COMMIT_STATUS_CHECKSUM_CONFLICT) {
+        throw new MalformedDataException(
+            output.getBatch() > chain.getLastBatch()
+                ? "previous_hash differs from the committed predecessor's"
+                : "output_hash differs from the first write's");
+      }
+      if (status == COMMIT_STATUS_DUPLICATE) {
+        metrics.duplicates().increment();
+        return status;
+      }
+      if (status == COMMIT_STATUS_RETRY
+          || (!reseeding && output.getBatch() > publishedBatch + MAX_UNPUBLISHED_BATCHES)) {
+        metrics.retries().increment();
+        return COMMIT_STATUS_RETRY;
+      }
+      Commit commit = validator.createCommit(token.epoch(), request);
+      chain.addCommit(commit.summary());
+      bufferedCommits.add(commit);
+      metrics.committedRows().add(commit.rows().rowCount());
+      return status;
+    } catch (MalformedDataException invalid) {
+      return reportConflict(
+          "batch=%d, partition=%d, attempt=%d: %s"
+              .formatted(
+                  output.getBatch(),
+                  output.getPartition(),
+                  request.getAttempt(),
+                  invalid.getMessage()));
+    }
+  }
+
+  private Optional<CommitStatus> applySeed(SeedRequest request) throws IOException {
+    PartitionChain chain;
+    Optional<List<PackedRows>> chunks;
+    try {
+      chain = findChain(request.getPartition(), request.getBatch(), 0);
+      if (chain.isSeeded()) {
+        return Optional.of(COMMIT_STATUS_DUPLICATE);
+      }
+      if (request.getChunkIndex() < 0 || request.getChunkIndex() >= request.getChunkCount()) {
+        throw new MalformedDataException(
+            "chunk_index=%d must be below chunk_count=%d"
+                .formatted(request.getChunkIndex(), request.getChunkCount()));
+      }
+      chunks = seeds.addChunk(request, validator.checkRows(request.getRows()));
+    } catch (MalformedDataException invalid) {
+      return Optional.of(
+          reportConflict(
+              "seed of partition=%d: %s".formatted(request.getPartition(), invalid.getMessage())));
+    }
+    if (chunks.isEmpty()) {
+      return Optional.empty();
+    }
+    PartitionHead head =
+        new PartitionHead(request.getPartition(), request.getBatch(), request.getOutputHash());
+    sink.seedPartition(token, head, chunks.get());
+    chain.setBase(head);
+    metrics.seeds().increment();
+    return Optional.of(COMMIT_STATUS_COMMITTED);
+  }
+
+  private boolean canPublish(long batch) {
+    // A reseed ends only once the audit trail, with the final rows, is back from the archive.
+    boolean inOrder =
+        reseeding ? audit.getPosition().getBatch() >= batch : batch == publishedBatch + 1;
+    return inOrder
+        && chains.stream()
+            .allMatch(
+                chain ->
+                    chain.isSeeded()
+                        && chain.getBaseBatch() <= batch
+                        && chain.getLastBatch() >= batch);
+  }
+
+  private ControlTotals sumNextTotals() {
+    return ControlTotalsCheck.sumTotals(
+        chains.stream().map(PartitionChain::getNextTotals).toList());
+  }
+
+  /** Returns COMMITTED if a request with this token may write. */
+  private CommitStatus checkToken(long epoch, long generation) {
+    if (countIfStale(epoch)) {
+      return COMMIT_STATUS_STALE_EPOCH;
+    }
+    if (leader.isEmpty()) {
+      return COMMIT_STATUS_RETRY;
+    }
+    return token.equals(new WriteToken(epoch, generation))
+        ? COMMIT_STATUS_COMMITTED
+        : COMMIT_STATUS_STALE_EPOCH;
+  }
+
+  private boolean countIfStale(long epoch) {
+    if (epoch < token.epoch()) {
+      metrics.staleEpochs().increment();
+    }
+    return epoch < token.epoch();
+  }
+
+  private CommitStatus reportConflict(String description) {
+    metrics.conflicts().increment();
+    if (conflict.isEmpty()) {
+      LOGGER.error("Rejected a write: {}", description);
+      conflict = description;
+    }
+    return COMMIT_STATUS_CHECKSUM_CONFLICT;
+  }
+
+  private PartitionChain findChain(int partition, long batch, long minBatch) {
+    if (!spec.ownsPartition(partition) || batch < minBatch || batch > Long.MAX_VALUE / 2) {
+      throw new MalformedDataException(
+          "shard %d stores no such partition or batch".formatted(spec.shardIndex()));
+    }
+    return getChain(partition);
+  }
+
+  private PartitionChain getChain(int partition) {
+    return chains.get(spec.getLocalIndex(partition));
+  }
+}

@@ -1,0 +1,70 @@
+package io.tallystream.ledger.contract;
+
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.WriteToken;
+import io.tallystream.ledger.audit.AuditStore;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.AuditItem;
+import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.PartitionRowsPage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Puts the final rows that precede each partition's seed back into a reseeding sink. Idempotent.
+ */
+final class FinalRowRestorer {
+  private static final long FLUSH_BYTES = 64 << 20;
+
+  private final Sink sink;
+  private final WriteToken token;
+  private final SortedMap<Integer, List<PackedRows>> rowsByPartition = new TreeMap<>();
+  private long byteCount;
+
+  FinalRowRestorer(Sink sink, WriteToken token) {
+    this.sink = sink;
+    this.token = token;
+  }
+
+  void restoreRows(AuditStore audit, long lastBatch, IntToLongFunction seedBatchByPartition)
+      throws IOException {
+    for (long batch : audit.listFinalRowBatches(lastBatch)) {
+      audit.readItems(
+          batch,
+          AuditItem.Kind.FINAL_ROWS,
+          page -> {
+            for (PartitionRows entry :
+                ByteStrings.parseMessage(PartitionRowsPage.parser(), page).getEntriesList()) {
+              if (batch <= seedBatchByPartition.applyAsLong(entry.getPartition())) {
+                addRows(entry);
+              }
+            }
+          });
+    }
+    flushRows();
+  }
+
+  private void addRows(PartitionRows entry) throws IOException {
+    rowsByPartition
+        .computeIfAbsent(entry.getPartition(), key -> new ArrayList<>())
+        .add(EncodedRowsCodec.toPacked(entry.getRows()));
+    byteCount += entry.getSerializedSize();
+    if (byteCount >= FLUSH_BYTES) {
+      flushRows();
+    }
+  }
+
+  private void flushRows() throws IOException {
+    if (!rowsByPartition.isEmpty()) {
+      sink.restoreFinalRows(token, rowsByPartition);
+    }
+    rowsByPartition.clear();
+    byteCount = 0;
+  }
+}

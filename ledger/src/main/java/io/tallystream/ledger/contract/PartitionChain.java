@@ -1,0 +1,75 @@
+package io.tallystream.ledger.contract;
+
+import io.tallystream.api.sink.CommitSummary;
+import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.CommitDetails;
+import io.tallystream.protocol.proto.CommitStatus;
+import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.PartitionOutput;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One partition's hash chain: a base, which is published or a seed, and the commits after it. */
+final class PartitionChain {
+  private static final long UNSEEDED = -1;
+
+  private record Link(long outputHash, ControlTotals totals) {}
+
+  private final List<Link> links = new ArrayList<>();
+  private long baseBatch = UNSEEDED;
+  private long baseHash;
+
+  boolean isSeeded() {
+    return baseBatch != UNSEEDED;
+  }
+
+  long getBaseBatch() {
+    return baseBatch;
+  }
+
+  /** Returns the last committed batch, or -1 before the seed. */
+  long getLastBatch() {
+    return baseBatch + links.size();
+  }
+
+  ControlTotals getNextTotals() {
+    return links.get(0).totals();
+  }
+
+  /** Returns COMMITTED if {@code output} extends the chain, and otherwise why it does not. */
+  CommitStatus classifyOutput(PartitionOutput output) {
+    long batch = output.getBatch();
+    if (!isSeeded() || batch > getLastBatch() + 1) {
+      return CommitStatus.COMMIT_STATUS_RETRY;
+    }
+    if (batch <= getLastBatch()) {
+      return batch < baseBatch || getHash(batch) == output.getOutputHash()
+          ? CommitStatus.COMMIT_STATUS_DUPLICATE
+          : CommitStatus.COMMIT_STATUS_CHECKSUM_CONFLICT;
+    }
+    return getHash(batch - 1) == output.getPreviousHash()
+        ? CommitStatus.COMMIT_STATUS_COMMITTED
+        : CommitStatus.COMMIT_STATUS_CHECKSUM_CONFLICT;
+  }
+
+  void setBase(PartitionHead head) {
+    baseBatch = head.batch();
+    baseHash = head.outputHash();
+  }
+
+  void addCommit(CommitSummary commit) {
+    CommitDetails details = ByteStrings.parseMessage(CommitDetails.parser(), commit.details());
+    links.add(new Link(commit.head().outputHash(), details.getTotals()));
+  }
+
+  void publishCommits(long batch) {
+    baseHash = getHash(batch);
+    links.subList(0, (int) (batch - baseBatch)).clear();
+    baseBatch = batch;
+  }
+
+  private long getHash(long batch) {
+    return batch == baseBatch ? baseHash : links.get((int) (batch - baseBatch - 1)).outputHash();
+  }
+}

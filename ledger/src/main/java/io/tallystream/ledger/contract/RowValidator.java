@@ -1,0 +1,88 @@
+package io.tallystream.ledger.contract;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.sink.Commit;
+import io.tallystream.api.sink.CommitSummary;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.protocol.proto.CommitDetails;
+import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.PartitionCommit;
+import io.tallystream.protocol.proto.PartitionOutput;
+import java.util.List;
+
+/** Turns a worker's output into a {@link Commit}, or throws {@link MalformedDataException}. */
+final class RowValidator {
+  private final JobSchemas schemas;
+  private final Columns rows;
+  private final Columns rejects;
+
+  RowValidator(JobSchemas schemas) {
+    this.schemas = schemas;
+    rows = new Columns(schemas.outputSchema(), 0);
+    rejects = new Columns(schemas.getRejectSchema(), 0);
+  }
+
+  Commit createCommit(long epoch, PartitionCommit commit) {
+    PartitionOutput output = commit.getOutput();
+    PackedRows changedRows = checkRows(output.getRows());
+    PackedRows finalRows = checkRows(output.getFinalRows());
+    PackedRows rejectRows = EncodedRowsCodec.toPacked(output.getRejects());
+    rejectRows.decodeInto(rejects);
+    checkValues(rejects);
+    if (output.getFilteredSiteIdsCount() != output.getFilteredCountsCount()) {
+      throw new MalformedDataException("filtered_site_ids and filtered_counts differ in length");
+    }
+    int rowCount =
+        RowMerger.overlayRows(schemas, changedRows, finalRows).stream()
+            .mapToInt(PackedRows::rowCount)
+            .sum();
+    CommitDetails details =
+        CommitDetails.newBuilder()
+            .setEpoch(epoch)
+            .setAttempt(commit.getAttempt())
+            .setRowCount(rowCount)
+            .setFinalRowCount(finalRows.rowCount())
+            .setRejectCount(rejectRows.rowCount())
+            .setTotals(output.getTotals())
+            .addAllFilteredSiteIds(output.getFilteredSiteIdsList())
+            .addAllFilteredCounts(output.getFilteredCountsList())
+            .build();
+    PartitionHead head =
+        new PartitionHead(output.getPartition(), output.getBatch(), output.getOutputHash());
+    return new Commit(
+        new CommitSummary(head, ByteSlice.wrap(details.toByteArray())),
+        changedRows,
+        finalRows,
+        rejectRows);
+  }
+
+  PackedRows checkRows(EncodedRows encoded) {
+    PackedRows packed = EncodedRowsCodec.toPacked(encoded);
+    packed.decodeInto(rows);
+    checkValues(rows);
+    return packed;
+  }
+
+  private static void checkValues(Columns table) {
+    List<Field> fields = table.getSchema().fields();
+    for (int fieldIndex = 0; fieldIndex < fields.size(); fieldIndex++) {
+      Field field = fields.get(fieldIndex);
+      long[] column = table.getColumn(fieldIndex);
+      // A string cell's low half is its length.
+      long mask = field.type() == FieldType.STRING ? 0xFFFF_FFFFL : -1;
+      for (int row = 0; row < table.getRowCount(); row++) {
+        if (!field.accepts(column[row] & mask)) {
+          throw new MalformedDataException("row %d has an invalid %s".formatted(row, field.name()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package io.tallystream.ledger.contract;
+
+import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.audit.ArchiveReplicator;
+import io.tallystream.ledger.store.StorageTasks;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.CommitResponse;
+import io.tallystream.protocol.proto.CommitStatus;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.PartitionCommit;
+import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.Metrics;
+import io.tallystream.runtime.NodeEnvironment;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Hands a shard's write requests in groups to the {@link ContractEnforcer}'s thread, and sends the
+ * answers once a group is durable. Runs on the main event loop.
+ */
+public final class WriteQueue {
+  private static final int MAX_CONTROL_REQUESTS = 256;
+  private static final int REQUEST_OVERHEAD_BYTES = 256;
+
+  /** A group ends at this size, so that a backlog delays a fence or a publish only briefly. */
+  private static final long MAX_GROUP_BYTES = 16 << 20;
+
+  /** The enforcer, its state when it was created, and its thread. */
+  public record Writer(ContractEnforcer enforcer, ShardView initialView, StorageTasks.Lane tasks) {}
+
+  private record Request(String sender, Envelope envelope, long byteCount) {}
+
+  private record Reply(String recipient, CommitResponse response) {}
+
+  private record GroupResult(List<Reply> replies, ShardView view) {}
+
+  private final EventLoop eventLoop;
+  private final Messenger messenger;
+  private final Writer writer;
+  private final ArchiveReplicator archive;
+  private final Runnable onPublished;
+  private final long maxQueuedBytes;
+  private final long groupIntervalMillis;
+  private final Metrics.Metric refusedRequests;
+  private final Deque<Request> dataRequests = new ArrayDeque<>();
+  private final List<Request> controlRequests = new ArrayList<>();
+  private final Map<String, Long> requestNumbersBySender = new HashMap<>();
+  private ShardView view;
+  private long queuedBytes;
+  private long statusNumber;
+  private long nextGroupMillis;
+  private boolean writing;
+  private boolean timerPending;
+
+  public WriteQueue(
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      Messenger messenger,
+      Writer writer,
+      ArchiveReplicator archive,
+      Runnable onPublished) {
+    eventLoop = environment.getEventLoop();
+    this.messenger = messenger;
+    this.writer = writer;
+    this.archive = archive;
+    this.onPublished = onPublished;
+    view = writer.initialView();
+    nextGroupMillis = eventLoop.getMonotonicMillis();
+    maxQueuedBytes = cluster.getSetting(LedgerSettings.WRITE_QUEUE_BYTES);
+    groupIntervalMillis = cluster.getSetting(LedgerSettings.GROUP_COMMIT_MILLIS);
+    refusedRequests =
+        environment
+            .getMetrics()
+            .getMetric("ledger_busy_refusals_total", "Write requests refused by a full queue.");
+  }
+
+  /** Answers a commit or seed request with RETRY, and ignores any other. */
+  public static void refuseRequest(Messenger messenger, String sender, Envelope envelope) {
+    CommitResponse.Builder response = CommitResponse.newBuilder();
+    for (PartitionCommit commit : envelope.getCommitRequest().getCommitsList()) {
+      response.addResults(ContractEnforcer.createResult(commit, CommitStatus.COMMIT_STATUS_RETRY));
+    }
+    if (envelope.hasSeedRequest()) {
+      response.addResults(
+          ContractEnforcer.createResult(
+              envelope.getSeedRequest(), CommitStatus.COMMIT_STATUS_RETRY));
+    }
+    sendResponse(messenger, new Reply(sender, response.build()));
+  }
+
+  public ShardView getView() {
+    return view;
+  }
+
+  public void submitRequest(String sender, Envelope envelope) {
+    boolean data = envelope.hasCommitRequest() || envelope.hasSeedRequest();
+    if (data ? queuedBytes >= maxQueuedBytes : controlRequests.size() >= MAX_CONTROL_REQUESTS) {
+      refusedRequests.increment();
+      refuseRequest(messenger, sender, envelope);
+    } else if (data) {
+      dataRequests.add(
+          new Request(
+              sender, envelope, (long) envelope.getSerializedSize() + REQUEST_OVERHEAD_BYTES));
+      queuedBytes += dataRequests.getLast().byteCount();
+    } else {
+      controlRequests.add(new Request(sender, envelope, 0));
+    }
+    startGroup();
+  }
+
+  /** Control requests overtake queued commits, and are not delayed by the commits' sync. */
+  private void startGroup() {
+    if (writing || (controlRequests.isEmpty() && !isDataGroupDue())) {
+      return;
+    }
+    List<Request> group = new ArrayList<>(controlRequests);
+    controlRequests.clear();
+    if (group.isEmpty()) {
+      nextGroupMillis = eventLoop.getMonotonicMillis() + groupIntervalMillis;
+      for (long groupBytes = 0; groupBytes < MAX_GROUP_BYTES && !dataRequests.isEmpty(); ) {
+        groupBytes += dataRequests.getFirst().byteCount();
+        group.add(dataRequests.removeFirst());
+      }
+    }
+    writing = true;
+    writer.tasks().submitTask(() -> writeGroup(group), result -> finishGroup(group, result));
+  }
+
+  private boolean isDataGroupDue() {
+    long delayMillis = nextGroupMillis - eventLoop.getMonotonicMillis();
+    if (!dataRequests.isEmpty() && delayMillis > 0 && !timerPending) {
+      timerPending = true;
+      eventLoop.schedule(
+          delayMillis,
+          () -> {
+            timerPending = false;
+            startGroup();
+          });
+    }
+    return !dataRequests.isEmpty() && delayMillis <= 0;
+  }
+
+  private GroupResult writeGroup(List<Request> group) throws IOException {
+    ContractEnforcer enforcer = writer.enforcer();
+    List<Reply> replies = new ArrayList<>();
+    for (Request request : group) {
+      Envelope envelope = request.envelope();
+      switch (envelope.getBodyCase()) {
+        case FENCE -> enforcer.handleFence(request.sender(), envelope.getFence());
+        case PUBLISH -> enforcer.handlePublish(envelope.getPublish());
+        case DISCARD -> enforcer.handleDiscard(envelope.getDiscard());
+        case COMMIT_REQUEST ->
+            replies.add(
+                new Reply(request.sender(), enforcer.handleCommits(envelope.getCommitRequest())));
+        case SEED_REQUEST ->
+            replies.add(
+                new Reply(request.sender(), enforcer.handleSeed(envelope.getSeedRequest())));
+        default ->
+            throw new IllegalArgumentException(
+                "unexpected request=" + envelope.getBodyCase().getNumber());
+      }
+    }
+    enforcer.flushCommits();
+    return new GroupResult(replies, enforcer.getView());
+  }
+
+  private void finishGroup(List<Request> group, GroupResult result) {
+    ShardStatus previous = view.status();
+    view = result.view();
+    Set<String> statusRecipients = new TreeSet<>();
+    for (Request request : group) {
+      queuedBytes -= request.byteCount();
+      if (request.envelope().hasFence()) {
+        requestNumbersBySender.put(
+            request.sender(), request.envelope().getFence().getRequestNumber());
+      }
+      if (request.byteCount() == 0) {
+        statusRecipients.add(request.sender());
+      }
+    }
+    ShardStatus status = view.status();
+    boolean newsForLeader =
+        (status.hasNextTotals() && !previous.hasNextTotals())
+            || !status.getConflict().equals(previous.getConflict());
+    if (newsForLeader && status.getFenced()) {
+      statusRecipients.add(view.leader());
+    }
+    statusRecipients.forEach(this::sendStatus);
+    result.replies().forEach(reply -> sendResponse(messenger, reply));
+    writing = false;
+    startGroup();
+    if (status.getPublishedBatch() != previous.getPublishedBatch()) {
+      onPublished.run();
+    }
+  }
+
+  private void sendStatus(String recipient) {
+    messenger.sendMessage(
+        recipient,
+        Envelope.newBuilder()
+            .setShardStatus(
+                view.status().toBuilder()
+                    .setStatusNumber(++statusNumber)
+                    .setRequestNumber(requestNumbersBySender.getOrDefault(recipient, 0L))
+                    .setArchivedBatch(archive.getArchivedBatch())
+                    .setFullyArchivedBatch(archive.getFullyArchivedBatch())));
+  }
+
+  private static void sendResponse(Messenger messenger, Reply reply) {
+    if (reply.response().getResultsCount() > 0) {
+      messenger.sendMessage(
+          reply.recipient(), Envelope.newBuilder().setCommitResponse(reply.response()));
+    }
+  }
+}

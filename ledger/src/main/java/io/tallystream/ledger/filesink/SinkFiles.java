@@ -1,0 +1,172 @@
+package io.tallystream.ledger.filesink;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.store.DataLog;
+import io.tallystream.ledger.store.IndexLog;
+import io.tallystream.ledger.store.Resources;
+import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.HistoryEntry;
+import io.tallystream.protocol.proto.RecordReference;
+import io.tallystream.protocol.proto.SinkChange;
+import io.tallystream.protocol.proto.SinkImage;
+import io.tallystream.protocol.proto.StoredCommit;
+import io.tallystream.protocol.proto.StoredDelta;
+import io.tallystream.protocol.proto.StoredSnapshot;
+import io.tallystream.runtime.log.CorruptDataException;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The three logs of a file sink and the index over them.
+ *
+ * <p>The instance's monitor is the write lock, which is held across disk calls. The index's monitor
+ * is held only briefly, so reads never wait for a sync. The index changes under both.
+ */
+final class SinkFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SinkFiles.class);
+  private static final int RECYCLED_FILE_COUNT = 4;
+
+  final DataLog commitLog;
+  final DataLog snapshotLog;
+  final SinkIndex index;
+  private final SinkSpec spec;
+  private final StoreContext context;
+  private final IndexLog indexLog;
+  private boolean failed;
+
+  /** Recovers the files, or starts empty if any record that the totals need is damaged. */
+  SinkFiles(SinkSpec spec, StoreContext context, Resources resources) throws IOException {
+    this.spec = spec;
+    this.context = context;
+    indexLog = resources.addResource(new IndexLog(context, "sink-index"));
+    commitLog = resources.addResource(new DataLog(context, "sink-commits", RECYCLED_FILE_COUNT));
+    snapshotLog =
+        resources.addResource(new DataLog(context, "sink-snapshots", RECYCLED_FILE_COUNT));
+    index = recoverIndex();
+    indexLog.writeImage(index.toImage());
+  }
+
+  /**
+   * Makes {@code change} durable and then visible. The records that it refers to must be synced.
+   */
+  synchronized void writeChange(SinkChange.Builder builder) throws IOException {
+    if (failed) {
+      throw new IOException("the ledger's index is read-only after a failure");
+    }
+    SinkChange change = builder.build();
+    failed = true;
+    indexLog.writeChange(change);
+    synchronized (index) {
+      index.applyChange(change);
+    }
+    indexLog.compactIfDue(index::toImage);
+    failed = false;
+  }
+
+  /**
+   * Erases the index, so that the sink is empty when it is next opened, and returns {@code cause}.
+   */
+  synchronized CorruptDataException eraseIndex(CorruptDataException cause) throws IOException {
+    reportDamage(cause);
+    failed = true;
+    indexLog.writeImage(SinkIndex.createEmptyImage(spec));
+    return cause;
+  }
+
+  /** Writes {@code chunks} to the snapshot log and syncs it. */
+  StoredSnapshot writeSnapshot(int partition, long batch, List<PackedRows> chunks)
+      throws IOException {
+    StoredSnapshot.Builder snapshot =
+        StoredSnapshot.newBuilder().setPartition(partition).setBatch(batch);
+    for (PackedRows chunk : chunks) {
+      snapshot.addChunks(snapshotLog.appendRows(chunk));
+    }
+    snapshotLog.sync();
+    return snapshot.build();
+  }
+
+  /** Returns the latest row of every key of {@code version} that passes {@code filter}. */
+  List<PackedRows> mergeVersion(PartitionIndex.Version version, KeyFilter filter)
+      throws IOException {
+    List<RecordReference> chunks = version.snapshot().getChunksList();
+    int keyFieldCount = spec.schemas().keyFieldCount();
+    boolean singleKey = filter.fieldIndexes().size() == keyFieldCount;
+    int expectedRowCount =
+        filter.fieldIndexes().isEmpty()
+            ? chunks.stream().mapToInt(RecordReference::getRowCount).sum()
+            : 0;
+    RowMerger merger = new RowMerger(spec.schemas(), expectedRowCount);
+    Columns decoded = new Columns(spec.schemas().outputSchema(), 0);
+    int deltaCount = version.deltas().size();
+    for (int age = 0; age < deltaCount + chunks.size(); age++) {
+      PackedRows rows =
+          age < deltaCount
+              ? commitLog.readRows(version.deltas().get(deltaCount - 1 - age))
+              : snapshotLog.readRows(chunks.get(age - deltaCount));
+      rows.decodeInto(decoded);
+      merger.addOlderRows(decoded, filter);
+      if (singleKey && merger.getRowCount() > 0) {
+        break;
+      }
+    }
+    return merger.encodeChunks();
+  }
+
+  private SinkIndex recoverIndex() throws IOException {
+    try {
+      List<ByteSlice> records = indexLog.takeRecoveredRecords();
+      if (!records.isEmpty()) {
+        SinkIndex recovered =
+            new SinkIndex(spec, ByteStrings.parseMessage(SinkImage.parser(), records.get(0)));
+        for (ByteSlice record : records.subList(1, records.size())) {
+          recovered.applyChange(ByteStrings.parseMessage(SinkChange.parser(), record));
+        }
+        verifyRecords(recovered);
+        return recovered;
+      }
+    } catch (CorruptDataException damage) {
+      reportDamage(damage);
+    }
+    return new SinkIndex(spec, SinkIndex.createEmptyImage(spec));
+  }
+
+  /**
+   * Reads every record that the totals or the next batches need. Older history is checked on use.
+   */
+  private void verifyRecords(SinkIndex recovered) throws IOException {
+    for (PartitionIndex partition : recovered.listPartitions()) {
+      for (RecordReference chunk : partition.listSnapshotChunks()) {
+        snapshotLog.readBytes(chunk);
+      }
+      for (StoredDelta delta : partition.deltas) {
+        commitLog.readBytes(delta.getRows());
+      }
+      for (StoredCommit commit : partition.unpublished) {
+        commitLog.readBytes(commit.getRows());
+        commitLog.readBytes(commit.getFinalRows());
+        commitLog.readBytes(commit.getRejects());
+      }
+    }
+    // The id of a lost last file would be reused, so that old references could name new records.
+    if (!recovered.history.isEmpty()) {
+      HistoryEntry latest = recovered.history.lastEntry().getValue();
+      commitLog.readBytes(latest.getCommits());
+    }
+  }
+
+  private void reportDamage(CorruptDataException damage) {
+    LOGGER.error("The ledger's files are damaged and will be rebuilt: {}", damage.getMessage());
+    context
+        .metrics()
+        .getMetric("ledger_sink_damage_total", "Times that damaged ledger files were dropped.")
+        .increment();
+  }
+}

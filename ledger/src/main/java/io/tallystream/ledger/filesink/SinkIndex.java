@@ -1,0 +1,168 @@
+package io.tallystream.ledger.filesink;
+
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.api.sink.WriteToken;
+import io.tallystream.protocol.proto.HistoryEntry;
+import io.tallystream.protocol.proto.SinkChange;
+import io.tallystream.protocol.proto.SinkImage;
+import io.tallystream.protocol.proto.StoredPartition;
+import io.tallystream.protocol.proto.StoredSnapshot;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The file sink's metadata, as a state machine without I/O. Writes and recovery both go through
+ * {@link #applyChange}. Callers synchronize on the instance.
+ */
+final class SinkIndex {
+  final NavigableMap<Long, HistoryEntry> history = new TreeMap<>();
+  private final SinkSpec spec;
+  private final PartitionIndex[] partitions;
+  private WriteToken token;
+  private long publishedBatch;
+  private long planHash;
+  private boolean reseeding;
+  private long historyBytes;
+
+  SinkIndex(SinkSpec spec, SinkImage image) {
+    if (!image.getIdentity().equals(spec.getIdentity())) {
+      throw new IllegalStateException(
+          "the ledger's files belong to [%s], but the configuration is [%s]"
+              .formatted(image.getIdentity(), spec.getIdentity()));
+    }
+    this.spec = spec;
+    token = new WriteToken(image.getEpoch(), image.getGeneration());
+    publishedBatch = image.getPublishedBatch();
+    planHash = image.getPlanHash();
+    reseeding = image.getReseeding();
+    partitions =
+        image.getPartitionsList().stream().map(PartitionIndex::new).toArray(PartitionIndex[]::new);
+    long batch = publishedBatch - image.getHistoryCount();
+    for (HistoryEntry entry : image.getHistoryList()) {
+      addHistory(++batch, entry);
+    }
+  }
+
+  static SinkImage createEmptyImage(SinkSpec spec) {
+    SinkImage.Builder image = SinkImage.newBuilder().setIdentity(spec.getIdentity());
+    for (int partition : spec.listPartitions()) {
+      image.addPartitions(
+          StoredPartition.newBuilder()
+              .setSnapshot(StoredSnapshot.newBuilder().setPartition(partition)));
+    }
+    return image.build();
+  }
+
+  SinkImage toImage() {
+    return SinkImage.newBuilder()
+        .setIdentity(spec.getIdentity())
+        .setEpoch(token.epoch())
+        .setGeneration(token.generation())
+        .setPublishedBatch(publishedBatch)
+        .setPlanHash(planHash)
+        .setReseeding(reseeding)
+        .addAllPartitions(listPartitions().stream().map(PartitionIndex::toStored).toList())
+        .addAllHistory(history.values())
+        .build();
+  }
+
+  void applyChange(SinkChange change) {
+    switch (change.getChangeCase()) {
+      case RAISED_EPOCH -> token = new WriteToken(change.getRaisedEpoch(), token.generation());
+      case COMMITTED ->
+          change
+              .getCommitted()
+              .getCommitsList()
+              .forEach(commit -> getPartition(commit.getPartition()).unpublished.add(commit));
+      case PUBLISHED -> applyPublish(change.getPublished());
+      case DISCARDED -> applyDiscard(change.getDiscarded());
+      case SEEDED ->
+          partitions[spec.getLocalIndex(change.getSeeded().getSnapshot().getPartition())] =
+              new PartitionIndex(change.getSeeded());
+      case RESTORED -> {
+        PartitionIndex partition = getPartition(change.getRestored().getPartition());
+        partition.replaceSnapshot(
+            partition.getSnapshot().toBuilder()
+                .addAllChunks(change.getRestored().getChunksList())
+                .build());
+      }
+      case COMPACTED ->
+          getPartition(change.getCompacted().getPartition()).replaceSnapshot(change.getCompacted());
+      case FIRST_HISTORY_BATCH -> deleteHistoryBefore(change.getFirstHistoryBatch());
+      case CHANGE_NOT_SET ->
+          throw new IllegalStateException("the ledger's index has an unknown change");
+    }
+  }
+
+  WriteToken getToken() {
+    return token;
+  }
+
+  long getPublishedBatch() {
+    return publishedBatch;
+  }
+
+  long getPlanHash() {
+    return planHash;
+  }
+
+  boolean isReseeding() {
+    return reseeding;
+  }
+
+  long getHistoryBytes() {
+    return historyBytes;
+  }
+
+  long getFirstHistoryBatch() {
+    return publishedBatch + 1 - history.size();
+  }
+
+  PartitionIndex getPartition(int partition) {
+    return partitions[spec.getLocalIndex(partition)];
+  }
+
+  List<PartitionIndex> listPartitions() {
+    return List.of(partitions);
+  }
+
+  private void applyPublish(SinkChange.Published published) {
+    publishedBatch = published.getBatch();
+    planHash = published.getPlanHash();
+    for (PartitionIndex partition : partitions) {
+      partition.publishCommits(publishedBatch);
+    }
+    if (!reseeding) {
+      addHistory(publishedBatch, published.getEntry());
+    }
+    reseeding = false;
+  }
+
+  private void applyDiscard(boolean reseed) {
+    token = new WriteToken(token.epoch(), token.generation() + 1);
+    reseeding |= reseed;
+    if (reseeding) {
+      publishedBatch = 0;
+      planHash = 0;
+      deleteHistoryBefore(Long.MAX_VALUE);
+    }
+    for (int index = 0; index < partitions.length; index++) {
+      if (reseeding) {
+        partitions[index] = new PartitionIndex(StoredPartition.getDefaultInstance());
+      }
+      partitions[index].unpublished.clear();
+    }
+  }
+
+  private void addHistory(long batch, HistoryEntry entry) {
+    history.put(batch, entry);
+    historyBytes += entry.getByteCount();
+  }
+
+  private void deleteHistoryBefore(long batch) {
+    while (!history.isEmpty() && history.firstKey() < batch) {
+      historyBytes -= history.pollFirstEntry().getValue().getByteCount();
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.tallystream.ledger.http;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.formats.FieldValues;
+import io.tallystream.ledger.read.LedgerReader;
+import io.tallystream.ledger.read.ReadFailure;
+import io.tallystream.ledger.read.RowQuery;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpResponder;
+import io.tallystream.runtime.http.HttpResponse;
+import io.tallystream.runtime.http.HttpRoutes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The routes of a ledger shard. Parameters are parsed on the HTTP thread, and reads run on the main
+ * loop.
+ */
+public final class LedgerHttpApi {
+  /** Names the batch as of which a response's rows were read. */
+  public static final String BATCH_HEADER = "Tally-Batch";
+
+  private static final long DEFAULT_POLL_TIMEOUT_MILLIS = 10_000;
+  private static final long MAX_POLL_TIMEOUT_MILLIS = 60_000;
+
+  /** Parses the parameters, and returns the read to start on the main event loop. */
+  private interface Route {
+    Runnable prepareRead(QueryParameters parameters, HttpResponder responder);
+  }
+
+  private final NodeEnvironment environment;
+  private final LedgerReader reader;
+  private final HttpRoutes routes;
+
+  private LedgerHttpApi(HttpRoutes routes, NodeEnvironment environment, LedgerReader reader) {
+    this.routes = routes;
+    this.environment = environment;
+    this.reader = reader;
+  }
+
+  public static void addRoutes(
+      HttpRoutes routes, NodeEnvironment environment, LedgerReader reader) {
+    LedgerHttpApi api = new LedgerHttpApi(routes, environment, reader);
+    api.addRoute("/v1/status", api::prepareStatus);
+    api.addRoute("/v1/totals", api::prepareTotals);
+    api.addRoute("/v1/batches/{batch}", api::prepareBatch);
+    api.addRoute(
+        "/v1/batches/{batch}/rows",
+        (parameters, responder) ->
+            api.prepareScan(
+                RowQuery.selectChangedRows(parameters.getPathInteger("batch")),
+                parameters,
+                responder));
+    api.addRoute(
+        "/v1/batches/{batch}/rejects",
+        (parameters, responder) ->
+            api.prepareScan(
+                RowQuery.selectRejects(parameters.getPathInteger("batch")), parameters, responder));
+  }
+
+  private void addRoute(String pattern, Route route) {
+    routes.addRoute(
+        "GET",
+        pattern,
+        Access.READ,
+        (request, responder) -> {
+          QueryParameters parameters = new QueryParameters(request);
+          Runnable read = route.prepareRead(parameters, responder);
+          parameters.refuseUnknownNames();
+          environment.getEventLoop().execute(read);
+        });
+  }
+
+  private Runnable prepareStatus(QueryParameters parameters, HttpResponder responder) {
+    long batch = parameters.findInteger("wait_for_batch", Long.MAX_VALUE).orElse(0L);
+    long timeoutMillis =
+        parameters
+            .findInteger("timeout_ms", MAX_POLL_TIMEOUT_MILLIS)
+            .orElse(DEFAULT_POLL_TIMEOUT_MILLIS);
+    return () ->
+        reader.waitForBatch(
+            batch,
+            timeoutMillis,
+            status -> responder.sendResponse(JsonDocuments.createStatus(status)),
+            createFailureSender(responder));
+  }
+
+  private Runnable prepareBatch(QueryParameters parameters, HttpResponder responder) {
+    long batch = parameters.getPathInteger("batch");
+    return () ->
+        reader.readBatch(
+            batch,
+            details ->
+                environment
+                    .getComputeExecutor()
+                    .submitTask(() -> JsonDocuments.createBatch(details), responder::sendResponse),
+            createFailureSender(responder));
+  }
+
+  private Runnable prepareTotals(QueryParameters parameters, HttpResponder responder) {
+    SinkSpec spec = reader.getSpec();
+    KeyFilter filter = parseFilter(parameters, spec.schemas());
+    RowQuery query = RowQuery.selectTotals();
+    query = parameters.findInteger("batch", Long.MAX_VALUE).map(query::withBatch).orElse(query);
+    query =
+        parameters
+            .findInteger("partition", spec.partitionCount() - 1L)
+            .map(Long::intValue)
+            .map(query::withPartition)
+            .orElse(query);
+    return prepareScan(
+        query.withFilter(filter, spec.schemas(), spec.partitionCount()), parameters, responder);
+  }
+
+  private Runnable prepareScan(
+      RowQuery query, QueryParameters parameters, HttpResponder responder) {
+    RowFormat format = parameters.getFormat();
+    Consumer<ReadFailure> sendFailure = createFailureSender(responder);
+    // Without a requested batch, a version that is gone only means that the read should be
+    // repeated.
+    Consumer<ReadFailure> onFailure =
+        failure ->
+            sendFailure.accept(
+                query.batch().isPresent()
+                    ? failure
+                    : new ReadFailure(ReadFailure.Kind.UNAVAILABLE, failure.message()));
+    return () ->
+        reader.openScan(
+            query,
+            format::encodePage,
+            scan ->
+                new RowStream(environment.getEventLoop(), scan, format, responder, onFailure)
+                    .startStream(),
+            onFailure);
+  }
+
+  private static KeyFilter parseFilter(QueryParameters parameters, JobSchemas schemas) {
+    Columns values = new Columns(schemas.outputSchema(), 1);
+    values.addRows(1);
+    List<Integer> fieldIndexes = new ArrayList<>();
+    for (int fieldIndex = 0; fieldIndex < schemas.keyFieldCount(); fieldIndex++) {
+      Optional<String> text =
+          parameters.findText(schemas.outputSchema().getField(fieldIndex).name());
+      if (text.isPresent()) {
+        FieldValues.parseCell(values, fieldIndex, 0, text.get());
+        fieldIndexes.add(fieldIndex);
+      }
+    }
+    return new KeyFilter(fieldIndexes, values);
+  }
+
+  private static Consumer<ReadFailure> createFailureSender(HttpResponder responder) {
+    return failure ->
+        responder.sendResponse(
+            switch (failure.kind()) {
+              case UNAVAILABLE -> HttpResponse.createUnavailable(failure.message());
+              case NOT_VISIBLE -> HttpResponse.createError(404, failure.message());
+              case GONE -> HttpResponse.createError(410, failure.message());
+            });
+  }
+}

@@ -1,0 +1,89 @@
+package io.tallystream.ledger.http;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.formats.RowWriter;
+import io.tallystream.formats.TextFormat;
+import io.tallystream.protocol.BinaryRows;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+
+/** The encodings of a row response, chosen by the {@code format} parameter. */
+enum RowFormat {
+  JSON(TextFormat.JSON_LINES.getMediaType()),
+  CSV(TextFormat.CSV.getMediaType() + "; charset=utf-8"),
+  BINARY(BinaryRows.MEDIA_TYPE);
+
+  private static final class PageBuffer extends ByteArrayOutputStream {
+    PageBuffer(int capacity) {
+      super(capacity);
+    }
+
+    synchronized ByteSlice sliceFrom(int offset) {
+      return new ByteSlice(buf, offset, count - offset);
+    }
+  }
+
+  private final String contentType;
+
+  RowFormat(String contentType) {
+    this.contentType = contentType;
+  }
+
+  static RowFormat parseFormat(String name) {
+    return Arrays.stream(values())
+        .filter(format -> format.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new MalformedDataException(
+                    "format=\"%s\" must be json, csv or binary".formatted(name)));
+  }
+
+  String getContentType() {
+    return contentType;
+  }
+
+  /** Returns what precedes the first page. */
+  ByteSlice encodeHeader(Schema schema) {
+    return this == CSV ? encodeText(schema, List.of(), true) : ByteSlice.EMPTY;
+  }
+
+  ByteSlice encodePage(Schema schema, List<PackedRows> chunks) {
+    if (this != BINARY) {
+      return encodeText(schema, chunks, false);
+    }
+    ByteWriter output =
+        new ByteWriter(chunks.stream().mapToInt(chunk -> 16 + chunk.bytes().length()).sum());
+    chunks.forEach(chunk -> BinaryRows.writeFrame(chunk, output));
+    return output.asSlice();
+  }
+
+  private ByteSlice encodeText(Schema schema, List<PackedRows> chunks, boolean withHeader) {
+    PageBuffer output =
+        new PageBuffer(
+            chunks.stream().mapToInt(PackedRows::rowCount).sum() * schema.getFieldCount() * 28);
+    Columns rows = new Columns(schema, 0);
+    try {
+      RowWriter writer =
+          (this == CSV ? TextFormat.CSV : TextFormat.JSON_LINES).openWriter(output, schema);
+      writer.flush();
+      int headerLength = withHeader ? 0 : output.size();
+      for (PackedRows chunk : chunks) {
+        chunk.decodeInto(rows);
+        writer.writeRows(rows);
+      }
+      writer.flush();
+      return output.sliceFrom(headerLength);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.tallystream.ledger.http;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.ledger.read.ReadFailure;
+import io.tallystream.ledger.read.RowScan;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.http.HttpResponder;
+import io.tallystream.runtime.http.HttpResponse;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Sends a scan's pages at the client's pace. The response starts with the first page, so that an
+ * early failure gets a status code; a later one closes the connection without the final chunk.
+ */
+final class RowStream {
+  private final EventLoop eventLoop;
+  private final RowScan<ByteSlice> scan;
+  private final RowFormat format;
+  private final HttpResponder responder;
+  private final Consumer<ReadFailure> onEarlyFailure;
+  private boolean started;
+
+  RowStream(
+      EventLoop eventLoop,
+      RowScan<ByteSlice> scan,
+      RowFormat format,
+      HttpResponder responder,
+      Consumer<ReadFailure> onEarlyFailure) {
+    this.eventLoop = eventLoop;
+    this.scan = scan;
+    this.format = format;
+    this.responder = responder;
+    this.onEarlyFailure = onEarlyFailure;
+  }
+
+  void startStream() {
+    responder.setCloseListener(() -> eventLoop.execute(scan::close));
+    readPage();
+  }
+
+  private void readPage() {
+    scan.readPage(this::sendPage, this::handleFailure);
+  }
+
+  private void sendPage(Optional<ByteSlice> page) {
+    if (!started) {
+      started = true;
+      responder.startStream(
+          HttpResponse.createBytes(
+                  200, format.getContentType(), format.encodeHeader(scan.getSchema()))
+              .withHeader(LedgerHttpApi.BATCH_HEADER, Long.toString(scan.getBatch())));
+    }
+    if (page.isEmpty()) {
+      responder.finishStream();
+    } else {
+      responder.writeChunk(page.get(), () -> eventLoop.execute(this::readPage));
+    }
+  }
+
+  private void handleFailure(ReadFailure failure) {
+    if (started) {
+      responder.abortStream();
+    } else {
+      onEarlyFailure.accept(failure);
+    }
+  }
+}

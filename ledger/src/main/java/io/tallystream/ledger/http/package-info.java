@@ -1,0 +1,5 @@
+/** The ledger's HTTP read API. */
+@NullMarked
+package io.tallystream.ledger.http;
+
+import org.jspecify.annotations.NullMarked;

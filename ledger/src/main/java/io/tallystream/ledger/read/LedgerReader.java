@@ -1,0 +1,252 @@
+package io.tallystream.ledger.read;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.audit.AuditSchemas;
+import io.tallystream.ledger.contract.ControlTotalsCheck;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.ShardProgress;
+import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+
+/**
+ * Reads the whole ledger through one shard. Call it on the main event loop, where each read ends in
+ * exactly one of its two callbacks, possibly before the call returns.
+ *
+ * <p>Every read first asks all shards for their published batch. A shard answers only once it has
+ * every batch that was ever visible, so the minimum never decreases, whichever shard is asked.
+ */
+public final class LedgerReader {
+  private static final int MAX_SCAN_COUNT = 256;
+  private static final int MAX_SCAN_PARALLELISM = 6;
+
+  /** All rows of a query, as of {@code batch}. */
+  public record Table(long batch, Columns rows) {}
+
+  private final NodeEnvironment environment;
+  private final SinkSpec spec;
+  private final QueryRouter router;
+  private final BatchWaiters waiters;
+  private int scanCount;
+
+  public LedgerReader(NodeEnvironment environment, SinkSpec spec, QueryRouter router) {
+    this.environment = environment;
+    this.spec = spec;
+    this.router = router;
+    waiters = new BatchWaiters(environment.getEventLoop(), this::readStatus);
+  }
+
+  /** Any thread may call this. */
+  public SinkSpec getSpec() {
+    return spec;
+  }
+
+  public void readStatus(Consumer<LedgerStatus> onSuccess, Consumer<ReadFailure> onFailure) {
+    queryAllShards(
+        shardIndex -> ShardQuery.getDefaultInstance(),
+        results -> {
+          List<ShardProgress> shards = results.stream().map(ShardResult::getProgress).toList();
+          onSuccess.accept(
+              new LedgerStatus(
+                  shards.stream().mapToLong(ShardProgress::getPublishedBatch).min().orElseThrow(),
+                  shards.stream().mapToLong(ShardProgress::getEpoch).max().orElseThrow(),
+                  shards.stream().mapToLong(ShardProgress::getDuplicateWrites).sum(),
+                  shards.stream().mapToLong(ShardProgress::getStaleEpochWrites).sum(),
+                  shards.stream().mapToLong(ShardProgress::getChecksumConflictWrites).sum()));
+        },
+        onFailure);
+  }
+
+  /** Delivers the status once {@code batch} is visible or {@code timeoutMillis} has passed. */
+  public void waitForBatch(
+      long batch,
+      long timeoutMillis,
+      Consumer<LedgerStatus> onSuccess,
+      Consumer<ReadFailure> onFailure) {
+    long deadlineMillis = environment.getEventLoop().getMonotonicMillis() + timeoutMillis;
+    waiters.addWaiter(new BatchWaiters.Waiter(batch, deadlineMillis, onSuccess, onFailure));
+  }
+
+  /** Wakes the long polls after any shard has published a batch. */
+  public void notifyPublished() {
+    waiters.checkAllWaiters();
+  }
+
+  public void readBatch(
+      long batch, Consumer<BatchDetails> onSuccess, Consumer<ReadFailure> onFailure) {
+    ShardQuery query =
+        ShardQuery.newBuilder().setKind(ShardQuery.Kind.BATCH_DETAILS).setBatch(batch).build();
+    resolveBatch(
+        OptionalLong.of(batch),
+        unused ->
+            queryAllShards(
+                shardIndex ->
+                    query.toBuilder().setIncludeRuns(shardIndex == spec.shardIndex()).build(),
+                results -> onSuccess.accept(mergeDetails(batch, results)),
+                onFailure),
+        onFailure);
+  }
+
+  /** Opens a scan, which the caller must read to its end or close. */
+  public <T> void openScan(
+      RowQuery query,
+      RowScan.PageEncoder<T> encoder,
+      Consumer<RowScan<T>> onSuccess,
+      Consumer<ReadFailure> onFailure) {
+    resolveBatch(
+        query.batch(),
+        batch -> {
+          if (scanCount >= MAX_SCAN_COUNT) {
+            onFailure.accept(
+                new ReadFailure(
+                    ReadFailure.Kind.UNAVAILABLE, MAX_SCAN_COUNT + " reads are running"));
+            return;
+          }
+          scanCount++;
+          RowScan.Permit permit =
+              new RowScan.Permit(
+                  () -> Math.max(1, MAX_SCAN_PARALLELISM / Math.max(1, scanCount / 2)),
+                  () -> scanCount--);
+          onSuccess.accept(
+              new RowScan<>(environment, router, planScan(query, batch), encoder, permit));
+        },
+        onFailure);
+  }
+
+  /** Reads all rows of {@code query} into memory. */
+  public void readTable(
+      RowQuery query, Consumer<Table> onSuccess, Consumer<ReadFailure> onFailure) {
+    openScan(
+        query,
+        (schema, chunks) -> chunks,
+        scan -> collectPages(scan, new Columns(scan.getSchema(), 0), onSuccess, onFailure),
+        onFailure);
+  }
+
+  /** Delivers {@code requested} if it is visible, or the visible batch if it is empty. */
+  void resolveBatch(
+      OptionalLong requested, LongConsumer onSuccess, Consumer<ReadFailure> onFailure) {
+    readStatus(
+        status -> {
+          long batch = requested.orElse(status.visibleBatch());
+          if (requested.isPresent() && (batch < 1 || batch > status.visibleBatch())) {
+            onFailure.accept(
+                new ReadFailure(
+                    ReadFailure.Kind.NOT_VISIBLE,
+                    "batch=%d is not visible; batches count from 1, and visible_batch=%d"
+                        .formatted(batch, status.visibleBatch())));
+          } else {
+            onSuccess.accept(batch);
+          }
+        },
+        onFailure);
+  }
+
+  /** Delivers the results by shard index if all are FOUND. */
+  void queryAllShards(
+      IntFunction<ShardQuery> queryByShard,
+      Consumer<List<ShardResult>> onSuccess,
+      Consumer<ReadFailure> onFailure) {
+    SortedMap<Integer, ShardResult> results = new TreeMap<>();
+    for (int index = 0; index < spec.shardCount(); index++) {
+      int shardIndex = index;
+      ShardQuery query = queryByShard.apply(shardIndex);
+      router.sendQuery(
+          shardIndex,
+          query,
+          result -> {
+            results.put(shardIndex, result);
+            if (results.size() == spec.shardCount()) {
+              results.entrySet().stream()
+                  .filter(entry -> entry.getValue().getOutcome() != ShardResult.Outcome.FOUND)
+                  .findFirst()
+                  .ifPresentOrElse(
+                      entry ->
+                          onFailure.accept(
+                              ReadFailure.createForShard(
+                                  entry.getKey(), query.getBatch(), entry.getValue())),
+                      () -> onSuccess.accept(List.copyOf(results.values())));
+            }
+          });
+    }
+  }
+
+  private RowScan.Plan planScan(RowQuery query, long batch) {
+    ShardQuery shardQuery = query.template().toBuilder().setBatch(batch).build();
+    SortedMap<Integer, Deque<Integer>> partitionsByShard = new TreeMap<>();
+    if (shardQuery.getKind() == ShardQuery.Kind.REJECTS) {
+      for (int shardIndex = 0; shardIndex < spec.shardCount(); shardIndex++) {
+        partitionsByShard.put(shardIndex, new ArrayDeque<>());
+      }
+      return new RowScan.Plan(shardQuery, spec.schemas().getRejectSchema(), partitionsByShard);
+    }
+    int lastPartition = query.partition().orElse(spec.partitionCount() - 1);
+    for (int partition = query.partition().orElse(0); partition <= lastPartition; partition++) {
+      partitionsByShard
+          .computeIfAbsent(
+              ClusterSpec.getShardIndex(partition, spec.shardCount()), key -> new ArrayDeque<>())
+          .add(partition);
+    }
+    return new RowScan.Plan(shardQuery, spec.schemas().outputSchema(), partitionsByShard);
+  }
+
+  private BatchDetails mergeDetails(long batch, List<ShardResult> results) {
+    List<Columns> shardPartitions =
+        results.stream()
+            .map(
+                result ->
+                    EncodedRowsCodec.decodeRows(
+                        result.getSummary().getPartitions(), AuditSchemas.PARTITIONS))
+            .toList();
+    Columns partitions = new Columns(AuditSchemas.PARTITIONS, spec.partitionCount());
+    for (int partition = 0; partition < spec.partitionCount(); partition++) {
+      partitions.appendRow(
+          shardPartitions.get(ClusterSpec.getShardIndex(partition, spec.shardCount())),
+          spec.getLocalIndex(partition));
+    }
+    ControlTotals totals =
+        ControlTotalsCheck.sumTotals(
+            results.stream().map(result -> result.getSummary().getTotals()).toList());
+    ShardResult local = results.get(spec.shardIndex());
+    BatchSummary summary = local.getSummary();
+    return new BatchDetails(
+        batch,
+        summary.getCutTimeMillis(),
+        summary.getRecordCount(),
+        summary.getExcludedCount() - totals.getConflicts(),
+        totals,
+        EncodedRowsCodec.decodeRows(local.getRows(0), AuditSchemas.RUNS),
+        partitions);
+  }
+
+  private static void collectPages(
+      RowScan<List<PackedRows>> scan,
+      Columns rows,
+      Consumer<Table> onSuccess,
+      Consumer<ReadFailure> onFailure) {
+    scan.readPage(
+        page -> {
+          if (page.isEmpty()) {
+            onSuccess.accept(new Table(scan.getBatch(), rows));
+          } else {
+            page.get().forEach(chunk -> chunk.appendTo(rows));
+            collectPages(scan, rows, onSuccess, onFailure);
+          }
+        },
+        onFailure);
+  }
+}

@@ -1,0 +1,13 @@
+package io.tallystream.ledger.read;
+
+/**
+ * The state of the whole ledger. The counters are sums over the shards' current processes.
+ *
+ * @param visibleBatch the last batch that every shard has published
+ */
+public record LedgerStatus(
+    long visibleBatch,
+    long epoch,
+    long duplicateWrites,
+    long staleEpochWrites,
+    long checksumConflictWrites) {}

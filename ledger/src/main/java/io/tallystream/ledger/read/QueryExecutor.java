@@ -1,0 +1,148 @@
+package io.tallystream.ledger.read;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.audit.AuditTrail;
+import io.tallystream.ledger.contract.ContractMetrics;
+import io.tallystream.ledger.contract.ShardView;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.ledger.store.StorageTasks;
+import io.tallystream.protocol.proto.ShardProgress;
+import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.runtime.EventLoop;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/** Executes queries on this shard's open storage. */
+public final class QueryExecutor {
+  /** The answer of a shard that is down, catching up or overloaded. */
+  public static final ShardResult UNAVAILABLE = ShardResult.getDefaultInstance();
+
+  private static final ShardResult GONE =
+      ShardResult.newBuilder().setOutcome(ShardResult.Outcome.GONE).build();
+  private static final int MAX_RUNNING_QUERIES = 1024;
+
+  /** The stores, each with the threads on which it is read. */
+  public record Sources(
+      Sink sink, StorageTasks.Lane sinkTasks, AuditTrail audit, StorageTasks.Lane auditTasks) {}
+
+  private final EventLoop eventLoop;
+  private final SinkSpec spec;
+  private final Sources sources;
+  private final VersionFloor floor;
+  private final ContractMetrics metrics;
+  private int runningCount;
+
+  public QueryExecutor(
+      EventLoop eventLoop,
+      SinkSpec spec,
+      Sources sources,
+      VersionFloor floor,
+      ContractMetrics metrics) {
+    this.eventLoop = eventLoop;
+    this.spec = spec;
+    this.sources = sources;
+    this.floor = floor;
+    this.metrics = metrics;
+  }
+
+  public void executeQuery(ShardView view, ShardQuery query, Consumer<ShardResult> onResult) {
+    if (!view.readable() || query.getBatch() > view.status().getPublishedBatch()) {
+      onResult.accept(UNAVAILABLE);
+      return;
+    }
+    switch (query.getKind()) {
+      case PROGRESS -> {
+        if (query.getBatch() > 0) {
+          floor.pinBatch(query.getBatch(), eventLoop.getMonotonicMillis());
+        }
+        onResult.accept(createProgress(view.status()));
+      }
+      case TOTALS -> submitQuery(sources.sinkTasks(), () -> readTotals(query), onResult);
+      case CHANGED_ROWS -> submitQuery(sources.sinkTasks(), () -> readChangedRows(query), onResult);
+      default ->
+          submitQuery(sources.auditTasks(), () -> sources.audit().executeQuery(query), onResult);
+    }
+  }
+
+  private void submitQuery(
+      StorageTasks.Lane tasks, Callable<ShardResult> task, Consumer<ShardResult> onResult) {
+    if (runningCount >= MAX_RUNNING_QUERIES) {
+      onResult.accept(UNAVAILABLE);
+      return;
+    }
+    runningCount++;
+    Consumer<ShardResult> onFinished =
+        result -> {
+          runningCount--;
+          onResult.accept(result);
+        };
+    tasks.submitTask(task, onFinished, () -> onFinished.accept(UNAVAILABLE));
+  }
+
+  private ShardResult createProgress(ShardStatus status) {
+    return createFound()
+        .setProgress(
+            ShardProgress.newBuilder()
+                .setPublishedBatch(status.getPublishedBatch())
+                .setEpoch(status.getEpoch())
+                .setDuplicateWrites(metrics.duplicates().value().get())
+                .setStaleEpochWrites(metrics.staleEpochs().value().get())
+                .setChecksumConflictWrites(metrics.conflicts().value().get()))
+        .build();
+  }
+
+  private ShardResult readTotals(ShardQuery query) throws IOException {
+    Columns values =
+        EncodedRowsCodec.decodeRows(query.getFilterRow(), spec.schemas().outputSchema());
+    KeyFilter filter = new KeyFilter(query.getFilterFieldsList(), values);
+    ShardResult.Builder result = createFound();
+    for (int partition : query.getPartitionsList()) {
+      Optional<List<PackedRows>> chunks =
+          sources.sink().readTotals(query.getBatch(), partition, filter);
+      if (chunks.isEmpty()) {
+        return GONE;
+      }
+      addRows(result, chunks.get());
+    }
+    return result.build();
+  }
+
+  private ShardResult readChangedRows(ShardQuery query) throws IOException {
+    Sink sink = sources.sink();
+    Optional<List<PackedRows>> rows =
+        sink.readOutput(query.getBatch(), query.getPartitionsList(), Sink.Output.ROWS);
+    Optional<List<PackedRows>> finalRows =
+        sink.readOutput(query.getBatch(), query.getPartitionsList(), Sink.Output.FINAL_ROWS);
+    if (rows.isEmpty() || finalRows.isEmpty()) {
+      return GONE;
+    }
+    ShardResult.Builder result = createFound();
+    for (int index = 0; index < query.getPartitionsCount(); index++) {
+      addRows(
+          result,
+          RowMerger.overlayRows(spec.schemas(), rows.get().get(index), finalRows.get().get(index)));
+    }
+    return result.build();
+  }
+
+  private static void addRows(ShardResult.Builder result, List<PackedRows> chunks) {
+    chunks.stream()
+        .filter(chunk -> chunk.rowCount() > 0)
+        .map(EncodedRowsCodec::toEncoded)
+        .forEach(result::addRows);
+  }
+
+  private static ShardResult.Builder createFound() {
+    return ShardResult.newBuilder().setOutcome(ShardResult.Outcome.FOUND);
+  }
+}

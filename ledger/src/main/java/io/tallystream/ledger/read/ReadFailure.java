@@ -1,0 +1,25 @@
+package io.tallystream.ledger.read;
+
+import io.tallystream.protocol.proto.ShardResult;
+
+/** Why a read has no answer. */
+public record ReadFailure(Kind kind, String message) {
+  /** Whether and when a retry can succeed. */
+  public enum Kind {
+    /** A shard is down, catching up or overloaded. */
+    UNAVAILABLE,
+    /** The batch is later than the visible one. */
+    NOT_VISIBLE,
+    /** The data is past its retention, or was lost with a disk. */
+    GONE
+  }
+
+  static ReadFailure createForShard(int shardIndex, long batch, ShardResult result) {
+    return result.getOutcome() == ShardResult.Outcome.GONE
+        ? new ReadFailure(
+            Kind.GONE, "the requested data of batch %d is no longer retained".formatted(batch))
+        : new ReadFailure(
+            Kind.UNAVAILABLE,
+            "ledger shard %d is unreachable, catching up or busy".formatted(shardIndex));
+  }
+}

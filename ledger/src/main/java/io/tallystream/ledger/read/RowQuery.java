@@ -1,0 +1,59 @@
+package io.tallystream.ledger.read;
+
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.ShardQuery;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/**
+ * Which rows a scan returns.
+ *
+ * @param batch empty for the visible batch
+ * @param partition empty for all partitions
+ */
+public record RowQuery(ShardQuery template, OptionalLong batch, OptionalInt partition) {
+  /** Selects all totals as of the visible batch. */
+  public static RowQuery selectTotals() {
+    return selectRows(ShardQuery.Kind.TOTALS);
+  }
+
+  public static RowQuery selectChangedRows(long batch) {
+    return selectRows(ShardQuery.Kind.CHANGED_ROWS).withBatch(batch);
+  }
+
+  public static RowQuery selectRejects(long batch) {
+    return selectRows(ShardQuery.Kind.REJECTS).withBatch(batch);
+  }
+
+  public RowQuery withBatch(long newBatch) {
+    return new RowQuery(template, OptionalLong.of(newBatch), partition);
+  }
+
+  public RowQuery withPartition(int newPartition) {
+    return new RowQuery(template, batch, OptionalInt.of(newPartition));
+  }
+
+  /** Restricts totals to {@code filter}, and to one partition if the filter determines it. */
+  public RowQuery withFilter(KeyFilter filter, JobSchemas schemas, int partitionCount) {
+    ShardQuery filtered =
+        template.toBuilder()
+            .addAllFilterFields(filter.fieldIndexes())
+            .setFilterRow(RowCodec.encodeRows(filter.values()))
+            .build();
+    RowQuery query = new RowQuery(filtered, batch, partition);
+    long boundFieldCount =
+        filter.fieldIndexes().stream()
+            .filter(index -> index < schemas.partitionFieldCount())
+            .count();
+    return boundFieldCount == schemas.partitionFieldCount() && partition.isEmpty()
+        ? query.withPartition(schemas.getPartition(filter.values(), 0, partitionCount))
+        : query;
+  }
+
+  private static RowQuery selectRows(ShardQuery.Kind kind) {
+    return new RowQuery(
+        ShardQuery.newBuilder().setKind(kind).build(), OptionalLong.empty(), OptionalInt.empty());
+  }
+}

@@ -1,0 +1,214 @@
+package io.tallystream.ledger.read;
+
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one query as of one batch, in no particular order. A few partitions are read and
+ * encoded ahead of the consumer, in parallel, so memory is bounded whatever the result's size.
+ *
+ * @param <T> the form of a page
+ */
+public final class RowScan<T> {
+  private static final int PAGE_ROW_COUNT = 16_384;
+  private static final int MAX_PARTITIONS_PER_QUERY = 32;
+
+  /** Turns rows into a page, on the compute pool. */
+  public interface PageEncoder<T> {
+    T encodePage(Schema schema, List<PackedRows> chunks);
+  }
+
+  /**
+   * What to read.
+   *
+   * @param partitionsByShard a shard with an empty list gets one query that names no partition
+   */
+  record Plan(
+      ShardQuery query, Schema schema, SortedMap<Integer, Deque<Integer>> partitionsByShard) {}
+
+  /** The scan's share of the node, and the callback that returns it. */
+  record Permit(IntSupplier parallelism, Runnable onClosed) {}
+
+  private final NodeEnvironment environment;
+  private final QueryRouter router;
+  private final Plan plan;
+  private final PageEncoder<T> encoder;
+  private final Permit permit;
+  private final EventLoop.@Nullable Timer pinTimer;
+  private final Deque<PackedRows> chunks = new ArrayDeque<>();
+  private final Deque<T> pages = new ArrayDeque<>();
+  private int partitionsPerQuery = 1;
+  private int queryCount;
+  private int encodingCount;
+  private boolean closed;
+  private @Nullable ReadFailure failure;
+  private @Nullable Consumer<Optional<T>> pageConsumer;
+  private Consumer<ReadFailure> failureConsumer = unused -> {};
+
+  RowScan(
+      NodeEnvironment environment,
+      QueryRouter router,
+      Plan plan,
+      PageEncoder<T> encoder,
+      Permit permit) {
+    this.environment = environment;
+    this.router = router;
+    this.plan = plan;
+    this.encoder = encoder;
+    this.permit = permit;
+    boolean pins =
+        plan.query().getKind() == ShardQuery.Kind.TOTALS
+            && plan.partitionsByShard().values().stream().mapToInt(Deque::size).sum() > 1;
+    pinTimer =
+        pins
+            ? environment
+                .getEventLoop()
+                .scheduleRepeating(VersionFloor.PIN_MILLIS / 8, this::pinBatch)
+            : null;
+    if (pins) {
+      pinBatch();
+    }
+  }
+
+  public long getBatch() {
+    return plan.query().getBatch();
+  }
+
+  public Schema getSchema() {
+    return plan.schema();
+  }
+
+  private boolean isExhausted() {
+    return plan.partitionsByShard().isEmpty()
+        && queryCount + encodingCount + chunks.size() + pages.size() == 0
+        && failure == null;
+  }
+
+  /** Delivers the next page, or empty after the last one. The end or a failure closes the scan. */
+  public void readPage(Consumer<Optional<T>> onPage, Consumer<ReadFailure> onFailure) {
+    pageConsumer = onPage;
+    failureConsumer = onFailure;
+    environment.getEventLoop().execute(this::advanceScan);
+  }
+
+  public void close() {
+    if (!closed) {
+      closed = true;
+      if (pinTimer != null) {
+        pinTimer.cancel();
+      }
+      permit.onClosed().run();
+    }
+  }
+
+  private void advanceScan() {
+    Consumer<Optional<T>> consumer = pageConsumer;
+    if (!closed && consumer != null && (failure != null || !pages.isEmpty() || isExhausted())) {
+      pageConsumer = null;
+      if (failure != null) {
+        close();
+        failureConsumer.accept(failure);
+        return;
+      }
+      if (pages.isEmpty()) {
+        close();
+      }
+      consumer.accept(Optional.ofNullable(pages.poll()));
+    }
+    int parallelism = permit.parallelism().getAsInt();
+    while (!closed
+        && !chunks.isEmpty()
+        && encodingCount < parallelism
+        && pages.size() <= parallelism) {
+      encodeNextPage();
+    }
+    while (!closed
+        && failure == null
+        && !plan.partitionsByShard().isEmpty()
+        && queryCount < parallelism
+        && chunks.size() < 8 * parallelism) {
+      sendNextQuery();
+    }
+  }
+
+  private void sendNextQuery() {
+    Map.Entry<Integer, Deque<Integer>> next =
+        Collections.max(
+            plan.partitionsByShard().entrySet(),
+            Comparator.comparingInt(entry -> entry.getValue().size()));
+    int shardIndex = next.getKey();
+    Deque<Integer> partitions = next.getValue();
+    ShardQuery.Builder query = plan.query().toBuilder();
+    while (!partitions.isEmpty() && query.getPartitionsCount() < partitionsPerQuery) {
+      query.addPartitions(partitions.removeFirst());
+    }
+    if (partitions.isEmpty()) {
+      plan.partitionsByShard().remove(shardIndex);
+    }
+    queryCount++;
+    router.sendQuery(
+        shardIndex,
+        query.build(),
+        result -> environment.getEventLoop().execute(() -> handleResult(shardIndex, result)));
+  }
+
+  private void handleResult(int shardIndex, ShardResult result) {
+    queryCount--;
+    if (result.getOutcome() != ShardResult.Outcome.FOUND) {
+      failure = ReadFailure.createForShard(shardIndex, getBatch(), result);
+    }
+    result.getRowsList().forEach(rows -> chunks.add(EncodedRowsCodec.toPacked(rows)));
+    // Small partitions are read many at a time, which saves a task and a message for each.
+    boolean small =
+        result.getRowsList().stream().mapToLong(EncodedRows::getRowCount).sum() < PAGE_ROW_COUNT;
+    partitionsPerQuery =
+        small
+            ? Math.min(MAX_PARTITIONS_PER_QUERY, 2 * partitionsPerQuery)
+            : Math.max(1, partitionsPerQuery / 2);
+    advanceScan();
+  }
+
+  private void encodeNextPage() {
+    List<PackedRows> pageChunks = new ArrayList<>();
+    for (long rowCount = 0; rowCount < PAGE_ROW_COUNT && !chunks.isEmpty(); ) {
+      rowCount += chunks.getFirst().rowCount();
+      pageChunks.add(chunks.removeFirst());
+    }
+    encodingCount++;
+    environment
+        .getComputeExecutor()
+        .submitTask(
+            () -> encoder.encodePage(plan.schema(), pageChunks),
+            page -> {
+              encodingCount--;
+              pages.add(page);
+              advanceScan();
+            });
+  }
+
+  private void pinBatch() {
+    ShardQuery pin =
+        ShardQuery.newBuilder().setKind(ShardQuery.Kind.PROGRESS).setBatch(getBatch()).build();
+    for (int shardIndex = 0; shardIndex < router.getShardCount(); shardIndex++) {
+      router.sendQuery(shardIndex, pin, unused -> {});
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.tallystream.ledger.store;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.protocol.proto.RecordReference;
+import io.tallystream.runtime.log.CorruptDataException;
+import io.tallystream.runtime.log.DeletedRecordException;
+import io.tallystream.runtime.log.RecordLocation;
+import io.tallystream.runtime.log.RecordLog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Bulk records that are found only through references in an {@link IndexLog}, so opening it reads
+ * nothing. A record must be synced before its reference is stored. Thread-safe.
+ */
+public final class DataLog implements Closeable {
+  private final RecordLog log;
+
+  public DataLog(StoreContext context, String prefix, int maxRecycledFiles) throws IOException {
+    RecordLog.Options options =
+        new RecordLog.Options(prefix, context.fileBytes(), maxRecycledFiles);
+    log = RecordLog.openWithoutScan(context.disk(), options, context.randomSeed());
+  }
+
+  public RecordReference appendBytes(ByteSlice bytes) throws IOException {
+    return appendRows(new PackedRows(0, bytes));
+  }
+
+  public RecordReference appendRows(PackedRows rows) throws IOException {
+    if (rows.bytes().length() == 0) {
+      return RecordReference.getDefaultInstance();
+    }
+    RecordLocation location = log.appendRecord(rows.bytes());
+    return RecordReference.newBuilder()
+        .setFileId(location.fileId())
+        .setOffset(location.offset())
+        .setLength(location.length())
+        .setRowCount(rows.rowCount())
+        .build();
+  }
+
+  public void sync() throws IOException {
+    log.sync();
+  }
+
+  /** Throws {@link CorruptDataException} if the record is damaged or its file is gone. */
+  public ByteSlice readBytes(RecordReference reference) throws IOException {
+    if (reference.getLength() == 0) {
+      return ByteSlice.EMPTY;
+    }
+    try {
+      return log.readRecord(
+          new RecordLocation(reference.getFileId(), reference.getOffset(), reference.getLength()));
+    } catch (DeletedRecordException exception) {
+      throw new CorruptDataException("missing file: " + exception.getMessage());
+    }
+  }
+
+  public PackedRows readRows(RecordReference reference) throws IOException {
+    return new PackedRows(reference.getRowCount(), readBytes(reference));
+  }
+
+  public long getActiveFileId() {
+    return log.getActiveFileId();
+  }
+
+  public List<Long> listFileIds() {
+    return log.listFileIds();
+  }
+
+  public void deleteFile(long fileId) throws IOException {
+    log.deleteFile(fileId);
+  }
+
+  /** Deletes the files below {@code firstFileId}, except the active one. */
+  public void deleteFilesBefore(long firstFileId) throws IOException {
+    for (long fileId : listFileIds()) {
+      if (fileId < Math.min(firstFileId, getActiveFileId())) {
+        log.deleteFile(fileId);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    log.close();
+  }
+}
