@@ -1,0 +1,62 @@
+package io.tallystream.client;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.site.SiteCodec;
+import io.tallystream.protocol.site.SiteMessage;
+import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
+import io.tallystream.protocol.site.SiteMessage.DataFrame;
+import io.tallystream.protocol.site.SiteMessage.Welcome;
+import io.tallystream.runtime.Connection;
+import io.tallystream.runtime.ConnectionHandler;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.Network;
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+
+/** A receiver whose answers and their delay a test controls. */
+final class FakeReceiver {
+  static final Schema SCHEMA =
+      Schema.of(Field.ofDigits("subscriber_id"), Field.ofInteger("volume", 0, 1000));
+
+  final List<DataFrame> frames = new CopyOnWriteArrayList<>();
+  volatile Function<DataFrame, SiteMessage> responder = FakeReceiver::acknowledgeFrame;
+  volatile long answerDelayMillis;
+
+  static SiteMessage acknowledgeFrame(DataFrame frame) {
+    return new Acknowledgement(frame.requestId());
+  }
+
+  void listen(NodeEnvironment environment, Endpoint endpoint) {
+    environment
+        .getNetwork()
+        .listen(
+            endpoint, Network.Audience.SITES, connection -> createHandler(environment, connection));
+  }
+
+  private ConnectionHandler createHandler(NodeEnvironment environment, Connection connection) {
+    return new ConnectionHandler() {
+      @Override
+      public void handleMessage(ByteSlice message) {
+        if (SiteCodec.decodeMessage(message) instanceof DataFrame frame) {
+          frames.add(frame);
+          ByteSlice answer = SiteCodec.encodeMessage(responder.apply(frame));
+          environment
+              .getEventLoop()
+              .schedule(answerDelayMillis, () -> connection.sendMessage(answer));
+        } else {
+          connection.sendMessage(
+              SiteCodec.encodeMessage(
+                  new Welcome(
+                      SiteMessage.VERSION, SiteMessage.MAX_FRAME_RECORDS, 4 << 20, SCHEMA)));
+        }
+      }
+
+      @Override
+      public void handleClose() {}
+    };
+  }
+}

@@ -1,0 +1,129 @@
+package io.tallystream.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
+
+import io.tallystream.protocol.site.SiteMessage;
+import io.tallystream.protocol.site.SiteMessage.DataFrame;
+import io.tallystream.protocol.site.SiteMessage.Refusal;
+import io.tallystream.protocol.site.SiteMessage.RefusalCode;
+import io.tallystream.protocol.site.SiteMessage.RetryLater;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.process.ProcessEnvironment;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TallyClientTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final ProcessEnvironment server = ProcessEnvironment.createForClient("receiver");
+  private final FakeReceiver receiver = new FakeReceiver();
+  private ClientOptions options;
+
+  @BeforeEach
+  void startReceiver() throws IOException {
+    Endpoint endpoint;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      endpoint = new Endpoint(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+    }
+    server.callOnEventLoop(
+        () -> {
+          receiver.listen(server, endpoint);
+          return true;
+        });
+    options =
+        ClientOptions.forReceivers(List.of(endpoint)).withMinTimeoutMillis(TIMEOUT.toMillis());
+  }
+
+  @AfterEach
+  void stopReceiver() {
+    server.close();
+  }
+
+  @Test
+  void numbersRecordsDenselyAndSplitsLargeBatches() throws Exception {
+    try (TallyClient client = TallyClient.connect(options);
+        TallyClient restartedClient = TallyClient.connect(options)) {
+      assertThat(client.getSchema(TIMEOUT)).isEqualTo(FakeReceiver.SCHEMA);
+      client.sendRecords(7, createBatch(3)).join();
+      CompletableFuture<?> outcome =
+          client.sendRecords(7, createBatch(SiteMessage.MAX_FRAME_RECORDS + 1));
+      client.flush(TIMEOUT);
+      assertThat(outcome).succeedsWithin(TIMEOUT);
+      assertThat(receiver.frames)
+          .allMatch(frame -> frame.siteId() == 7 && frame.streamId() == client.getStreamId())
+          .extracting(DataFrame::firstSequence, DataFrame::recordCount)
+          .containsExactly(tuple(0L, 3), tuple(3L, 65_536), tuple(65_539L, 1));
+      assertThat(restartedClient.getStreamId()).isNotEqualTo(client.getStreamId());
+    }
+  }
+
+  @Test
+  void flushReportsEarlierRefusal() throws Exception {
+    receiver.responder =
+        frame -> new Refusal(frame.requestId(), RefusalCode.FORBIDDEN_SITE, "site_id=7");
+    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
+      assertThat(client.sendRecords(7, createBatch(1))).failsWithin(TIMEOUT);
+      assertThatThrownBy(() -> client.flush(TIMEOUT))
+          .isInstanceOf(SendException.class)
+          .hasMessageContaining("site_id=7");
+    }
+  }
+
+  @Test
+  void blocksAtMemoryBoundAndFailsPendingSendsOnClose() throws Exception {
+    receiver.responder = frame -> new RetryLater(frame.requestId(), 10, false, "", "disk is full");
+    TallyClient client =
+        TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA).withMaxPendingBytes(1));
+    CompletableFuture<?> first = client.sendRecords(7, createBatch(1));
+    FutureTask<CompletableFuture<?>> second =
+        new FutureTask<>(() -> client.sendRecords(7, createBatch(1)));
+    new Thread(second).start();
+    await().atMost(TIMEOUT).until(() -> receiver.frames.size() >= 3);
+    assertThat(second).isNotDone();
+    assertThatThrownBy(() -> client.flush(Duration.ZERO))
+        .isInstanceOf(TimeoutException.class)
+        .hasMessageContaining("disk is full");
+
+    client.close();
+    assertThat(first).failsWithin(TIMEOUT);
+    assertThat(second.get()).failsWithin(TIMEOUT);
+  }
+
+  @Test
+  void refusesInvalidRecordWithoutAddingIt() {
+    RecordBatch batch = createBatch(1);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> batch.addRecord(Map.of("subscriber_id", "12", "volume", 1001)))
+        .withMessageContaining("volume")
+        .withMessageContaining("1001");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> batch.addRecord(Map.of("subscriber_id", "1e5", "volume", 1)))
+        .withMessageContaining("subscriber_id");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> batch.addRecord(Map.of("subscriber_id", "12")))
+        .withMessage("volume is required");
+    assertThat(batch.getColumns().getRowCount()).isEqualTo(1);
+  }
+
+  private static RecordBatch createBatch(int recordCount) {
+    RecordBatch batch = new RecordBatch(FakeReceiver.SCHEMA);
+    for (int index = 0; index < recordCount; index++) {
+      batch.addRecord(Map.of("subscriber_id", "00" + index, "volume", index % 1000));
+    }
+    return batch;
+  }
+}
