@@ -2,6 +2,7 @@ package io.tallystream.cluster.config;
 
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.log.MetadataLogSettings;
+import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.worker.WorkerSettings;
@@ -15,6 +16,7 @@ public final class KnownSettings {
   public static final List<Setting> ALL =
       Stream.of(
               CoordinatorSettings.ALL,
+              LedgerSettings.ALL,
               MessengerSettings.ALL,
               MetadataLogSettings.ALL,
               WorkerSettings.ALL)

@@ -5,6 +5,9 @@ import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.engine.JobCompiler;
+import io.tallystream.ledger.ArchiveHost;
+import io.tallystream.ledger.LedgerShard;
+import io.tallystream.ledger.http.LedgerHttpApi;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.worker.Worker;
 import java.util.Optional;
@@ -28,6 +31,8 @@ final class RoleAssembly {
             context.config().spec(),
             context.node().name(),
             context.messenger());
+    ArchiveHost.start(
+        context.environment(), context.config().spec(), context.node().name(), context.messenger());
     CoordinatorMonitor.start(context, coordinator::getStatus);
     DashboardAssets.addRoutes(context.routes());
     return () -> findLogObstacle(coordinator.getStatus().log());
@@ -56,6 +61,17 @@ final class RoleAssembly {
   }
 
   private static Readiness startLedgerShard(NodeContext context) {
-    throw new UnsupportedOperationException("No ledger shard for " + context.node().name());
+    LedgerShard shard =
+        LedgerShard.start(
+            context.environment(),
+            context.config().spec(),
+            context.node().name(),
+            context.messenger(),
+            JobLoader.loadJob(context.config().job()).getSchemas());
+    LedgerHttpApi.addRoutes(context.routes(), context.environment(), shard.getReader());
+    return () ->
+        shard.isReadable()
+            ? Optional.empty()
+            : Optional.of("the shard is not fenced by a leader or is catching up");
   }
 }
