@@ -16,5 +16,8 @@ import picocli.CommandLine.Command;
       ClusterStartCommand.class,
       ClusterStatusCommand.class,
       ClusterStopCommand.class,
+      ClusterRestartCommand.class,
+      ClusterAddWorkerCommand.class,
+      ClusterRemoveWorkerCommand.class,
     })
 final class ClusterCommand {}

@@ -35,6 +35,7 @@ final class RoleAssembly {
         context.environment(), context.config().spec(), context.node().name(), context.messenger());
     CoordinatorMonitor.start(context, coordinator::getStatus);
     DashboardAssets.addRoutes(context.routes());
+    MembershipRoutes.addRoutes(context, coordinator);
     return () -> findLogObstacle(coordinator.getStatus().log());
   }
 

@@ -1,0 +1,35 @@
+package io.tallystream.cli;
+
+import io.tallystream.cluster.ClusterResizer;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tally cluster remove-worker}. */
+@Command(
+    name = "remove-worker",
+    description =
+        "Move a worker's sites, partitions and copies to the others, then remove it. The worker may be dead.",
+    footer = "  tally cluster remove-worker worker-3 --directory my-cluster")
+final class ClusterRemoveWorkerCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+  @Mixin private DirectoryOption directoryOption;
+
+  @Parameters(paramLabel = "NAME", description = "The worker.")
+  private String workerName;
+
+  @Override
+  public Integer call() throws IOException {
+    command.commandLine().getErr().printf("Draining %s...%n", workerName);
+    new ClusterResizer(directoryOption.directory).removeWorker(workerName);
+    command
+        .commandLine()
+        .getErr()
+        .printf("Removed %s; its data directory is no longer needed.%n", workerName);
+    return ExitCode.SUCCESS;
+  }
+}

@@ -1,0 +1,23 @@
+package io.tallystream.cli;
+
+import io.tallystream.cluster.ClusterResizer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code tally cluster restart}. */
+@Command(
+    name = "restart",
+    description = "Restart every node on this machine in turn, while the cluster keeps running.",
+    footer = "  tally cluster restart --directory my-cluster")
+final class ClusterRestartCommand implements Runnable {
+  @Spec private CommandSpec command;
+  @Mixin private DirectoryOption directoryOption;
+
+  @Override
+  public void run() {
+    new ClusterResizer(directoryOption.directory)
+        .restartNodes(name -> command.commandLine().getErr().printf("Restarted %s.%n", name));
+  }
+}

@@ -1,0 +1,180 @@
+package io.tallystream.cluster;
+
+import static com.typesafe.config.ConfigUtil.quoteString;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.security.SecureClusterSetup;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.process.OwnerOnlyFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Adds, removes and restarts the nodes of a running cluster. An interrupted change can be repeated.
+ */
+public final class ClusterResizer {
+  private static final Duration TIMEOUT = Duration.ofMinutes(15);
+
+  private final Path directory;
+
+  public ClusterResizer(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Adds a worker on this machine to the configuration file, starts it, and returns its name. */
+  public String addLocalWorker() throws IOException {
+    ClusterConfig config = openCluster().getConfig();
+    List<NodeSpec> nodes = config.spec().nodes();
+    String host = nodes.get(0).host();
+    if (nodes.stream().anyMatch(node -> !node.host().equals(host))) {
+      throw new ConfigurationException(
+          "the cluster spans several hosts; add the worker to %s, start it with tally node, and pass its name"
+              .formatted(config.file()));
+    }
+    String name =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "worker-" + index)
+            .filter(
+                candidate ->
+                    config.spec().findNode(candidate).isEmpty()
+                        && !Files.exists(config.getDataDirectory(candidate)))
+            .findFirst()
+            .orElseThrow();
+    int lastPort =
+        nodes.stream()
+            .flatMap(node -> node.listEndpoints().stream())
+            .mapToInt(Endpoint::port)
+            .max()
+            .orElseThrow();
+    String previousText = Files.readString(config.file());
+    OwnerOnlyFiles.writeText(
+        config.file(),
+        previousText.stripTrailing()
+            + "\nnodes += { name = %s, role = worker, host = %s, node_port = %d, http_port = %d, site_port = %d }\n"
+                .formatted(name, quoteString(host), lastPort + 1, lastPort + 2, lastPort + 3));
+    try {
+      LocalCluster cluster = openCluster();
+      if (config.credentialsDirectory() != null) {
+        SecureClusterSetup.createMissingCredentials(cluster.getConfig());
+      }
+      cluster.startNode(name);
+    } catch (ClusterException | ConfigurationException failure) {
+      OwnerOnlyFiles.writeText(config.file(), previousText);
+      throw failure;
+    }
+    addWorker(name);
+    return name;
+  }
+
+  /** Makes the running worker {@code name} of the configuration file a member. */
+  public void addWorker(String name) {
+    ClusterConfig config = openCluster().getConfig();
+    requestChange(config, name, config.getNode(name), "has not answered the leader");
+  }
+
+  /**
+   * Drains the worker {@code name}, stops it if it runs here, and deletes its line from the
+   * configuration file.
+   */
+  public void removeWorker(String name) throws IOException {
+    LocalCluster cluster = openCluster();
+    ClusterConfig config = cluster.getConfig();
+    requestChange(
+        config,
+        name,
+        Map.of("removed", true),
+        "is still draining, which needs every other worker to be running");
+    if (config.spec().findNode(name).isPresent()) {
+      cluster.stopNode(name);
+      String nodeLine =
+          "(?m)^[ \\t]*(nodes \\+= )?\\{ name = \"?%s\"?,[^{}\\n]*},?[ \\t]*\\R?"
+              .formatted(Pattern.quote(name));
+      OwnerOnlyFiles.writeText(
+          config.file(), Files.readString(config.file()).replaceAll(nodeLine, ""));
+    }
+  }
+
+  /** Restarts each node on this machine in turn, each once all data has its copies again. */
+  public void restartNodes(Consumer<String> onRestarted) {
+    LocalCluster cluster = openCluster();
+    waitUntilReplicated(cluster);
+    for (NodeSpec node : cluster.getConfig().spec().nodes()) {
+      if (cluster.findProcess(node.name()).isPresent()) {
+        cluster.stopNode(node.name());
+        cluster.startNode(node.name());
+        waitUntilReplicated(cluster);
+        onRestarted.accept(node.name());
+      }
+    }
+  }
+
+  private LocalCluster openCluster() {
+    return LocalCluster.openCluster(directory, LaunchOptions.DEFAULT);
+  }
+
+  private static void waitUntilReplicated(LocalCluster cluster) {
+    if (!Polling.waitUntil(TIMEOUT, () -> cluster.getStatus().fullyReplicated())) {
+      throw new ClusterException(
+          "the cluster is not fully replicated after %d minutes; see tally cluster status"
+              .formatted(TIMEOUT.toMinutes()));
+    }
+  }
+
+  /** Repeats the request to every coordinator until the leader reports it done. */
+  private static void requestChange(
+      ClusterConfig config, String name, Object body, String pendingState) {
+    NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.ADMIN);
+    boolean done =
+        Polling.waitUntil(
+            TIMEOUT,
+            () -> {
+              List<String> answers =
+                  client
+                      .startUploads(
+                          config.spec().getNodes(Role.COORDINATOR),
+                          "/v1/workers/" + name,
+                          Json.formatJson(body))
+                      .stream()
+                      .map(CompletableFuture::join)
+                      .flatMap(answer -> answer.stream())
+                      .toList();
+              if (answers.isEmpty()) {
+                throw new ClusterException(
+                    "no coordinator answers; start the cluster, and repeat the command for "
+                        + name);
+              }
+              return answers.stream().anyMatch(ClusterResizer::isDone);
+            });
+    if (!done) {
+      throw new ClusterException(
+          "after %d minutes, %s %s".formatted(TIMEOUT.toMinutes(), name, pendingState));
+    }
+  }
+
+  private static boolean isDone(String answer) {
+    JsonNode result;
+    try {
+      result = Json.parseJson(answer);
+    } catch (JsonProcessingException invalid) {
+      throw new ClusterException("a coordinator's answer is not JSON", invalid);
+    }
+    if (!result.path("refusal").asText().isEmpty()) {
+      throw new ConfigurationException(result.path("refusal").asText());
+    }
+    return result.path("done").asBoolean();
+  }
+}
