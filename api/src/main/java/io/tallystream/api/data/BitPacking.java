@@ -13,6 +13,9 @@ public final class BitPacking {
   /** The widest value that one unaligned 8-byte load covers at every bit offset. */
   private static final int MAX_PACKED_WIDTH = 56;
 
+  /** An inclusive range that holds every value that a column's base and width can express. */
+  public record Bounds(long minimum, long maximum) {}
+
   private BitPacking() {}
 
   /** Writes {@code count} values from index {@code start}. */
@@ -81,11 +84,15 @@ public final class BitPacking {
     }
   }
 
-  /** Advances {@code input} past a column of {@code count} values. */
-  public static void skipColumn(ByteReader input, int count) {
+  /** Advances {@code input} past a column of {@code count} values, without decoding them. */
+  public static Bounds skipColumn(ByteReader input, int count) {
     int width = readWidth(input);
-    input.readVarLong();
+    long base = input.readVarLong();
     input.skip(getByteCount(count, width));
+    long maximum = base + (1L << width) - 1;
+    return width == Long.SIZE || maximum < base
+        ? new Bounds(Long.MIN_VALUE, Long.MAX_VALUE)
+        : new Bounds(base, maximum);
   }
 
   private static int readWidth(ByteReader input) {

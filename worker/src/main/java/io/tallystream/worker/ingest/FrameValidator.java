@@ -10,7 +10,10 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.site.SiteMessage;
 
-/** Checks everything that later stages assume about a frame. Not thread-safe. */
+/**
+ * Checks everything that later stages assume about a frame. A column is decoded only if its base
+ * and width could express an invalid value, or its values are needed. Not thread-safe.
+ */
 final class FrameValidator {
   private final Field[] fields;
   private final int eventTimeIndex;
@@ -39,7 +42,15 @@ final class FrameValidator {
     long maxEventTime = 0;
     for (int fieldIndex = 0; fieldIndex < fields.length; fieldIndex++) {
       Field field = fields[fieldIndex];
-      readColumn(field, input, recordCount);
+      int columnOffset = body.length() - input.getRemaining();
+      BitPacking.Bounds bounds = skipColumn(field, input, recordCount);
+      if (fieldIndex != eventTimeIndex
+          && field.type() != FieldType.STRING
+          && acceptsRange(field, bounds.minimum(), bounds.maximum())) {
+        continue;
+      }
+      ByteSlice column = body.slice(columnOffset, body.length() - columnOffset);
+      BitPacking.readColumn(new ByteReader(column), values, 0, recordCount);
       long maximum = checkValues(field, firstSequence, recordCount);
       if (fieldIndex == eventTimeIndex) {
         maxEventTime = maximum;
@@ -54,9 +65,9 @@ final class FrameValidator {
     return new ValidFrame(siteId, streamId, firstSequence, recordCount, maxEventTime, body);
   }
 
-  private void readColumn(Field field, ByteReader input, int recordCount) {
+  private static BitPacking.Bounds skipColumn(Field field, ByteReader input, int recordCount) {
     try {
-      BitPacking.readColumn(input, values, 0, recordCount);
+      return BitPacking.skipColumn(input, recordCount);
     } catch (MalformedDataException exception) {
       throw new MalformedDataException(
           "column %s: %s".formatted(field.name(), exception.getMessage()), exception);
@@ -71,9 +82,7 @@ final class FrameValidator {
       minimum = Math.min(minimum, values[index]);
       maximum = Math.max(maximum, values[index]);
     }
-    // Valid digit strings of one length are contiguous, and other lengths are over 5 times apart.
-    boolean contiguous = field.type() != FieldType.DIGITS || maximum / 2 < minimum;
-    if (!contiguous || !field.accepts(minimum) || !field.accepts(maximum)) {
+    if (!acceptsRange(field, minimum, maximum)) {
       for (int index = 0; index < recordCount; index++) {
         if (!field.accepts(values[index])) {
           throw new MalformedDataException(
@@ -82,6 +91,13 @@ final class FrameValidator {
       }
     }
     return maximum;
+  }
+
+  /** Returns whether {@code field} accepts every value from {@code minimum} to {@code maximum}. */
+  private static boolean acceptsRange(Field field, long minimum, long maximum) {
+    // Valid digit strings of one length are contiguous, and other lengths are over 5 times apart.
+    boolean contiguous = field.type() != FieldType.DIGITS || maximum / 2 < minimum;
+    return contiguous && field.accepts(minimum) && field.accepts(maximum);
   }
 
   private String describeError(Field field, int index) {
