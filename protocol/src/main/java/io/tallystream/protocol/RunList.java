@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.Field;
-import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.SinkManifest;
 
 /**
  * A list of runs: consecutive sequences of one stream, with their latest event time. Encoded, it is
@@ -15,15 +15,7 @@ public final class RunList {
   /** The limit on the runs in one encoded list. */
   public static final int MAX_RUN_COUNT = 1 << 22;
 
-  private static final Schema SCHEMA =
-      Schema.of(
-          Field.ofInteger("site_id"),
-          Field.ofInteger("stream_id"),
-          Field.ofInteger("first_sequence"),
-          Field.ofInteger("count"),
-          Field.ofInteger("max_event_time"));
-
-  private final Columns columns = new Columns(SCHEMA, 8);
+  private final Columns columns = new Columns(SinkManifest.RUN_SCHEMA, 8);
 
   public static RunList decodeRuns(ByteString encoded) {
     RunList runs = new RunList();
@@ -31,6 +23,16 @@ public final class RunList {
       runs.readRuns(new ByteReader(ByteStrings.toSlice(encoded)));
     }
     return runs;
+  }
+
+  /** Returns an encoded list as rows of {@link SinkManifest#RUN_SCHEMA}, without decoding it. */
+  public static PackedRows sliceRows(ByteString encoded) {
+    if (encoded.isEmpty()) {
+      return PackedRows.EMPTY;
+    }
+    ByteReader input = new ByteReader(ByteStrings.toSlice(encoded));
+    int runCount = input.readCount(MAX_RUN_COUNT);
+    return new PackedRows(runCount, input.readSlice(input.getRemaining()));
   }
 
   public ByteString encodeRuns() {

@@ -1,6 +1,5 @@
 package io.tallystream.api.sink;
 
-import io.tallystream.api.data.ByteSlice;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -41,7 +40,10 @@ public interface Sink extends Closeable {
   /** Stores {@code epoch}, or throws {@link StaleTokenException} if the stored one is greater. */
   void raiseEpoch(long epoch) throws IOException;
 
-  /** Stores commits without making them visible. Those of one partition are in batch order. */
+  /**
+   * Stores commits without making them visible. Those of one partition are in batch order. The call
+   * must be atomic for each partition, but need not be across partitions.
+   */
   void commitPartitions(WriteToken token, List<Commit> commits) throws IOException;
 
   /**
@@ -49,10 +51,8 @@ public interface Sink extends Closeable {
    * visible commit, where final rows are later than rows. {@code batch} is the successor of the
    * published batch, except while reseeding: then it is at least every seed's batch, the call ends
    * the reseed, and the history starts after {@code batch}.
-   *
-   * @param manifest opaque bytes for {@link #readBatch}
    */
-  void publishBatch(WriteToken token, long batch, long planHash, ByteSlice manifest)
+  void publishBatch(WriteToken token, long batch, long planHash, SinkManifest manifest)
       throws IOException;
 
   /**

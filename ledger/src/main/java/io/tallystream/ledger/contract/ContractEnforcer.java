@@ -12,10 +12,12 @@ import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.api.sink.SinkState;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.audit.AuditStore;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.CommitResponse;
@@ -24,6 +26,7 @@ import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
 import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
@@ -137,8 +140,7 @@ public final class ContractEnforcer {
       new FinalRowRestorer(sink, token)
           .restoreRows(audit, batch, partition -> getChain(partition).getBaseBatch());
     }
-    sink.publishBatch(
-        token, batch, header.getPlanHash(), ByteSlice.wrap(publish.getManifest().toByteArray()));
+    sink.publishBatch(token, batch, header.getPlanHash(), describeManifest(publish.getManifest()));
     if (reseeding) {
       LOGGER.info("Reseeded at batch {}", batch);
       metrics.reseeds().increment();
@@ -307,6 +309,18 @@ public final class ContractEnforcer {
                     chain.isSeeded()
                         && chain.getBaseBatch() <= batch
                         && chain.getLastBatch() >= batch);
+  }
+
+  private SinkManifest describeManifest(Manifest manifest) {
+    ControlTotals totals = reseeding ? ControlTotals.getDefaultInstance() : sumNextTotals();
+    return new SinkManifest(
+        ByteSlice.wrap(manifest.toByteArray()),
+        manifest.getHeader().getCutTimeMillis(),
+        RunList.sliceRows(manifest.getAcceptedRuns()),
+        manifest.getRecordCount(),
+        manifest.getDuplicateCount(),
+        totals.getConflicts(),
+        totals.getRejected());
   }
 
   private ControlTotals sumNextTotals() {

@@ -9,6 +9,7 @@ import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.PublishedBatch;
 import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.api.sink.SinkState;
 import io.tallystream.api.sink.StaleTokenException;
@@ -127,14 +128,14 @@ public final class FileSink implements Sink {
   }
 
   @Override
-  public void publishBatch(WriteToken token, long batch, long planHash, ByteSlice manifest)
+  public void publishBatch(WriteToken token, long batch, long planHash, SinkManifest manifest)
       throws IOException {
     synchronized (files) {
       checkToken(token);
       SinkChange.Published.Builder published =
           SinkChange.Published.newBuilder().setBatch(batch).setPlanHash(planHash);
       if (!index.isReseeding()) {
-        published.setEntry(writeHistoryEntry(manifest));
+        published.setEntry(writeHistoryEntry(manifest.encoded()));
       }
       files.writeChange(SinkChange.newBuilder().setPublished(published));
     }
