@@ -4,9 +4,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.monitor.MetricsExporter;
 import io.tallystream.protocol.NetworkMessenger;
-import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.http.HttpRoutes;
 import io.tallystream.runtime.http.HttpServer;
 import io.tallystream.runtime.log.DirectoryIdentity;
@@ -31,9 +29,6 @@ public final class NodeMain {
   private static final int CONFIGURATION_EXIT_CODE = 2;
   private static final int MAX_COMPUTE_THREADS = 16;
 
-  /** The identity is a file name, whose length is limited. */
-  private static final int MAX_IDENTITY_JOB_LENGTH = 40;
-
   private NodeMain() {}
 
   public static void main(String[] arguments) {
@@ -54,7 +49,8 @@ public final class NodeMain {
         ProcessEnvironment.createForNode(
             node.name(), dataDirectory, computeThreadCount(config, node));
     try {
-      DirectoryIdentity.claimDirectory(environment.getDisk(), formatIdentity(config), node.name());
+      DirectoryIdentity.claimDirectory(
+          environment.getDisk(), config.spec().formatIdentity(config.job().name()), node.name());
     } catch (IOException mismatch) {
       throw new ConfigurationException(dataDirectory + ": " + mismatch.getMessage(), mismatch);
     }
@@ -79,18 +75,6 @@ public final class NodeMain {
     HealthRoutes.addRoutes(context, RoleAssembly.startRole(context));
     MetricsExporter.start(context);
     return context;
-  }
-
-  /** Stored data is valid only for the values in this identity. */
-  private static String formatIdentity(ClusterConfig config) {
-    ClusterSpec spec = config.spec();
-    String job = config.job().name();
-    return String.join(
-        ".",
-        spec.clusterId(),
-        "partitions-" + spec.partitionCount(),
-        "shards-" + spec.getNodes(Role.LEDGER).size(),
-        "job-" + job.substring(Math.max(0, job.length() - MAX_IDENTITY_JOB_LENGTH)));
   }
 
   /** The nodes of one role on one host share its cores; the roles peak at different times. */

@@ -21,6 +21,9 @@ public record ClusterSpec(
   /** The number of copies that replication and repair aim for. */
   public static final int TARGET_COPY_COUNT = 3;
 
+  /** The identity is a file name, whose length is limited. */
+  private static final int MAX_IDENTITY_JOB_LENGTH = 40;
+
   public ClusterSpec {
     nodes = List.copyOf(nodes);
     settings = Map.copyOf(settings);
@@ -43,6 +46,16 @@ public record ClusterSpec(
     long value = settings.getOrDefault(setting.name(), setting.defaultValue());
     setting.checkValue(value);
     return value;
+  }
+
+  /** Returns the values for which stored data is valid, and which therefore must never change. */
+  public String formatIdentity(String jobName) {
+    return String.join(
+        ".",
+        clusterId,
+        "partitions-" + partitionCount,
+        "shards-" + getNodes(Role.LEDGER).size(),
+        "job-" + jobName.substring(Math.max(0, jobName.length() - MAX_IDENTITY_JOB_LENGTH)));
   }
 
   /** Returns the index of the ledger shard that stores {@code partition}. */

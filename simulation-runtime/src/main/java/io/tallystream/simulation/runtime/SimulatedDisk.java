@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A host's data directory, which outlives its processes, and the faults that it can suffer. */
 public final class SimulatedDisk {
+  public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
   /** An immutable copy of the directory. */
   public static final class Image {
     private final Map<String, Inode> inodesByName;
@@ -27,7 +29,7 @@ public final class SimulatedDisk {
   private final List<Consumer<Map<String, Inode>>> unsyncedDirectoryUpdates = new ArrayList<>();
   private final TreeMap<String, Inode> durableEntries = new TreeMap<>();
   private final TreeMap<String, Inode> entries = new TreeMap<>();
-  private long capacityBytes = 1L << 40;
+  private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private int slowdownFactor = 1;
   private long stalledUntilMicros;
   private double writeFailureProbability;

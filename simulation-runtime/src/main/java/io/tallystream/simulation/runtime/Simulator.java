@@ -167,7 +167,8 @@ public final class Simulator {
     return eventCount;
   }
 
-  void recordFault(String name, Object target) {
+  /** Counts a fault, and writes it to the trace. */
+  public void recordFault(String name, Object target) {
     countOccurrence(name);
     writeTrace(() -> name + " " + target);
   }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every record that any site produced. It is the only source of expected results. */
@@ -31,6 +32,10 @@ public final class RecordHistory {
 
   public Collection<SentRecord> getConflicts() {
     return conflictsById.values();
+  }
+
+  public Stream<SentRecord> streamRecords() {
+    return Stream.concat(getOriginals().stream(), getConflicts().stream());
   }
 
   public int getAcknowledgedCount() {

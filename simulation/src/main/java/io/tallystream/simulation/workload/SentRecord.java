@@ -45,9 +45,21 @@ public final class SentRecord {
     return acknowledged;
   }
 
-  /** Returns the first batch that holds the record or rejects it as a conflict, or 0. */
+  /** Returns the latest batch that holds the record or rejects it as a conflict, or 0. */
   public long getBatch() {
     return batch;
+  }
+
+  public boolean isPlanned() {
+    return batch > 0;
+  }
+
+  /**
+   * Returns whether a run with this record's id holds this record, and not an earlier one with the
+   * same id. A record that reuses an id is later than every original of its stream.
+   */
+  public boolean isInRun(long runMaxEventTime) {
+    return runMaxEventTime >= usage.eventTime;
   }
 
   public void setBatch(long newBatch) {

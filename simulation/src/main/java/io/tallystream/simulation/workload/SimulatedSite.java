@@ -90,7 +90,7 @@ final class SimulatedSite {
   void reuseIds(List<SentRecord.Usage> usages) {
     for (Stream ended : reusableStreams) {
       if (ended.records.size() >= usages.size()
-          && ended.records.stream().allMatch(record -> record.getBatch() > 0)) {
+          && ended.records.stream().allMatch(SentRecord::isPlanned)) {
         simulator.countOccurrence("site_id_reuse");
         reusableStreams.remove(ended);
         Stream restarted = new Stream(ended.streamId, ended.firstSequence, new ArrayList<>());

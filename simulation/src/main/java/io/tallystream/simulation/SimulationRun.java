@@ -1,0 +1,174 @@
+package io.tallystream.simulation;
+
+import io.tallystream.simulation.cluster.ClusterShape;
+import io.tallystream.simulation.cluster.LedgerReader;
+import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.fault.FaultInjector;
+import io.tallystream.simulation.fault.Faults;
+import io.tallystream.simulation.invariant.InvariantChecker;
+import io.tallystream.simulation.model.BatchHistory;
+import io.tallystream.simulation.model.JobModel;
+import io.tallystream.simulation.model.UsageTotalsModel;
+import io.tallystream.simulation.runtime.Simulator;
+import io.tallystream.simulation.workload.SentRecord;
+import io.tallystream.simulation.workload.TrafficProfile;
+import io.tallystream.simulation.workload.Workload;
+import java.util.SortedMap;
+import java.util.function.BooleanSupplier;
+
+/** A cluster under load, with every invariant checked while simulated time advances. */
+public final class SimulationRun {
+  /** The least number of batches that a random run publishes. */
+  public static final int MIN_BATCH_COUNT = 60;
+
+  /** The least number of faults in a random run. */
+  public static final int MIN_FAULT_COUNT = 5;
+
+  private static final long MAX_FAULT_PHASE_MILLIS = 90_000;
+  private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
+  private static final long POLL_INTERVAL_MILLIS = 100;
+
+  private final Simulator simulator;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final BatchHistory history;
+  private final InvariantChecker checker;
+  private final LedgerReader reader;
+  private final Faults faults;
+
+  /** Starts the nodes, the sites and a reader of the ledger. */
+  public SimulationRun(
+      Simulator simulator, ClusterShape shape, TrafficProfile profile, JobModel model) {
+    simulator.writeTrace(() -> shape + " " + profile + " " + model.getClass().getSimpleName());
+    this.simulator = simulator;
+    cluster = new SimulatedCluster(simulator, shape.createSpec(), model.getJob());
+    workload = new Workload(simulator, profile, cluster.listReceivers());
+    history = new BatchHistory(workload.getHistory(), model);
+    checker = new InvariantChecker(cluster, history);
+    reader = new LedgerReader(cluster, checker::checkLedgerRead);
+    faults = new Faults(cluster, workload.listHosts());
+    cluster.startNodes();
+  }
+
+  /** Creates the run whose cluster, job and traffic the simulator's seed selects. */
+  public static SimulationRun drawRun(Simulator simulator) {
+    ClusterShape shape = ClusterShape.drawShape(simulator);
+    TrafficProfile profile = TrafficProfile.drawProfile(simulator, shape.getBatchIntervalMillis());
+    return new SimulationRun(simulator, shape, profile, new UsageTotalsModel());
+  }
+
+  /** Injects random faults, ends them, and then calls {@link #finishRun}. */
+  public void runWithRandomFaults() {
+    FaultInjector injector = new FaultInjector(cluster, faults);
+    long faultCount = simulator.drawLogUniform(MIN_FAULT_COUNT, 4L * MIN_FAULT_COUNT);
+    simulator.runAtMost(
+        MAX_FAULT_PHASE_MILLIS,
+        () ->
+            injector.getFaultCount() >= faultCount && history.getPlannedBatch() >= MIN_BATCH_COUNT);
+    waitUntil("the minimum number of faults", () -> injector.getFaultCount() >= MIN_FAULT_COUNT);
+    simulator.writeTrace(() -> "liveness phase");
+    injector.stopFaults();
+    waitUntil("the minimum number of batches", () -> getPublishedBatch() >= MIN_BATCH_COUNT);
+    finishRun();
+  }
+
+  /**
+   * Requires that all input is acknowledged and billed and that repair finishes, bills one more
+   * record per subscriber, and compares the whole ledger with the model.
+   */
+  public void finishRun() {
+    workload.setProducing(false);
+    waitUntilDrained();
+    workload.sendRecordPerSubscriber();
+    waitUntilDrained();
+    waitUntil("the end of the resize", () -> !faults.getResizer().isResizing());
+    waitUntil("fully_replicated", cluster::isFullyReplicated);
+    waitUntilDrained();
+    long finalBatch = history.getPlannedBatch();
+    reader.startFinalReads(finalBatch, history::hasRejects);
+    waitUntil("the final reads of the ledger", reader::hasFinishedFinalReads);
+    checker.checkFinalState(finalBatch);
+  }
+
+  /** Runs until {@code condition} holds; a timeout is a violation of liveness. */
+  public void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineMillis = simulator.getNowMillis() + LIVENESS_TIMEOUT_MILLIS;
+    while (!condition.getAsBoolean()) {
+      if (simulator.getNowMillis() > deadlineMillis) {
+        simulator.reportFailure(
+            new AssertionError(
+                "Liveness: timed out waiting for %s; %s".formatted(description, describeState())));
+      }
+      simulator.runFor(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  /** Runs until {@code count} more batches are published. */
+  public void waitForBatches(int count) {
+    long expectedBatch = getPublishedBatch() + count;
+    waitUntil("publishedBatch=" + expectedBatch, () -> getPublishedBatch() >= expectedBatch);
+  }
+
+  public long getPublishedBatch() {
+    return checker.getPublishedBatch();
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  public SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  public BatchHistory getHistory() {
+    return history;
+  }
+
+  public Faults getFaults() {
+    return faults;
+  }
+
+  /** Returns how often each fault occurred and each counter of the nodes was incremented. */
+  public SortedMap<String, Long> getCoverage() {
+    SortedMap<String, Long> coverage = simulator.getOccurrenceCounts();
+    coverage.putAll(cluster.sumCounters());
+    coverage.put("published_batches", getPublishedBatch());
+    return coverage;
+  }
+
+  private void waitUntilDrained() {
+    waitUntil(
+        "all records to be acknowledged",
+        () -> workload.getHistory().getUnacknowledgedCount() == 0);
+    waitUntil(
+        "all acknowledged records to be planned",
+        () -> workload.getHistory().streamRecords().allMatch(SentRecord::isPlanned));
+    waitUntil(
+        "all batches to be published", () -> getPublishedBatch() == history.getPlannedBatch());
+  }
+
+  private String describeState() {
+    return "plannedBatch=%d, publishedBatch=%d, releasedBatch=%d, unacknowledgedCount=%d, leader=%s"
+        .formatted(
+            history.getPlannedBatch(),
+            getPublishedBatch(),
+            history.getReleasedBatch(),
+            workload.getHistory().getUnacknowledgedCount(),
+            cluster
+                .findLeader()
+                .map(
+                    leader ->
+                        "%s: %s %s %s"
+                            .formatted(
+                                leader.node(),
+                                leader.status().waitingFor(),
+                                leader.status().alarms(),
+                                leader.status().workers()))
+                .orElse("none"));
+  }
+}

@@ -1,0 +1,94 @@
+package io.tallystream.simulation.cluster;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.http.HttpRequest;
+import io.tallystream.runtime.http.HttpResponder;
+import io.tallystream.runtime.http.HttpResponse;
+import io.tallystream.runtime.http.HttpRoutes;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Calls a node's HTTP handler without a socket, and collects the response. */
+final class HttpExchange implements HttpResponder {
+  private final SimulatedNode node;
+  private final EventLoop httpLoop;
+  private final Consumer<HttpResponse> onResponse;
+  private final ByteWriter streamedBody = new ByteWriter(256);
+  private final long startMillis;
+  private @Nullable HttpResponse head;
+  private Runnable closeListener = () -> {};
+  private boolean closed;
+
+  private HttpExchange(SimulatedNode node, Consumer<HttpResponse> onResponse) {
+    this.node = node;
+    this.httpLoop = node.getHttpLoop();
+    this.onResponse = onResponse;
+    this.startMillis = node.getStartMillis();
+  }
+
+  /** Sends a GET request. {@code onResponse} does not run unless a complete response arrives. */
+  static void sendRequest(SimulatedNode node, String path, Consumer<HttpResponse> onResponse) {
+    if (node.getHost().isRunning()) {
+      HttpRoutes.Match route =
+          node.getRoutes().findMatches(path).stream()
+              .filter(match -> match.method().equals("GET"))
+              .findFirst()
+              .orElseThrow();
+      HttpRequest request =
+          new HttpRequest(
+              "GET",
+              path,
+              route.pathParameters(),
+              Map.of(),
+              Map.of(),
+              ByteSlice.EMPTY,
+              Principal.LOCAL);
+      HttpExchange exchange = new HttpExchange(node, onResponse);
+      exchange.httpLoop.execute(() -> route.handler().handleRequest(request, exchange));
+    }
+  }
+
+  @Override
+  public void sendResponse(HttpResponse response) {
+    if (!closed && node.getHost().isRunning() && node.getStartMillis() == startMillis) {
+      onResponse.accept(response);
+    }
+    abortStream();
+  }
+
+  @Override
+  public void startStream(HttpResponse newHead) {
+    head = newHead;
+    streamedBody.writeBytes(newHead.body());
+  }
+
+  @Override
+  public void writeChunk(ByteSlice chunk, Runnable onWritable) {
+    streamedBody.writeBytes(chunk);
+    httpLoop.schedule(node.drawClientDelayMillis(), onWritable);
+  }
+
+  @Override
+  public void finishStream() {
+    HttpResponse started = Objects.requireNonNull(head);
+    sendResponse(new HttpResponse(started.status(), started.headers(), streamedBody.asSlice()));
+  }
+
+  @Override
+  public void abortStream() {
+    if (!closed) {
+      closed = true;
+      httpLoop.execute(() -> closeListener.run());
+    }
+  }
+
+  @Override
+  public void setCloseListener(Runnable listener) {
+    closeListener = listener;
+  }
+}

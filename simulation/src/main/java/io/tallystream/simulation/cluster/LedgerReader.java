@@ -1,0 +1,137 @@
+package io.tallystream.simulation.cluster;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
+import io.tallystream.formats.TextFormat;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.http.HttpResponse;
+import io.tallystream.simulation.cluster.LedgerRead.Kind;
+import io.tallystream.simulation.model.Rows;
+import io.tallystream.simulation.runtime.Simulator;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+
+/** An outside reader, which queries the HTTP API of random shards throughout a run. */
+public final class LedgerReader {
+  private static final long MAX_READ_INTERVAL_MILLIS = 600;
+  private static final int FINAL_READS_PER_ROUND = 4;
+
+  /** For totals, {@code batch} is the least batch that makes a final read count. */
+  private record Query(Kind kind, SimulatedNode shard, long batch) {}
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final List<SimulatedNode> shards;
+  private final Consumer<LedgerRead> listener;
+  private final Set<Query> pendingFinalQueries = new LinkedHashSet<>();
+  private long visibleBatch;
+
+  public LedgerReader(SimulatedCluster cluster, Consumer<LedgerRead> listener) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.shards = cluster.listNodes(Role.LEDGER);
+    this.listener = listener;
+    sendRandomQuery();
+  }
+
+  /** Repeats until they succeed: the totals through every shard, and the rejects of each batch. */
+  public void startFinalReads(long finalBatch, LongPredicate hasRejects) {
+    shards.forEach(shard -> pendingFinalQueries.add(new Query(Kind.TOTALS, shard, finalBatch)));
+    LongStream.rangeClosed(1, finalBatch)
+        .filter(hasRejects)
+        .forEach(batch -> pendingFinalQueries.add(new Query(Kind.REJECTS, drawShard(), batch)));
+    sendFinalQueries();
+  }
+
+  public boolean hasFinishedFinalReads() {
+    return pendingFinalQueries.isEmpty();
+  }
+
+  private void sendFinalQueries() {
+    pendingFinalQueries.stream().limit(FINAL_READS_PER_ROUND).toList().forEach(this::sendQuery);
+    if (!hasFinishedFinalReads()) {
+      simulator.schedule(50, this::sendFinalQueries);
+    }
+  }
+
+  private void sendRandomQuery() {
+    if (visibleBatch == 0 || simulator.drawChance(0.6)) {
+      sendQuery(new Query(Kind.TOTALS, drawShard(), 0));
+    } else {
+      long batch = visibleBatch + 1 - simulator.drawLogUniform(1, visibleBatch);
+      sendQuery(
+          new Query(simulator.drawChance(0.7) ? Kind.ROWS : Kind.REJECTS, drawShard(), batch));
+    }
+    simulator.schedule(
+        simulator.getRandom().nextLong(MAX_READ_INTERVAL_MILLIS), this::sendRandomQuery);
+  }
+
+  private void sendQuery(Query query) {
+    String resource = query.kind.name().toLowerCase(Locale.ROOT);
+    String path =
+        query.kind == Kind.TOTALS ? "/v1/totals" : "/v1/batches/" + query.batch + "/" + resource;
+    long previouslyVisibleBatch = visibleBatch;
+    HttpExchange.sendRequest(
+        query.shard, path, response -> handleResponse(query, previouslyVisibleBatch, response));
+  }
+
+  private void handleResponse(Query query, long previouslyVisibleBatch, HttpResponse response) {
+    int status = response.status();
+    simulator.countOccurrence("ledger_read_status_" + status);
+    simulator.writeTrace(() -> query + " status=" + status + " " + response.headers());
+    if (status == 200) {
+      long batch =
+          query.kind == Kind.TOTALS
+              ? Long.parseLong(response.headers().get("Tally-Batch"))
+              : query.batch;
+      visibleBatch = Math.max(visibleBatch, batch);
+      List<List<Object>> rows = parseRows(query.kind, response.body());
+      listener.accept(
+          new LedgerRead(query.kind, query.shard.toString(), batch, previouslyVisibleBatch, rows));
+      if (batch >= query.batch) {
+        pendingFinalQueries.remove(query);
+      }
+    } else if (!(status == 503
+        || (status == 410 && query.kind == Kind.ROWS)
+        || (status == 404 && query.batch > previouslyVisibleBatch))) {
+      simulator.reportFailure(
+          new AssertionError(
+              "LedgerReader: %s got status=%d after batch=%d was visible: %s"
+                  .formatted(
+                      query,
+                      status,
+                      previouslyVisibleBatch,
+                      new String(response.body().toByteArray(), StandardCharsets.UTF_8).strip())));
+    }
+  }
+
+  private List<List<Object>> parseRows(Kind kind, ByteSlice body) {
+    Schema schema =
+        kind == Kind.REJECTS
+            ? cluster.getSchemas().getRejectSchema()
+            : cluster.getSchemas().outputSchema();
+    Columns columns = new Columns(schema, 16);
+    try {
+      TextFormat.JSON_LINES
+          .openReader(new ByteArrayInputStream(body.array(), body.offset(), body.length()), schema)
+          .readRows(columns, Integer.MAX_VALUE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Rows.listRows(columns);
+  }
+
+  private SimulatedNode drawShard() {
+    return shards.get(simulator.getRandom().nextInt(shards.size()));
+  }
+}

@@ -1,0 +1,158 @@
+package io.tallystream.simulation.cluster;
+
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.job.Job;
+import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.JobCompiler;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.Metrics;
+import io.tallystream.simulation.runtime.MessageFaults;
+import io.tallystream.simulation.runtime.Simulator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Every node of a cluster, running production code in one {@link Simulator}. */
+public final class SimulatedCluster {
+  /** A coordinator that considers itself the leader, and what it reports. */
+  public record LeaderView(SimulatedNode node, LeaderStatus status) {}
+
+  private final Simulator simulator;
+  private final ClusterSpec spec;
+  private final JobSchemas schemas;
+  private final CompiledJob job;
+  private final MessageFaults messageFaults;
+  private final Map<String, SimulatedNode> nodesByName = new LinkedHashMap<>();
+  private final Set<String> damagedDomains = new LinkedHashSet<>();
+  private final SortedMap<String, Long> stoppedProcessCounters = new TreeMap<>();
+
+  /** Creates the hosts. No node runs before {@link #startNodes}. */
+  public SimulatedCluster(Simulator simulator, ClusterSpec spec, Job job) {
+    this.simulator = simulator;
+    this.spec = spec;
+    this.schemas = job.getSchemas();
+    this.job = JobCompiler.compileJob(job, spec.partitionCount());
+    this.messageFaults = new MessageFaults(simulator);
+    spec.nodes().forEach(node -> nodesByName.put(node.name(), new SimulatedNode(this, node, spec)));
+  }
+
+  public void startNodes() {
+    for (SimulatedNode node : nodesByName.values()) {
+      simulator.schedule(simulator.drawLogUniform(1, 200), node::startIfAllowed);
+    }
+  }
+
+  /** Starts a new worker whose configuration is the initial one plus itself. */
+  public SimulatedNode addWorkerNode(String domain) {
+    int index =
+        (int) nodesByName.values().stream().filter(node -> node.hasRole(Role.WORKER)).count();
+    NodeSpec worker = ClusterShape.createNode(Role.WORKER, index, domain);
+    ClusterSpec configuration =
+        new ClusterSpec(
+            spec.clusterId(),
+            spec.partitionCount(),
+            spec.batchIntervalMillis(),
+            spec.singleCopy(),
+            Stream.concat(spec.nodes().stream(), Stream.of(worker)).toList(),
+            spec.settings());
+    SimulatedNode node = new SimulatedNode(this, worker, configuration);
+    nodesByName.put(worker.name(), node);
+    node.startIfAllowed();
+    return node;
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  public ClusterSpec getSpec() {
+    return spec;
+  }
+
+  public JobSchemas getSchemas() {
+    return schemas;
+  }
+
+  public MessageFaults getMessageFaults() {
+    return messageFaults;
+  }
+
+  public SimulatedNode getNode(String name) {
+    return Objects.requireNonNull(nodesByName.get(name), name);
+  }
+
+  public List<SimulatedNode> listNodes() {
+    return nodesByName.values().stream().filter(node -> !node.isRetired()).toList();
+  }
+
+  public List<SimulatedNode> listNodes(Role role) {
+    return listNodes().stream().filter(node -> node.hasRole(role)).toList();
+  }
+
+  public List<Endpoint> listReceivers() {
+    return spec.getNodes(Role.WORKER).stream().map(NodeSpec::getSiteEndpoint).toList();
+  }
+
+  /** Returns the domains whose disks were damaged and are not known to be repaired. Modifiable. */
+  public Set<String> getDamagedDomains() {
+    return damagedDomains;
+  }
+
+  /** Returns the leader of the highest epoch among the coordinators that can answer. */
+  public Optional<LeaderView> findLeader() {
+    LeaderView leader = null;
+    for (SimulatedNode node : nodesByName.values()) {
+      Coordinator coordinator = node.findCoordinator();
+      if (coordinator != null && !node.getHost().isPaused()) {
+        LeaderStatus status = coordinator.getStatus().leaderStatus().orElse(null);
+        if (status != null && (leader == null || status.epoch() > leader.status.epoch())) {
+          leader = new LeaderView(node, status);
+        }
+      }
+    }
+    return Optional.ofNullable(leader);
+  }
+
+  public boolean isFullyReplicated() {
+    return findLeader().map(leader -> leader.status.fullyReplicated()).orElse(false);
+  }
+
+  /** Returns every counter, summed over all processes that have run. */
+  public SortedMap<String, Long> sumCounters() {
+    SortedMap<String, Long> sums = new TreeMap<>(stoppedProcessCounters);
+    for (SimulatedNode node : nodesByName.values()) {
+      if (node.getHost().isRunning()) {
+        addCounters(node.getHost().getEnvironment().getMetrics(), sums);
+      }
+    }
+    return sums;
+  }
+
+  CompiledJob getJob() {
+    return job;
+  }
+
+  void addCounters(Metrics metrics) {
+    addCounters(metrics, stoppedProcessCounters);
+  }
+
+  private static void addCounters(Metrics metrics, Map<String, Long> sums) {
+    for (Metrics.Metric metric : metrics.listMetrics()) {
+      if (metric.name().endsWith("_total")) {
+        sums.merge(metric.name(), metric.value().get(), Long::sum);
+      }
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.tallystream.simulation.cluster;
+
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.ledger.ArchiveHost;
+import io.tallystream.ledger.LedgerShard;
+import io.tallystream.ledger.http.LedgerHttpApi;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.NetworkMessenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.http.HttpRoutes;
+import io.tallystream.runtime.log.DirectoryIdentity;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import io.tallystream.simulation.runtime.Simulator;
+import io.tallystream.worker.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One node on its own host, with a supervisor that restarts it whenever it has stopped. */
+public final class SimulatedNode {
+  private static final long MAX_RESTART_DELAY_MILLIS = 500;
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final NodeSpec spec;
+  private final SimulatedHost host;
+  private @Nullable Coordinator coordinator;
+  private HttpRoutes routes = new HttpRoutes();
+  private @Nullable EventLoop httpLoop;
+  private ClusterSpec configuration;
+  private boolean retired;
+  private int downCount;
+  private int damageCount;
+  private boolean hasLatentDamage;
+  private long startMillis;
+
+  SimulatedNode(SimulatedCluster cluster, NodeSpec spec, ClusterSpec configuration) {
+    this.configuration = configuration;
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.spec = spec;
+    this.host = simulator.createHost(spec.name());
+    host.setStopListener(
+        () -> {
+          cluster.addCounters(host.getEnvironment().getMetrics());
+          simulator.schedule(
+              simulator.drawLogUniform(5, MAX_RESTART_DELAY_MILLIS), this::startIfAllowed);
+        });
+  }
+
+  public NodeSpec getSpec() {
+    return spec;
+  }
+
+  public SimulatedHost getHost() {
+    return host;
+  }
+
+  public boolean hasRole(Role role) {
+    return spec.role() == role;
+  }
+
+  /** Returns the role object of a running coordinator. */
+  public @Nullable Coordinator findCoordinator() {
+    return host.isRunning() ? coordinator : null;
+  }
+
+  /** Calls the role object of a running coordinator on its event loop. */
+  public <T> T callCoordinator(Function<Coordinator, T> call) {
+    return host.callOnEventLoop(() -> call.apply(Objects.requireNonNull(coordinator)));
+  }
+
+  public ClusterSpec getConfiguration() {
+    return configuration;
+  }
+
+  /** Sets what the node reads from its configuration file at its next start. */
+  public void setConfiguration(ClusterSpec newConfiguration) {
+    configuration = newConfiguration;
+  }
+
+  /** Switches the host off for good. The cluster no longer lists the node. */
+  public void retireNode() {
+    retired = true;
+    preventRestart();
+    host.cutPower();
+  }
+
+  public boolean isRetired() {
+    return retired;
+  }
+
+  public long getStartMillis() {
+    return startMillis;
+  }
+
+  /** Keeps the supervisor from starting the node until {@link #allowRestart}. Calls nest. */
+  public void preventRestart() {
+    downCount++;
+  }
+
+  public void allowRestart() {
+    downCount--;
+    startIfAllowed();
+  }
+
+  /** Returns how often the disk was damaged, each of which voids what the node had promised. */
+  public int getDamageCount() {
+    return damageCount;
+  }
+
+  public void recordDamage() {
+    damageCount++;
+  }
+
+  /** Notes damage that the node may not find before its next start, or a later one. */
+  public void recordLatentDamage() {
+    hasLatentDamage = true;
+  }
+
+  @Override
+  public String toString() {
+    return spec.name();
+  }
+
+  HttpRoutes getRoutes() {
+    return routes;
+  }
+
+  EventLoop getHttpLoop() {
+    return Objects.requireNonNull(httpLoop);
+  }
+
+  /** Returns the time that an HTTP client takes to read a chunk. */
+  long drawClientDelayMillis() {
+    return simulator.drawChance(0.02) ? simulator.drawLogUniform(1, 2_000) : 0;
+  }
+
+  void startIfAllowed() {
+    if (downCount == 0 && !host.isRunning()) {
+      startMillis = simulator.getNowMillis();
+      damageCount += hasLatentDamage ? 1 : 0;
+      coordinator = null;
+      host.startProcess(this::startRole);
+    }
+  }
+
+  private void startRole(NodeEnvironment environment) {
+    ClusterSpec clusterSpec = configuration;
+    String name = spec.name();
+    routes = new HttpRoutes();
+    httpLoop = environment.createEventLoop("http");
+    try {
+      DirectoryIdentity.claimDirectory(
+          environment.getDisk(), clusterSpec.formatIdentity("model"), name);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Messenger messenger =
+        cluster
+            .getMessageFaults()
+            .wrapMessenger(host, NetworkMessenger.start(environment, clusterSpec, name));
+    switch (spec.role()) {
+      case WORKER -> Worker.start(environment, clusterSpec, name, messenger, cluster.getJob());
+      case COORDINATOR -> {
+        coordinator = Coordinator.start(environment, clusterSpec, name, messenger);
+        ArchiveHost.start(environment, clusterSpec, name, messenger);
+      }
+      case LEDGER -> {
+        LedgerShard shard =
+            LedgerShard.start(environment, clusterSpec, name, messenger, cluster.getSchemas());
+        LedgerHttpApi.addRoutes(routes, environment, shard.getReader());
+      }
+    }
+  }
+}

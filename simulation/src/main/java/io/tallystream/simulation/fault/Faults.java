@@ -1,0 +1,121 @@
+package io.tallystream.simulation.fault;
+
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.runtime.MessageFaults;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import io.tallystream.simulation.runtime.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Faults that last until they are ended, for random runs and for scripted scenarios. */
+public final class Faults {
+  /** A fault in force. */
+  public interface ActiveFault {
+    /** Ends the fault. Call it once. */
+    void endFault();
+  }
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final Resizer resizer;
+  private final List<SimulatedHost> siteHosts;
+
+  public Faults(SimulatedCluster cluster, List<SimulatedHost> siteHosts) {
+    this.cluster = cluster;
+    this.network = cluster.getSimulator().getNetwork();
+    this.siteHosts = siteHosts;
+    this.resizer = new Resizer(cluster);
+  }
+
+  public Resizer getResizer() {
+    return resizer;
+  }
+
+  public ActiveFault killNodes(List<SimulatedNode> nodes) {
+    return stopNodes(nodes, SimulatedHost::killProcess);
+  }
+
+  public ActiveFault cutPower(List<SimulatedNode> nodes) {
+    return stopNodes(nodes, SimulatedHost::cutPower);
+  }
+
+  public ActiveFault pauseNode(SimulatedNode node) {
+    node.getHost().setPaused(true);
+    return () -> node.getHost().setPaused(false);
+  }
+
+  /** Makes writes and syncs fail with the given probabilities. */
+  public ActiveFault failDisks(
+      List<SimulatedNode> nodes, double writeProbability, double syncProbability) {
+    nodes.forEach(
+        node ->
+            node.getHost().getDisk().setFailureProbabilities(writeProbability, syncProbability));
+    return () -> nodes.forEach(node -> node.getHost().getDisk().setFailureProbabilities(0, 0));
+  }
+
+  /** Blocks the packets from every source to every target. */
+  public ActiveFault blockLinks(List<SimulatedHost> sources, List<SimulatedHost> targets) {
+    cluster.getSimulator().writeTrace(() -> "block " + sources + " -> " + targets);
+    sources.forEach(source -> targets.forEach(target -> network.blockLink(source, target)));
+    return () -> {
+      cluster.getSimulator().writeTrace(() -> "unblock " + sources + " -> " + targets);
+      sources.forEach(source -> targets.forEach(target -> network.unblockLink(source, target)));
+    };
+  }
+
+  /** Blocks both directions between two groups of hosts. */
+  public ActiveFault separateHosts(List<SimulatedHost> side, List<SimulatedHost> otherSide) {
+    ActiveFault outbound = blockLinks(side, otherSide);
+    ActiveFault inbound = blockLinks(otherSide, side);
+    return () -> {
+      outbound.endFault();
+      inbound.endFault();
+    };
+  }
+
+  /** Holds back the matching messages, and delivers all of them when the fault ends. */
+  public ActiveFault withholdMessages(Predicate<Message> filter) {
+    MessageFaults messageFaults = cluster.getMessageFaults();
+    List<Message> withheld = new ArrayList<>();
+    MessageFaults.Interceptor interceptor =
+        message -> filter.test(message) && withheld.add(message);
+    messageFaults.addInterceptor(interceptor);
+    return () -> {
+      messageFaults.removeInterceptor(interceptor);
+      withheld.forEach(messageFaults::deliverMessage);
+    };
+  }
+
+  public static List<SimulatedHost> listHosts(List<SimulatedNode> nodes) {
+    return nodes.stream().map(SimulatedNode::getHost).toList();
+  }
+
+  public List<SimulatedHost> listHosts(Role role) {
+    return listHosts(cluster.listNodes(role));
+  }
+
+  /** Returns the hosts of all nodes and sites, except {@code excluded}. */
+  public List<SimulatedHost> listOtherHosts(List<SimulatedHost> excluded) {
+    List<SimulatedHost> hosts = new ArrayList<>(listHosts(cluster.listNodes()));
+    hosts.addAll(siteHosts);
+    hosts.removeAll(excluded);
+    return hosts;
+  }
+
+  List<SimulatedHost> getSiteHosts() {
+    return siteHosts;
+  }
+
+  private static ActiveFault stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedHost> action) {
+    for (SimulatedNode node : nodes) {
+      node.preventRestart();
+      action.accept(node.getHost());
+    }
+    return () -> nodes.forEach(SimulatedNode::allowRestart);
+  }
+}

@@ -1,0 +1,21 @@
+package io.tallystream.simulation.invariant;
+
+import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.workload.RecordHistory;
+
+/** Within the fault model, the only alarm is the one for ids that a site really reused. */
+record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) implements Invariant {
+  @Override
+  public void checkLeaderStatus(LeaderStatus status) {
+    for (String alarm : status.alarms()) {
+      boolean justified =
+          alarm.contains("sequence_conflict")
+              ? !records.getConflicts().isEmpty()
+              : cluster.getDamagedDomains().size() > 1;
+      if (!justified) {
+        throw createViolation(alarm);
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.tallystream.simulation.invariant;
+
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.simulation.model.BatchHistory;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Invariant 5: a batch is published with its plan's manifest, only after every shard has published
+ * its predecessor, and released only after every shard has published it. {@link
+ * TotalsAreBatchPrefix} checks the totals.
+ */
+final class BatchesArePublishedInOrder implements Invariant {
+  private final BatchHistory history;
+  private final Map<String, Long> publishedBatchByShard = new HashMap<>();
+
+  BatchesArePublishedInOrder(BatchHistory history, ClusterSpec spec) {
+    this.history = history;
+    spec.getNodes(Role.LEDGER).forEach(shard -> publishedBatchByShard.put(shard.name(), 0L));
+  }
+
+  /** Returns the latest batch that every shard has published at some time. */
+  long getPublishedBatch() {
+    return Collections.min(publishedBatchByShard.values());
+  }
+
+  @Override
+  public void checkSentMessage(Message message) {
+    if (message.envelope().hasShardStatus()) {
+      publishedBatchByShard.merge(
+          message.sender(), message.envelope().getShardStatus().getPublishedBatch(), Math::max);
+    } else if (message.envelope().hasPublish()) {
+      Manifest manifest = message.envelope().getPublish().getManifest();
+      long batch = manifest.getHeader().getBatch();
+      if (batch > getPublishedBatch() + 1
+          || !manifest.equals(history.getPlan(batch).getManifest())) {
+        throw createViolation(
+            "%s publishes batch=%d out of order or with another manifest; publishedBatch=%d"
+                .formatted(message.sender(), batch, getPublishedBatch()));
+      }
+    }
+  }
+
+  @Override
+  public void checkRelease(long releasedBatch) {
+    if (releasedBatch > getPublishedBatch()) {
+      throw createViolation(
+          "releasedBatch=%d exceeds publishedBatch=%d"
+              .formatted(releasedBatch, getPublishedBatch()));
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.tallystream.simulation.invariant;
+
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.simulation.cluster.DurableState;
+import io.tallystream.simulation.cluster.LedgerRead;
+import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.model.BatchHistory;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
+import io.tallystream.simulation.runtime.Simulator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Observes a cluster and passes what it sees to every {@link Invariant}. */
+public final class InvariantChecker {
+  private static final long STATUS_INTERVAL_MILLIS = 1_000;
+
+  // An audit recovers every worker's disk, so only a sample of the events triggers one.
+  private static final double ACKNOWLEDGEMENT_AUDIT_PROBABILITY = 0.01;
+  private static final double PLAN_AUDIT_PROBABILITY = 0.03;
+  private static final double RELEASE_AUDIT_PROBABILITY = 0.2;
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final BatchHistory history;
+  private final BatchesArePublishedInOrder publications;
+  private final List<Invariant> invariants;
+  private final Map<String, Long> checkedBatchByCoordinator = new HashMap<>();
+
+  public InvariantChecker(SimulatedCluster cluster, BatchHistory history) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.history = history;
+    int partitionCount = cluster.getSpec().partitionCount();
+    publications = new BatchesArePublishedInOrder(history, cluster.getSpec());
+    invariants =
+        List.of(
+            new AcknowledgedRecordsAreDurable(history),
+            new ManifestsAreDisjoint(history),
+            new PlansAreCommittedAndDurable(history),
+            new AttemptsAgree(history, cluster.getSchemas(), partitionCount),
+            publications,
+            new StaleEpochsAreRejected(cluster),
+            new LineageIsRetained(history, partitionCount),
+            new SavedRecordsAreBilledOnce(history),
+            new OutputsAreVisibleOnce(cluster, history),
+            new TotalsAreBatchPrefix(history),
+            new NothingIsDroppedSilently(history),
+            new AlarmsAreJustified(cluster, history.getRecords()));
+    cluster.getMessageFaults().addSendListener(this::handleSentMessage);
+    cluster
+        .getMessageFaults()
+        .addDeliveryListener(
+            message -> checkAll(invariant -> invariant.checkDeliveredMessage(message)));
+    history
+        .getRecords()
+        .addAcknowledgementListener(records -> sampleAudit(ACKNOWLEDGEMENT_AUDIT_PROBABILITY));
+    checkLeaderStatus();
+  }
+
+  /** Returns the latest batch that every shard has published at some time. */
+  public long getPublishedBatch() {
+    return publications.getPublishedBatch();
+  }
+
+  public void checkLedgerRead(LedgerRead read) {
+    checkAll(invariant -> invariant.checkLedgerRead(read));
+  }
+
+  /** Checks what the workers' disks would hold after a power loss. */
+  public void auditDurableState() {
+    simulator.countOccurrence("durability_audit");
+    DurableState state = new DurableState(cluster);
+    checkAll(invariant -> invariant.checkDurableState(state));
+  }
+
+  public void checkFinalState(long visibleBatch) {
+    checkAll(invariant -> invariant.checkFinalState(visibleBatch));
+    auditDurableState();
+  }
+
+  private void checkLeaderStatus() {
+    cluster
+        .findLeader()
+        .ifPresent(leader -> checkAll(invariant -> invariant.checkLeaderStatus(leader.status())));
+    simulator.schedule(STATUS_INTERVAL_MILLIS, this::checkLeaderStatus);
+  }
+
+  /** A coordinator can act on its metadata only by sending, so it is inspected at every message. */
+  private void handleSentMessage(Message message) {
+    Coordinator coordinator = cluster.getNode(message.sender()).findCoordinator();
+    if (coordinator != null) {
+      inspectMetadata(message.sender(), coordinator.getMetadata());
+    }
+    checkAll(invariant -> invariant.checkSentMessage(message));
+  }
+
+  private void inspectMetadata(String coordinatorName, Metadata metadata) {
+    long plannedBatch = metadata.getPlannedBatch();
+    Long checkedBatch = checkedBatchByCoordinator.put(coordinatorName, plannedBatch);
+    long firstBatch = checkedBatch == null ? 1 : checkedBatch + 1;
+    for (long batch = Math.max(firstBatch, metadata.getReleasedBatch());
+        batch <= plannedBatch;
+        batch++) {
+      BatchPlan plan = metadata.getPlan(batch);
+      if (batch <= history.getPlannedBatch()) {
+        checkAll(invariant -> invariant.checkRepeatedPlan(plan));
+      } else {
+        checkAll(invariant -> invariant.checkNewPlan(plan));
+        history.addPlan(plan);
+        sampleAudit(PLAN_AUDIT_PROBABILITY);
+      }
+    }
+    if (metadata.getReleasedBatch() > history.getReleasedBatch()) {
+      history.setReleasedBatch(metadata.getReleasedBatch());
+      checkAll(invariant -> invariant.checkRelease(history.getReleasedBatch()));
+      sampleAudit(RELEASE_AUDIT_PROBABILITY);
+    }
+  }
+
+  private void sampleAudit(double probability) {
+    if (simulator.drawChance(probability)) {
+      auditDurableState();
+    }
+  }
+
+  private void checkAll(Consumer<Invariant> check) {
+    try {
+      invariants.forEach(check);
+    } catch (AssertionError violation) {
+      simulator.reportFailure(violation);
+      throw violation;
+    }
+  }
+}

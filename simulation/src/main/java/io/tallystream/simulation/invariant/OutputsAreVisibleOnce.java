@@ -1,0 +1,64 @@
+package io.tallystream.simulation.invariant;
+
+import io.tallystream.protocol.proto.CommitResult;
+import io.tallystream.protocol.proto.CommitStatus;
+import io.tallystream.protocol.proto.PartitionCommit;
+import io.tallystream.simulation.cluster.LedgerRead;
+import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.model.BatchHistory;
+import io.tallystream.simulation.model.Rows;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Promise 2: one attempt wins each (batch, partition), and a reader of a batch sees all of its rows
+ * exactly once. Only a discard or a damaged disk lets another attempt commit it again.
+ */
+final class OutputsAreVisibleOnce implements Invariant {
+  private record CommitKey(long batch, int partition, long generation, int damageCount) {}
+
+  private final SimulatedCluster cluster;
+  private final BatchHistory history;
+  private final Map<Long, Long> generationsByAttempt = new HashMap<>();
+  private final Map<CommitKey, Long> winningAttempts = new HashMap<>();
+
+  OutputsAreVisibleOnce(SimulatedCluster cluster, BatchHistory history) {
+    this.cluster = cluster;
+    this.history = history;
+  }
+
+  @Override
+  public void checkSentMessage(Message message) {
+    for (PartitionCommit commit : message.envelope().getCommitRequest().getCommitsList()) {
+      generationsByAttempt.put(
+          commit.getAttempt(), message.envelope().getCommitRequest().getGeneration());
+    }
+    for (CommitResult result : message.envelope().getCommitResponse().getResultsList()) {
+      if (result.getStatus() == CommitStatus.COMMIT_STATUS_COMMITTED && !result.getSeed()) {
+        CommitKey key =
+            new CommitKey(
+                result.getBatch(),
+                result.getPartition(),
+                generationsByAttempt.getOrDefault(result.getAttempt(), 0L),
+                cluster.getNode(message.sender()).getDamageCount());
+        Long winner = winningAttempts.putIfAbsent(key, result.getAttempt());
+        if (winner != null && winner != result.getAttempt()) {
+          throw createViolation(
+              "attempts %d and %d both won %s".formatted(winner, result.getAttempt(), key));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void checkLedgerRead(LedgerRead read) {
+    if (read.kind() == LedgerRead.Kind.ROWS) {
+      Rows.findDifference(read.rows(), history.getExpectedOutput(read.batch()).listChangedRows())
+          .ifPresent(
+              difference -> {
+                throw createViolation(read + " has " + difference);
+              });
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.tallystream.simulation.model;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.simulation.workload.RecordHistory;
+import io.tallystream.simulation.workload.SentRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ObjLongConsumer;
+
+/** Every plan that a coordinator has applied, with the output that the model expects of it. */
+public final class BatchHistory {
+  private final RecordHistory records;
+  private final JobModel model;
+  private final List<BatchPlan> plans = new ArrayList<>();
+  private final List<ExpectedOutput> outputs = new ArrayList<>(List.of(new ExpectedOutput(null)));
+  private final Map<SegmentId, IntervalSet> plannedBlocksBySegment = new HashMap<>();
+  private long releasedBatch;
+
+  public BatchHistory(RecordHistory records, JobModel model) {
+    this.records = records;
+    this.model = model;
+  }
+
+  /** Passes every id of {@code runs}, with the latest event time of its run. */
+  public static void visitIds(RunList runs, ObjLongConsumer<SentRecord.Id> visitor) {
+    for (int index = 0; index < runs.getRunCount(); index++) {
+      for (long offset = 0; offset < runs.getCount(index); offset++) {
+        visitor.accept(
+            new SentRecord.Id(
+                runs.getSiteId(index),
+                runs.getStreamId(index),
+                runs.getFirstSequence(index) + offset),
+            runs.getMaxEventTime(index));
+      }
+    }
+  }
+
+  public static void visitIds(ByteString encodedRuns, ObjLongConsumer<SentRecord.Id> visitor) {
+    visitIds(RunList.decodeRuns(encodedRuns), visitor);
+  }
+
+  public RecordHistory getRecords() {
+    return records;
+  }
+
+  public long getPlannedBatch() {
+    return plans.size();
+  }
+
+  public BatchPlan getPlan(long batch) {
+    return plans.get((int) batch - 1);
+  }
+
+  /** Returns the output of {@code batch}; that of batch 0 is empty. */
+  public ExpectedOutput getExpectedOutput(long batch) {
+    return outputs.get((int) batch);
+  }
+
+  public boolean hasRejects(long batch) {
+    return !getExpectedOutput(batch).getRejects().isEmpty();
+  }
+
+  /** Returns the reason of every expected reject. */
+  public List<Object> listRejectReasons() {
+    return outputs.stream()
+        .flatMap(output -> output.getRejects().stream())
+        .map(row -> row.get(row.size() - 1))
+        .toList();
+  }
+
+  public IntervalSet getPlannedBlocks(SegmentId segment) {
+    return plannedBlocksBySegment.computeIfAbsent(segment, key -> new IntervalSet());
+  }
+
+  /** Returns the latest batch that a committed release covers. */
+  public long getReleasedBatch() {
+    return releasedBatch;
+  }
+
+  public void setReleasedBatch(long batch) {
+    releasedBatch = batch;
+  }
+
+  /** Appends the plan of the next batch, whose manifest must name only records that were sent. */
+  public void addPlan(BatchPlan plan) {
+    ExpectedOutput output = new ExpectedOutput(outputs.get(plans.size()));
+    plans.add(plan);
+    outputs.add(output);
+    for (PlanRange range : plan.getRangesList()) {
+      BlockInterval blocks = range.getBlocks();
+      getPlannedBlocks(SegmentId.fromProto(blocks.getSegment()))
+          .addInterval(blocks.getStart(), blocks.getEnd());
+    }
+    List<SentRecord> accepted = new ArrayList<>();
+    visitIds(
+        plan.getManifest().getAcceptedRuns(),
+        (id, maxEventTime) -> accepted.add(Objects.requireNonNull(records.findOriginal(id))));
+    accepted.forEach(record -> record.setBatch(plans.size()));
+    model.applyBatch(plan.getManifest().getHeader(), accepted, output);
+    visitIds(
+        plan.getManifest().getExcludedRuns(),
+        (id, maxEventTime) -> {
+          SentRecord conflict = records.findConflict(id);
+          if (conflict != null && conflict.isInRun(maxEventTime)) {
+            conflict.setBatch(plans.size());
+            output.addReject(conflict, "sequence_conflict");
+          }
+        });
+  }
+}

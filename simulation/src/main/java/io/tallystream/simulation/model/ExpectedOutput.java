@@ -1,0 +1,48 @@
+package io.tallystream.simulation.model;
+
+import io.tallystream.simulation.workload.SentRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the ledger must show for one batch. A row is a list of stored values. */
+public final class ExpectedOutput {
+  private final Map<List<Object>, List<Object>> totalsByKey;
+  private final Map<List<Object>, List<Object>> changedRowsByKey = new HashMap<>();
+  private final List<List<Object>> rejects = new ArrayList<>();
+
+  ExpectedOutput(@Nullable ExpectedOutput previous) {
+    totalsByKey = previous == null ? new HashMap<>() : new HashMap<>(previous.totalsByKey);
+  }
+
+  /** Returns the latest row of every key as of this batch. */
+  public List<List<Object>> listTotals() {
+    return List.copyOf(totalsByKey.values());
+  }
+
+  public List<List<Object>> listChangedRows() {
+    return List.copyOf(changedRowsByKey.values());
+  }
+
+  /** Returns the rejected records as id, usage fields and reason. */
+  public List<List<Object>> getRejects() {
+    return rejects;
+  }
+
+  void putRow(List<Object> key, List<?> values) {
+    List<Object> row = Stream.concat(key.stream(), values.stream()).toList();
+    totalsByKey.put(key, row);
+    changedRowsByKey.put(key, row);
+  }
+
+  void addReject(SentRecord record, String reason) {
+    SentRecord.Id id = record.getId();
+    List<Object> row = new ArrayList<>(List.of(id.siteId(), id.streamId(), id.sequence()));
+    row.addAll(record.getUsage().listValues());
+    row.add(reason);
+    rejects.add(row);
+  }
+}

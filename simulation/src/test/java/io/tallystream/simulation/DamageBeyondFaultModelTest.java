@@ -1,0 +1,36 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.config.Role;
+
+/** When every copy of something is gone, the cluster stops publishing and says what is missing. */
+class DamageBeyondFaultModelTest extends ScenarioTestBase {
+  @SeededTest
+  void namesPartitionWhoseCheckpointIsLost(long seed) {
+    startCluster(seed);
+    run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() > 0);
+    wipeNodes(cluster.listNodes(Role.WORKER));
+    assertThat(waitForAlarm("cannot be rebuilt"))
+        .containsPattern("Partition \\d+ .* checkpoint of batch \\d+ is missing");
+    assertNothingIsPublished();
+  }
+
+  @SeededTest
+  void namesBlocksThatAreLost(long seed) {
+    shape.putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 3_600_000);
+    startCluster(seed);
+    wipeNodes(cluster.listNodes(Role.WORKER));
+    assertThat(waitForAlarm("cannot be recomputed"))
+        .containsPattern("Batch \\d+ .* blocks between \\d+ and \\d+ of segment \\w+ are missing");
+    assertNothingIsPublished();
+  }
+
+  private void assertNothingIsPublished() {
+    long publishedBatch = run.getPublishedBatch();
+    simulator.runFor(20_000);
+    assertThat(run.getPublishedBatch()).isEqualTo(publishedBatch);
+    assertThat(cluster.isFullyReplicated()).isFalse();
+  }
+}

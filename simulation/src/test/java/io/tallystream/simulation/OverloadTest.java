@@ -1,0 +1,48 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.workload.TrafficProfile;
+import io.tallystream.worker.storage.StorageSettings;
+
+/** Input is accepted up to the disk bound, then refused, and the backlog drains by itself. */
+class OverloadTest extends ScenarioTestBase {
+  @SeededTest
+  void ingestsWithoutLeaderUpToLogBound(long seed) {
+    shape.putSetting(StorageSettings.MAX_LOG_BYTES, 60_000);
+    startCluster(seed);
+    fillLogsAndDrain(faults.killNodes(cluster.listNodes(Role.COORDINATOR)));
+  }
+
+  @SeededTest
+  void ingestsWithoutLedgerUntilDisksAreFull(long seed) {
+    shape.putSetting(StorageSettings.DISK_RESERVE_BYTES, 40_000);
+    startCluster(seed);
+    faults.listHosts(Role.WORKER).forEach(host -> host.getDisk().setCapacityBytes(160_000));
+    fillLogsAndDrain(faults.killNodes(cluster.listNodes(Role.LEDGER)));
+  }
+
+  @SeededTest
+  void rejectsPoisonAndOverflowingRecordsAndBillsTheirNeighbours(long seed) {
+    traffic = new TrafficProfile(3, 30, 8, 100, 0.1, 0.05, 0, 0.1, true);
+    startCluster(seed);
+    run.waitForBatches(30);
+    run.finishRun();
+    assertThat(run.getHistory().listRejectReasons()).contains("volume_too_large", "total_overflow");
+  }
+
+  private void fillLogsAndDrain(ActiveFault outage) {
+    int initialCount = getAcknowledgedCount();
+    simulator.runFor(60_000);
+    int countAtBound = getAcknowledgedCount();
+    simulator.runFor(10_000);
+    assertThat(countAtBound).isGreaterThan(initialCount + 500).isEqualTo(getAcknowledgedCount());
+    assertThat(getCount("ingest_log_full_deferrals_total")).isPositive();
+    outage.endFault();
+    run.waitForBatches(20);
+    run.finishRun();
+    assertThat(getAcknowledgedCount()).isGreaterThan(countAtBound);
+  }
+}
