@@ -22,14 +22,12 @@ public final class BitPacking {
   public static void writeColumn(long[] values, int start, int count, ByteWriter output) {
     int end = start + count;
     long base = count == 0 ? 0 : values[start];
-    long differingBits = 0;
+    long maximum = base;
     for (int index = start; index < end; index++) {
       base = Math.min(base, values[index]);
+      maximum = Math.max(maximum, values[index]);
     }
-    for (int index = start; index < end; index++) {
-      differingBits |= values[index] - base;
-    }
-    int width = Long.SIZE - Long.numberOfLeadingZeros(differingBits);
+    int width = Long.SIZE - Long.numberOfLeadingZeros(maximum - base);
     width = width > MAX_PACKED_WIDTH ? Long.SIZE : width;
     output.writeByte(width);
     output.writeVarLong(base);
@@ -44,16 +42,7 @@ public final class BitPacking {
         ByteWriter.LONG_VIEW.set(target, position, values[index] - base);
       }
     } else {
-      long pendingBits = 0;
-      int pendingCount = 0;
-      for (int index = start; index < end; index++) {
-        pendingBits |= (values[index] - base) << pendingCount;
-        ByteWriter.LONG_VIEW.set(target, position, pendingBits);
-        pendingCount += width;
-        position += pendingCount >>> 3;
-        pendingBits >>>= pendingCount & ~7;
-        pendingCount &= 7;
-      }
+      packValues(values, start, end, base, width, target, position);
     }
     output.advance(byteCount);
   }
@@ -93,6 +82,25 @@ public final class BitPacking {
     return width == Long.SIZE || maximum < base
         ? new Bounds(Long.MIN_VALUE, Long.MAX_VALUE)
         : new Bounds(base, maximum);
+  }
+
+  private static void packValues(
+      long[] values, int start, int end, long base, int width, byte[] target, int firstPosition) {
+    int position = firstPosition;
+    long word = 0;
+    int bitCount = 0;
+    for (int index = start; index < end; index++) {
+      long value = values[index] - base;
+      word |= value << bitCount;
+      bitCount += width;
+      if (bitCount >= Long.SIZE) {
+        ByteWriter.LONG_VIEW.set(target, position, word);
+        position += Long.BYTES;
+        bitCount -= Long.SIZE;
+        word = value >>> (width - bitCount);
+      }
+    }
+    ByteWriter.LONG_VIEW.set(target, position, word);
   }
 
   private static int readWidth(ByteReader input) {
