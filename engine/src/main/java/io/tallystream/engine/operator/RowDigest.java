@@ -1,12 +1,16 @@
 package io.tallystream.engine.operator;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.KeyHash;
 
-/** A 64-bit hash of a table's content that does not depend on the order of its rows. */
+/**
+ * A 64-bit hash of a table's content that does not depend on the order of its rows: the sum, over
+ * the rows, of a mixed polynomial of the cells. That takes one multiplication per cell.
+ */
 public final class RowDigest {
   private static final int GROUP_SIZE = 256;
-  private static final long SEED = 0xA0761D6478BD642FL;
+  private static final long MULTIPLIER = 0xA0761D6478BD642FL;
 
   private RowDigest() {}
 
@@ -16,11 +20,28 @@ public final class RowDigest {
     long sum = rowCount;
     for (int start = 0; start < rowCount; start += GROUP_SIZE) {
       int count = Math.min(GROUP_SIZE, rowCount - start);
-      KeyHash.hashRows(rows, rows.getSchema().getFieldCount(), start, count, SEED, hashes);
+      for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
+        addColumn(rows, fieldIndex, start, count, hashes);
+      }
       for (int index = 0; index < count; index++) {
-        sum += hashes[index];
+        sum += KeyHash.combineHash(MULTIPLIER, hashes[index]);
+        hashes[index] = 0;
       }
     }
     return sum;
+  }
+
+  private static void addColumn(Columns rows, int fieldIndex, int start, int count, long[] hashes) {
+    if (rows.getSchema().getField(fieldIndex).type() == FieldType.STRING) {
+      for (int index = 0; index < count; index++) {
+        hashes[index] =
+            KeyHash.combineBytes(hashes[index], rows.getUtf8(fieldIndex, start + index));
+      }
+    } else {
+      long[] column = rows.getColumn(fieldIndex);
+      for (int index = 0; index < count; index++) {
+        hashes[index] = hashes[index] * MULTIPLIER + column[start + index];
+      }
+    }
   }
 }

@@ -143,18 +143,18 @@ public final class KeyedTable {
   private void resolveRows(Columns keys, int[] rowIndexes, boolean addAbsent) {
     int keyCount = keys.getRowCount();
     long[] hashes = new long[Math.min(keyCount, GROUP_SIZE)];
+    int[] pending = new int[hashes.length];
     for (int start = 0; start < keyCount; start += GROUP_SIZE) {
       int count = Math.min(GROUP_SIZE, keyCount - start);
       KeyHash.hashRows(keys, keyFieldCount, start, count, SEED, hashes);
       prefetchSlots(hashes, count);
-      for (int index = 0; index < count; index++) {
-        rowIndexes[start + index] = probeTag(hashes[index]);
-      }
-      prefetchRows(rowIndexes, start, start + count);
-      for (int index = 0; index < count; index++) {
+      probeTags(hashes, count, pending, rowIndexes, start);
+      boolean verified = rows.verifyKeys(keys, keyFieldCount, rowIndexes, start, start + count);
+      for (int index = 0; index < count && (addAbsent || !verified); index++) {
         int keyRow = start + index;
         int rowIndex = rowIndexes[keyRow];
-        if (rowIndex == ABSENT || !rows.hasPrefix(rowIndex, keys, keyRow, keyFieldCount)) {
+        if (rowIndex == ABSENT
+            || !(verified || rows.hasPrefix(rowIndex, keys, keyRow, keyFieldCount))) {
           rowIndex = probeKey(hashes[index], keys, keyRow);
           rowIndexes[keyRow] =
               rowIndex == ABSENT && addAbsent ? addRow(hashes[index], keys, keyRow) : rowIndex;
@@ -173,30 +173,28 @@ public final class KeyedTable {
     prefetchSum += sum;
   }
 
-  /** Loads the first and last cell of each row, which may lie in different cache lines. */
-  private void prefetchRows(int[] rowIndexes, int start, int end) {
-    int lastField = schema.getFieldCount() - 1;
-    long sum = 0;
-    for (int index = start; index < end; index++) {
-      int rowIndex = rowIndexes[index];
-      if (rowIndex != ABSENT) {
-        long[] page = rows.getPage(rowIndex);
-        int offset = rows.getOffset(rowIndex);
-        sum += page[offset] + page[offset + lastField];
-      }
-    }
-    prefetchSum += sum;
-  }
-
-  /** Returns the first row in the probe sequence whose tag matches, without reading the row. */
-  private int probeTag(long hash) {
+  /**
+   * Finds for each hash the first row in its probe sequence whose tag matches, without reading the
+   * row. Each round advances all unresolved probes by one slot, with no branch to mispredict.
+   */
+  private void probeTags(long[] hashes, int count, int[] pending, int[] rowIndexes, int start) {
     int[] table = slots;
     int mask = table.length - 1;
-    int tag = (int) (hash >>> 32);
-    for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
-      int entry = table[slot];
-      if (((entry ^ tag) & ~mask) == 0 || entry == 0) {
-        return (entry & mask) - 1;
+    for (int index = 0; index < count; index++) {
+      pending[index] = index;
+    }
+    for (int distance = 0, remaining = count; remaining > 0; distance++) {
+      int roundCount = remaining;
+      remaining = 0;
+      for (int position = 0; position < roundCount; position++) {
+        int index = pending[position];
+        long hash = hashes[index];
+        int entry = table[((int) hash + distance) & mask];
+        int tagDifference = (entry ^ (int) (hash >>> 32)) & ~mask;
+        rowIndexes[start + index] = (entry & mask) - 1;
+        pending[remaining] = index;
+        // The sign bit of (x | -x) is set unless x is 0.
+        remaining += ((tagDifference | -tagDifference) & (entry | -entry)) >>> 31;
       }
     }
   }

@@ -25,6 +25,10 @@ public final class RowStore {
   private ByteWriter stringHeap = new ByteWriter(0);
   private long deadStringBytes;
 
+  /** Keeps the compiler from removing the loads that only warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
+
   RowStore(Schema schema) {
     fieldCount = schema.getFieldCount();
     stringFields = new boolean[fieldCount];
@@ -103,12 +107,8 @@ public final class RowStore {
   public void gatherRows(int[] rowIndexes, int count, Columns target) {
     int firstRow = target.addRows(count);
     int targetFieldCount = target.getSchema().getFieldCount();
-    for (int index = 0; index < count; index++) {
-      long[] page = getPage(rowIndexes[index]);
-      int offset = getOffset(rowIndexes[index]);
-      for (int fieldIndex = 0; fieldIndex < targetFieldCount; fieldIndex++) {
-        target.setLong(fieldIndex, firstRow + index, page[offset + fieldIndex]);
-      }
+    for (int fieldIndex = 0; fieldIndex < targetFieldCount; fieldIndex += 4) {
+      gatherFourFields(rowIndexes, count, fieldIndex, target, firstRow);
     }
     for (int fieldIndex = 0; fieldIndex < targetFieldCount; fieldIndex++) {
       for (int index = 0; stringFields[fieldIndex] && index < count; index++) {
@@ -211,6 +211,31 @@ public final class RowStore {
     }
   }
 
+  /**
+   * Returns true only if every row in {@code rowIndexes[start..end)} that is not negative has the
+   * key at the same index of {@code keys}; false for string keys. Either way it loads the rows into
+   * the cache, with no branch on their content, so that the misses overlap.
+   */
+  boolean verifyKeys(Columns keys, int keyFieldCount, int[] rowIndexes, int start, int end) {
+    long difference = 0;
+    long lastCellSum = 0;
+    for (int fieldIndex = 0; fieldIndex < keyFieldCount; fieldIndex++) {
+      long[] column = keys.getColumn(fieldIndex);
+      for (int index = start; index < end; index++) {
+        int rowIndex = rowIndexes[index];
+        if (rowIndex >= 0) {
+          long[] page = getPage(rowIndex);
+          int offset = getOffset(rowIndex);
+          difference |= page[offset + fieldIndex] ^ column[index];
+          lastCellSum += page[offset + fieldCount - 1];
+        }
+      }
+      difference |= stringFields[fieldIndex] ? 1 : 0;
+    }
+    prefetchSum += lastCellSum;
+    return difference == 0;
+  }
+
   /** Returns whether the first {@code count} fields of a row equal those of a source row. */
   boolean hasPrefix(int rowIndex, Columns source, int sourceRow, int count) {
     long[] page = getPage(rowIndex);
@@ -235,6 +260,27 @@ public final class RowStore {
       capacity = getPageEnd(capacity, requiredCount);
       int pageRowCount = capacity - (pageIndex << PAGE_SHIFT);
       pages[pageIndex] = Arrays.copyOf(pages[pageIndex], pageRowCount * fieldCount);
+    }
+  }
+
+  /** Copies cells without a loop over fields; if fewer than four remain, the last one repeats. */
+  private void gatherFourFields(
+      int[] rowIndexes, int count, int field0, Columns target, int firstRow) {
+    int lastField = target.getSchema().getFieldCount() - 1;
+    int field1 = Math.min(field0 + 1, lastField);
+    int field2 = Math.min(field0 + 2, lastField);
+    int field3 = Math.min(field0 + 3, lastField);
+    long[] column0 = target.getColumn(field0);
+    long[] column1 = target.getColumn(field1);
+    long[] column2 = target.getColumn(field2);
+    long[] column3 = target.getColumn(field3);
+    for (int index = 0; index < count; index++) {
+      long[] page = getPage(rowIndexes[index]);
+      int offset = getOffset(rowIndexes[index]);
+      column0[firstRow + index] = page[offset + field0];
+      column1[firstRow + index] = page[offset + field1];
+      column2[firstRow + index] = page[offset + field2];
+      column3[firstRow + index] = page[offset + field3];
     }
   }
 
