@@ -7,6 +7,9 @@ import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Network.Audience;
 import io.tallystream.runtime.process.ProcessEnvironment;
+import io.tallystream.runtime.security.Credential;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,28 +17,36 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the CPU per site frame: each connection sends one frame a second, and the receiver
  * acknowledges it 2 ms later, as after a group commit. Run one process with the arguments {@code
  * receiver PORT POLL_INTERVAL_MS} and another with {@code sender PORT POLL_INTERVAL_MS SITE_COUNT}.
+ * For TLS, set the system property {@code credential} to a worker's and a gateway's file.
  */
 public final class SiteSocketBenchmark {
   private static final int FRAME_BYTES = 800;
   private static final long WARMUP_MILLIS = 9_000;
   private static final long MEASURED_MILLIS = 8_000;
 
-  private final ProcessEnvironment environment = ProcessEnvironment.createForClient("benchmark");
-  private final EventLoop loop = environment.getEventLoop();
+  private final ProcessEnvironment environment;
+  private final EventLoop loop;
   private final AtomicLong frameCount = new AtomicLong();
   private final Recorder latencyMicros = new Recorder(2);
   private final List<Runnable> pendingAcknowledgements = new ArrayList<>();
   private long sentCount;
 
-  private SiteSocketBenchmark() {}
+  private SiteSocketBenchmark(@Nullable Credential credential) {
+    environment = ProcessEnvironment.createForClient("benchmark", credential);
+    loop = environment.getEventLoop();
+  }
 
-  public static void main(String[] arguments) throws InterruptedException {
-    SiteSocketBenchmark benchmark = new SiteSocketBenchmark();
+  public static void main(String[] arguments) throws InterruptedException, IOException {
+    String credentialFile = System.getProperty("credential");
+    SiteSocketBenchmark benchmark =
+        new SiteSocketBenchmark(
+            credentialFile == null ? null : Credential.readFile(Path.of(credentialFile)));
     Endpoint endpoint = new Endpoint("127.0.0.1", Integer.parseInt(arguments[1]));
     benchmark.environment.setSitePollIntervalMillis(Long.parseLong(arguments[2]));
     if (arguments[0].equals("receiver")) {

@@ -1,8 +1,5 @@
 package io.tallystream.runtime.http;
 
-import io.tallystream.runtime.net.TlsSession;
-import javax.net.ssl.SSLException;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -17,13 +14,17 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.net.TlsSession;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the requests of one connection and runs their exchanges, one at a time. */
@@ -62,7 +63,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             .setMaxInitialLineLength(RequestGate.MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(RequestGate.MAX_HEADER_BYTES)
             .setMaxChunkSize(MIN_PROGRESS_BYTES);
-    channel.pipeline().addLast(new HttpServerCodec(config), new HttpConnection(server, channel, tlsSession));
+    channel
+        .pipeline()
+        .addLast(new HttpServerCodec(config), new HttpConnection(server, channel, tlsSession));
   }
 
   @Override
@@ -77,7 +80,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         && event instanceof SslHandshakeCompletionEvent handshake
         && handshake.isSuccess()) {
       try {
-        tlsSession.authenticatePeer(channel);
+        tlsSession.authenticatePeer(channel.pipeline().get(SslHandler.class).engine());
       } catch (SSLException missingOrRevoked) {
         // The client stays anonymous, which public routes allow.
       }
@@ -167,7 +170,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       throws RefusedRequestException {
     exchange = new HttpExchange(this, channel, head);
     responseComplete = false;
-    admission = server.getGate().admitRequest(head, tlsSession == null ? Principal.LOCAL : tlsSession.getPrincipal());
+    admission =
+        server
+            .getGate()
+            .admitRequest(head, tlsSession == null ? Principal.LOCAL : tlsSession.getPrincipal());
     maxBodyLength = HttpUtil.getContentLength(head, HttpRequest.MAX_BODY_BYTES);
     server.setIdle(this, false);
     setAwaitingClient(true);

@@ -1,17 +1,18 @@
 package io.tallystream.runtime.http;
 
-import io.tallystream.runtime.security.TlsContext;
-import io.tallystream.runtime.security.TlsContext.Side;
-import io.tallystream.runtime.net.TlsSession;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.net.Sockets;
+import io.tallystream.runtime.net.TlsSession;
 import io.tallystream.runtime.process.ProcessEnvironment;
+import io.tallystream.runtime.security.TlsContext;
+import io.tallystream.runtime.security.TlsContext.Side;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 server with its own thread, which runs until its environment closes. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
@@ -42,8 +43,14 @@ public final class HttpServer {
   public static void startServer(
       ProcessEnvironment environment, Endpoint endpoint, HttpRoutes routes) {
     HttpServer server =
-        new HttpServer(environment.createIoLoop("http"), new RequestGate(endpoint, routes), environment.getTlsContext());
-    server.loop.submit(() -> Sockets.listen(server.loop, endpoint, server.tls != null, server::acceptChannel))
+        new HttpServer(
+            environment.createIoLoop("http"),
+            new RequestGate(endpoint, routes),
+            environment.getTlsContext());
+    server
+        .loop
+        .submit(
+            () -> Sockets.listen(server.loop, endpoint, server.tls != null, server::acceptChannel))
         .syncUninterruptibly();
   }
 
@@ -62,7 +69,7 @@ public final class HttpServer {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     TlsSession tlsSession = null;
     if (tls != null) {
-      tls.secureAcceptedChannel(channel, Side.HTTP_LISTENER);
+      channel.pipeline().addLast(new SslHandler(tls.createServerEngine(Side.HTTP_LISTENER)));
       tlsSession = new TlsSession(tls, Side.HTTP_LISTENER);
     }
     HttpConnection.attachTo(channel, this, tlsSession);

@@ -25,13 +25,13 @@ final class ConnectionLimiter {
   /** An accepted connection's share of the heap, TLS state included, with a wide margin. */
   private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
 
-  private final Set<NettyConnection> accepted = new LinkedHashSet<>();
+  private final Set<SocketConnection> accepted = new LinkedHashSet<>();
 
   /** The accepted connections that have not yet delivered a message, the oldest first. */
-  private final Set<NettyConnection> silent = new LinkedHashSet<>();
+  private final Set<SocketConnection> silent = new LinkedHashSet<>();
 
   /** The site connections that hold an incomplete message, the oldest message first. */
-  private final Map<NettyConnection, Integer> incompleteBytes = new LinkedHashMap<>();
+  private final Map<SocketConnection, Integer> incompleteBytes = new LinkedHashMap<>();
 
   private final long maxHeapBytes;
   private final Metric acceptedGauge;
@@ -55,7 +55,7 @@ final class ConnectionLimiter {
    * Returns whether {@code connection} may be accepted. At the limit it replaces the oldest silent
    * one, so that connections without a credential cannot lock out those with one.
    */
-  boolean admitConnection(NettyConnection connection, Audience audience) {
+  boolean admitConnection(SocketConnection connection, Audience audience) {
     if (accepted.size() >= MIN_CONNECTION_LIMIT && accepted.size() >= getLimit(audience)) {
       if (silent.isEmpty()) {
         refusedConnections.increment();
@@ -69,7 +69,7 @@ final class ConnectionLimiter {
     return true;
   }
 
-  void recordFirstMessage(NettyConnection connection) {
+  void recordFirstMessage(SocketConnection connection) {
     silent.remove(connection);
   }
 
@@ -77,7 +77,7 @@ final class ConnectionLimiter {
    * Records the memory that a site's incomplete message holds. Over the limit, the connections that
    * have taken longest over a message are closed.
    */
-  void setIncompleteBytes(NettyConnection connection, int byteCount) {
+  void setIncompleteBytes(SocketConnection connection, int byteCount) {
     Integer previous =
         byteCount == 0
             ? incompleteBytes.remove(connection)
@@ -89,14 +89,14 @@ final class ConnectionLimiter {
     }
   }
 
-  void removeConnection(NettyConnection connection) {
+  void removeConnection(SocketConnection connection) {
     totalIncompleteBytes -= Objects.requireNonNullElse(incompleteBytes.remove(connection), 0);
     silent.remove(connection);
     accepted.remove(connection);
     acceptedGauge.set(accepted.size());
   }
 
-  private void evictConnection(NettyConnection connection) {
+  private void evictConnection(SocketConnection connection) {
     evictedConnections.increment();
     removeConnection(connection);
     connection.close();
@@ -112,7 +112,8 @@ final class ConnectionLimiter {
           Math.max(
               MIN_CONNECTION_LIMIT + NODE_DESCRIPTORS,
               Math.min(
-                  descriptorLimit - RESERVED_DESCRIPTORS, maxHeapBytes / HEAP_BYTES_PER_CONNECTION));
+                  descriptorLimit - RESERVED_DESCRIPTORS,
+                  maxHeapBytes / HEAP_BYTES_PER_CONNECTION));
     }
     return connectionLimit - (audience == Audience.SITES ? NODE_DESCRIPTORS : 0);
   }

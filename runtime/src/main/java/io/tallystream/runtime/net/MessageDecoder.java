@@ -1,8 +1,8 @@
 package io.tallystream.runtime.net;
 
-import io.netty.buffer.ByteBuf;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -31,26 +31,26 @@ final class MessageDecoder {
   }
 
   /** Returns the next message, or null after consuming all of {@code input}. */
-  @Nullable ByteSlice decodeMessage(ByteBuf input) {
+  @Nullable ByteSlice decodeMessage(ByteBuffer input) {
     while (prefixByteCount < Integer.BYTES) {
-      if (!input.isReadable()) {
+      if (!input.hasRemaining()) {
         return null;
       }
-      messageLength |= input.readUnsignedByte() << (Byte.SIZE * prefixByteCount++);
+      messageLength |= (input.get() & 0xFF) << (Byte.SIZE * prefixByteCount++);
     }
     if (messageLength < 0 || messageLength > maxMessageBytes) {
       throw new MalformedDataException(
           "message length=%s must be at most %d"
               .formatted(Integer.toUnsignedString(messageLength), maxMessageBytes));
     }
-    int count = Math.min(input.readableBytes(), messageLength - receivedBytes);
+    int count = Math.min(input.remaining(), messageLength - receivedBytes);
     byte[] target = message;
     if (target == null || target.length < receivedBytes + count) {
       long capacity = Math.max(initialCapacity, (long) GROWTH_FACTOR * (receivedBytes + count));
       int length = (int) Math.min(messageLength, capacity);
       target = target == null ? new byte[length] : Arrays.copyOf(target, length);
     }
-    input.readBytes(target, receivedBytes, count);
+    input.get(target, receivedBytes, count);
     receivedBytes += count;
     if (receivedBytes < messageLength) {
       message = target;

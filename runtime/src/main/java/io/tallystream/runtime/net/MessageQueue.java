@@ -1,7 +1,7 @@
 package io.tallystream.runtime.net;
 
-import io.netty.buffer.ByteBuf;
 import io.tallystream.api.data.ByteSlice;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
 /** The outgoing messages of a connection, drained as a length-prefixed byte stream. */
@@ -22,19 +22,19 @@ final class MessageQueue {
     return byteCount;
   }
 
-  /** Moves as many bytes as fit into {@code target}. */
-  void drainTo(ByteBuf target) {
-    int startIndex = target.writerIndex();
+  /** Moves as many bytes as fit into the big-endian {@code target}. */
+  void drainTo(ByteBuffer target) {
+    int startIndex = target.position();
     for (ByteSlice message = messages.peek(); message != null; message = messages.peek()) {
       if (drainedBytes < 0) {
-        if (target.writableBytes() < Integer.BYTES) {
+        if (target.remaining() < Integer.BYTES) {
           break;
         }
-        target.writeIntLE(message.length());
+        target.putInt(Integer.reverseBytes(message.length()));
         drainedBytes = 0;
       }
-      int count = Math.min(target.writableBytes(), message.length() - drainedBytes);
-      target.writeBytes(message.array(), message.offset() + drainedBytes, count);
+      int count = Math.min(target.remaining(), message.length() - drainedBytes);
+      target.put(message.array(), message.offset() + drainedBytes, count);
       drainedBytes += count;
       if (drainedBytes < message.length()) {
         break;
@@ -42,11 +42,12 @@ final class MessageQueue {
       messages.remove();
       drainedBytes = -1;
     }
-    byteCount -= target.writerIndex() - startIndex;
+    byteCount -= target.position() - startIndex;
   }
 
   void clear() {
     messages.clear();
     byteCount = 0;
+    drainedBytes = -1;
   }
 }

@@ -1,38 +1,38 @@
 package io.tallystream.runtime.net;
 
-import io.tallystream.runtime.ThrottledWarning;
-import io.tallystream.runtime.security.TlsContext;
-import io.tallystream.runtime.security.TlsContext.Side;
-import javax.net.ssl.SSLException;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.NotSslRecordException;
-import java.util.Objects;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.NetUtil;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.EventLoop.Timer;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.ThrottledWarning;
+import io.tallystream.runtime.net.SocketConnection.SocketSetup;
 import io.tallystream.runtime.process.ProcessEnvironment;
+import io.tallystream.runtime.security.TlsContext;
+import io.tallystream.runtime.security.TlsContext.Side;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The {@link Network} of a real process. All of it runs on the main event loop's thread. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
 public final class NettyNetwork implements Network {
   public static final long DEFAULT_SITE_POLL_INTERVAL_MILLIS = 10;
 
@@ -40,8 +40,9 @@ public final class NettyNetwork implements Network {
 
   private final SingleThreadIoEventLoop loop;
   private final ProcessEnvironment environment;
+  private final SharedBuffers buffers = new SharedBuffers();
   private final SitePoller sitePoller;
-  private final ArrayDeque<NettyConnection> connectionsToFlush = new ArrayDeque<>();
+  private final ArrayDeque<SocketConnection> connectionsToFlush = new ArrayDeque<>();
 
   private final ConnectionLimiter limiter;
   private final ThrottledWarning tlsWarning;
@@ -79,30 +80,28 @@ public final class NettyNetwork implements Network {
 
   private void acceptChannel(
       Channel channel, Audience audience, Function<Connection, ConnectionHandler> acceptor) {
-    Side side = audience == Audience.NODES ? Side.NODE_LISTENER : Side.SITE_LISTENER;
-    NettyConnection connection = createConnection(audience, side);
-    if (!limiter.admitConnection(connection, audience)) {
+    SocketConnection connection = new SocketConnection(this, audience);
+    SocketAddress remoteAddress = channel.remoteAddress();
+    if (remoteAddress == null
+        || !configureChannel(channel, audience)
+        || !limiter.admitConnection(connection, audience)) {
       channel.unsafe().closeForcibly();
       return;
     }
     connection.setHandler(acceptor.apply(connection));
-    if (tls != null) {
-      tls.secureAcceptedChannel(channel, side);
-    }
-    registerChannel(channel, audience, connection);
-  }
-
-  private NettyConnection createConnection(Audience audience, Side side) {
-    return new NettyConnection(this, audience, tls == null ? null : new TlsSession(tls, side));
-  }
-
-  private static Side getClientSide(Audience audience) {
-    return audience == Audience.NODES ? Side.NODE_CLIENT : Side.SITE_CLIENT;
+    Side side = audience == Audience.NODES ? Side.NODE_LISTENER : Side.SITE_LISTENER;
+    TlsCodec codec =
+        tls == null
+            ? null
+            : new TlsCodec(tls.createServerEngine(side), new TlsSession(tls, side), buffers);
+    RawSocket socket = RawSocket.detachFrom(channel);
+    connection.attachSocket(
+        socket, selectLoop(socket, audience), codec, new SocketSetup(remoteAddress, null, false));
   }
 
   @Override
   public Connection connect(Endpoint endpoint, Audience audience, ConnectionHandler handler) {
-    NettyConnection connection = createConnection(audience, getClientSide(audience));
+    SocketConnection connection = new SocketConnection(this, audience);
     connection.setHandler(handler);
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.host());
     if (literal != null) {
@@ -120,7 +119,7 @@ public final class NettyNetwork implements Network {
   }
 
   private void openChannel(
-      InetAddress address, Endpoint endpoint, Audience audience, NettyConnection connection) {
+      InetAddress address, Endpoint endpoint, Audience audience, SocketConnection connection) {
     if (connection.isClosed()) {
       return;
     }
@@ -132,33 +131,60 @@ public final class NettyNetwork implements Network {
       connection.close();
       return;
     }
-    channel.config().setConnectTimeoutMillis(audience.getConnectTimeoutMillis());
-    if (tls != null) {
-      tls.secureConnectingChannel(channel, getClientSide(audience), endpoint);
-    }
-    registerChannel(channel, audience, connection);
-    channel
-        .connect(
+    configureChannel(channel, audience);
+    Side side = audience == Audience.NODES ? Side.NODE_CLIENT : Side.SITE_CLIENT;
+    TlsCodec codec =
+        tls == null
+            ? null
+            : new TlsCodec(
+                tls.createClientEngine(side, endpoint), new TlsSession(tls, side), buffers);
+    RawSocket socket = RawSocket.detachFrom(channel);
+    SocketSetup setup =
+        new SocketSetup(
             new InetSocketAddress(address, endpoint.port()),
-            address.isLoopbackAddress() ? loopbackSource : null)
-        .addListener(
-            future -> {
-              // With no listener on a local port, TCP can connect a socket to itself.
-              if (!future.isSuccess() || channel.remoteAddress().equals(channel.localAddress())) {
-                connection.close();
-              }
-            });
+            address.isLoopbackAddress() ? loopbackSource : null,
+            true);
+    connection.attachSocket(socket, selectLoop(socket, audience), codec, setup);
   }
 
-  private void registerChannel(Channel channel, Audience audience, NettyConnection connection) {
-    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    Sockets.setDeliveryTimeout(channel, audience.getDeliveryTimeoutMillis());
-    // A read that does not fill its buffer is the last one, so the minimum exceeds a usual frame.
-    channel
-        .config()
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, 128 << 10));
-    connection.attachChannel(channel);
-    (audience == Audience.SITES ? sitePoller.assignLoop(channel) : loop).register(channel);
+  /** Returns false if the peer has already reset the connection. */
+  private static boolean configureChannel(Channel channel, Audience audience) {
+    try {
+      channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+      Sockets.setDeliveryTimeout(channel, audience.getDeliveryTimeoutMillis());
+      return true;
+    } catch (ChannelException reset) {
+      return false;
+    }
+  }
+
+  private IoEventLoop selectLoop(RawSocket socket, Audience audience) {
+    return audience == Audience.SITES ? sitePoller.assignLoop(socket) : loop;
+  }
+
+  void closeSocket(RawSocket socket) {
+    sitePoller.removeSocket(socket);
+    try {
+      socket.close();
+    } catch (IOException failure) {
+      LOG.debug("Closing a socket failed: {}", failure.toString());
+    }
+  }
+
+  SharedBuffers getBuffers() {
+    return buffers;
+  }
+
+  boolean usesTls() {
+    return tls != null;
+  }
+
+  Timer schedule(long delayMillis, Runnable action) {
+    return environment.getEventLoop().schedule(delayMillis, action);
+  }
+
+  void haltNode(Throwable cause) {
+    environment.haltNode(cause);
   }
 
   void executeLater(Runnable action) {
@@ -169,7 +195,7 @@ public final class NettyNetwork implements Network {
     environment.runGuarded(() -> handler.handleMessage(message));
   }
 
-  void requestFlush(NettyConnection connection) {
+  void requestFlush(SocketConnection connection) {
     if (connectionsToFlush.isEmpty()) {
       executeLater(this::flushConnections);
     }
@@ -191,26 +217,18 @@ public final class NettyNetwork implements Network {
         .increment();
   }
 
-  void reportFailure(Channel channel, Throwable cause) {
-    if (cause instanceof Error) {
-      environment.haltNode(cause);
-    }
-    Throwable reason = cause instanceof DecoderException ? cause.getCause() : cause;
-    if (reason instanceof SSLException) {
+  void reportFailure(@Nullable SocketAddress remoteAddress, IOException failure) {
+    if (failure instanceof SSLException) {
       getMetric("network_tls_failures_total", "Connections closed for a TLS or credential error")
           .increment();
-      String detail = Objects.requireNonNullElse(reason.getCause(), reason).getMessage();
-      tlsWarning.logWarning(
-          () ->
-              "TLS with %s failed: %s"
-                  .formatted(
-                      channel.remoteAddress(),
-                      // That exception's message has a hex dump of what the peer sent.
-                      reason instanceof NotSslRecordException
-                          ? "the peer does not use TLS"
-                          : detail));
+      String detail =
+          // That exception's message may hold a hex dump of what the peer sent.
+          failure instanceof NotSslRecordException
+              ? "the peer does not use TLS"
+              : Objects.requireNonNullElse(failure.getCause(), failure).getMessage();
+      tlsWarning.logWarning(() -> "TLS with %s failed: %s".formatted(remoteAddress, detail));
     } else {
-      LOG.debug("Connection with {} failed: {}", channel.remoteAddress(), cause.toString());
+      LOG.debug("Connection with {} failed: {}", remoteAddress, failure.toString());
     }
   }
 

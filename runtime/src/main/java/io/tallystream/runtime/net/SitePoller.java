@@ -1,9 +1,10 @@
 package io.tallystream.runtime.net;
 
-import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class SitePoller {
   static final int MAX_WAKING_CONNECTIONS = 128;
 
+  /** Bounds the time for which a storm of handshakes or backlogs keeps node traffic waiting. */
+  private static final int MAX_EVENTS_PER_POLL = 128;
+
   private final SingleThreadIoEventLoop mainLoop;
+  private final Set<RawSocket> wakingSockets = new HashSet<>();
+  private final Set<RawSocket> polledSockets = new HashSet<>();
   private @Nullable ManualIoEventLoop polledLoop;
   private long intervalMillis;
-  private int wakingCount;
-  private int polledCount;
   private boolean pollScheduled;
 
   SitePoller(SingleThreadIoEventLoop mainLoop, long intervalMillis) {
@@ -33,23 +37,27 @@ final class SitePoller {
     intervalMillis = newIntervalMillis;
   }
 
-  /** Returns the loop with which to register {@code channel}. */
-  EventLoop assignLoop(Channel channel) {
-    if (intervalMillis == 0 || wakingCount < MAX_WAKING_CONNECTIONS) {
-      wakingCount++;
-      channel.closeFuture().addListener(future -> wakingCount--);
+  /** Returns the loop with which to register {@code socket}. */
+  IoEventLoop assignLoop(RawSocket socket) {
+    if (intervalMillis == 0 || wakingSockets.size() < MAX_WAKING_CONNECTIONS) {
+      wakingSockets.add(socket);
       return mainLoop;
     }
     if (polledLoop == null) {
       ManualIoEventLoop created =
-          new ManualIoEventLoop(Thread.currentThread(), Sockets.createIoHandlerFactory());
+          new ManualIoEventLoop(
+              Thread.currentThread(), Sockets.createIoHandlerFactory(MAX_EVENTS_PER_POLL));
       mainLoop.addShutdownHook(() -> shutDownLoop(created));
       polledLoop = created;
     }
-    polledCount++;
-    channel.closeFuture().addListener(future -> polledCount--);
+    polledSockets.add(socket);
     schedulePoll(polledLoop, intervalMillis);
     return polledLoop;
+  }
+
+  void removeSocket(RawSocket socket) {
+    wakingSockets.remove(socket);
+    polledSockets.remove(socket);
   }
 
   private void schedulePoll(ManualIoEventLoop loop, long delayMillis) {
@@ -62,10 +70,10 @@ final class SitePoller {
   private void pollSockets(ManualIoEventLoop loop) {
     pollScheduled = false;
     long startNanos = System.nanoTime();
-    loop.runNow();
-    if (polledCount > 0) {
+    boolean moreReady = loop.runNow() >= MAX_EVENTS_PER_POLL;
+    if (!polledSockets.isEmpty()) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-      schedulePoll(loop, Math.max(1, intervalMillis - elapsedMillis));
+      schedulePoll(loop, moreReady ? 0 : Math.max(0, intervalMillis - elapsedMillis));
     }
   }
 

@@ -1,11 +1,11 @@
 package io.tallystream.runtime.net;
 
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -17,6 +17,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.tallystream.runtime.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,14 +46,17 @@ public final class Sockets {
     return new SingleThreadIoEventLoop(
         null,
         threadFactory,
-        createIoHandlerFactory(),
+        createIoHandlerFactory(0),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
   }
 
-  static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  /** With epoll, one poll handles at most {@code maxEvents} sockets, unless that is 0. */
+  static IoHandlerFactory createIoHandlerFactory(int maxEvents) {
+    return Epoll.isAvailable()
+        ? EpollIoHandler.newFactory(maxEvents, DefaultSelectStrategyFactory.INSTANCE)
+        : NioIoHandler.newFactory();
   }
 
   static Channel createClientChannel() {

@@ -1,10 +1,10 @@
 package io.tallystream.runtime.net;
 
-import io.netty.channel.Channel;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Identity;
 import io.tallystream.runtime.security.RevocationList;
 import io.tallystream.runtime.security.TlsContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +21,8 @@ public final class TlsSession {
   }
 
   /** Identifies the peer after a successful handshake. */
-  public void authenticatePeer(Channel channel) throws SSLException {
-    identity = context.authenticatePeer(channel, side);
+  public void authenticatePeer(SSLEngine engine) throws SSLException {
+    identity = context.authenticatePeer(engine, side);
   }
 
   /** Returns the peer, or {@link Principal#ANONYMOUS} if it is unidentified or revoked. */

@@ -1,10 +1,10 @@
 package io.tallystream.runtime.security;
 
-import io.netty.channel.Channel;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.Principal.Kind;
@@ -16,8 +16,8 @@ import java.security.cert.X509Certificate;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
 
@@ -39,8 +39,6 @@ public final class TlsContext {
       this.peerKinds = peerKinds;
     }
   }
-
-  private static final long HANDSHAKE_TIMEOUT_MILLIS = 20_000;
 
   private final Credential credential;
   private final Map<Side, SslContext> contexts = new EnumMap<>(Side.class);
@@ -69,22 +67,20 @@ public final class TlsContext {
     return true;
   }
 
-  /** Puts TLS at the start of the pipeline of an accepted channel. */
-  public void secureAcceptedChannel(Channel channel, Side side) {
-    addHandler(channel, getContext(side).newHandler(channel.alloc()));
+  /** Creates the engine of an accepted connection. */
+  public SSLEngine createServerEngine(Side side) {
+    return getContext(side).newEngine(ByteBufAllocator.DEFAULT);
   }
 
-  /** Like {@link #secureAcceptedChannel}; the peer's certificate must also name its host. */
-  public void secureConnectingChannel(Channel channel, Side side, Endpoint peer) {
-    addHandler(channel, getContext(side).newHandler(channel.alloc(), peer.host(), peer.port()));
+  /** Creates an engine that also requires the certificate of {@code peer} to name its host. */
+  public SSLEngine createClientEngine(Side side, Endpoint peer) {
+    return getContext(side).newEngine(ByteBufAllocator.DEFAULT, peer.host(), peer.port());
   }
 
   /** Returns the peer of a completed handshake, if it has a credential that {@code side} takes. */
-  public Identity authenticatePeer(Channel channel, Side side) throws SSLException {
-    SslHandler handler = Objects.requireNonNull(channel.pipeline().get(SslHandler.class));
+  public Identity authenticatePeer(SSLEngine engine, Side side) throws SSLException {
     try {
-      return checkPeer(
-          (X509Certificate) handler.engine().getSession().getPeerCertificates()[0], side);
+      return checkPeer((X509Certificate) engine.getSession().getPeerCertificates()[0], side);
     } catch (CertificateException refused) {
       throw new SSLException(refused.getMessage(), refused);
     }
@@ -95,18 +91,14 @@ public final class TlsContext {
     Principal peer = identity.principal();
     if (!side.peerKinds.contains(peer.kind())) {
       throw new CertificateException(
-          "the peer has a %s credential, expected one of %s".formatted(peer.kind(), side.peerKinds));
+          "the peer has a %s credential, expected one of %s"
+              .formatted(peer.kind(), side.peerKinds));
     }
     if (revocations.isRevoked(identity)) {
       throw new CertificateException(
           "the %s credential %s is revoked".formatted(peer.kind(), peer.name()));
     }
     return identity;
-  }
-
-  private static void addHandler(Channel channel, SslHandler handler) {
-    handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
-    channel.pipeline().addFirst(handler);
   }
 
   private synchronized SslContext getContext(Side side) {
@@ -130,7 +122,7 @@ public final class TlsContext {
                 .trustManager(new ListenerTrustManager(chainValidator, side))
                 .clientAuth(side == Side.HTTP_LISTENER ? ClientAuth.OPTIONAL : ClientAuth.REQUIRE);
       }
-      return builder.protocols("TLSv1.3").build();
+      return builder.protocols("TLSv1.3").option(OpenSslContextOption.USE_TASKS, false).build();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     } catch (GeneralSecurityException failure) {

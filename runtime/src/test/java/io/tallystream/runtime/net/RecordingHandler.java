@@ -1,5 +1,6 @@
 package io.tallystream.runtime.net;
 
+import java.util.function.Consumer;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
@@ -14,10 +15,14 @@ public final class RecordingHandler implements ConnectionHandler {
 
   /** Creates a handler that sends every message back. */
   public static ConnectionHandler createEchoHandler(Connection connection) {
+    return createHandler(connection::sendMessage);
+  }
+
+  public static ConnectionHandler createHandler(Consumer<ByteSlice> consumer) {
     return new ConnectionHandler() {
       @Override
       public void handleMessage(ByteSlice message) {
-        connection.sendMessage(message);
+        consumer.accept(message);
       }
 
       @Override

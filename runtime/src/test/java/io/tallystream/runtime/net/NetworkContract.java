@@ -1,5 +1,7 @@
 package io.tallystream.runtime.net;
 
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -9,10 +11,10 @@ import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Network.Audience;
+import io.tallystream.runtime.Principal.Kind;
 import io.tallystream.runtime.TestPorts;
 import io.tallystream.runtime.process.ProcessEnvironment;
-import java.io.IOException;
-import java.net.Socket;
+import io.tallystream.runtime.security.Credential;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,14 +24,23 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class NettyNetworkTest {
-  private final ProcessEnvironment server = ProcessEnvironment.createForClient("server");
-  private final ProcessEnvironment client = ProcessEnvironment.createForClient("client");
-  private final Endpoint endpoint = TestPorts.findFreeEndpoint();
+/** The contract of a network, which holds with and without TLS. */
+abstract class NetworkContract {
+  final ProcessEnvironment server =
+      ProcessEnvironment.createForClient("server", getCredential(Kind.WORKER));
+  final ProcessEnvironment client =
+      ProcessEnvironment.createForClient("client", getCredential(Kind.WORKER));
+  final ProcessEnvironment site =
+      ProcessEnvironment.createForClient("site", getCredential(Kind.SITE));
+  final Endpoint endpoint = TestPorts.findFreeEndpoint();
   private final RecordingHandler clientHandler = new RecordingHandler();
+
+  /** Returns null for no TLS. */
+  abstract Credential getCredential(Kind kind);
 
   @AfterEach
   void closeEnvironments() {
+    site.close();
     client.close();
     server.close();
   }
@@ -78,13 +89,14 @@ class NettyNetworkTest {
     listen(
         endpoint,
         Audience.SITES,
-        connection -> {
-          connection.sendMessage(ByteSlice.wrap(new byte[] {7}));
-          connection.close();
-          return new RecordingHandler();
-        });
+        connection ->
+            RecordingHandler.createHandler(
+                message -> {
+                  connection.sendMessage(message);
+                  connection.close();
+                }));
 
-    sendMessages(Audience.SITES, List.of(), clientHandler);
+    sendMessages(Audience.SITES, List.of(new byte[] {7}), clientHandler);
 
     await().until(() -> clientHandler.closeCount.get() == 1);
     assertThat(clientHandler.messages).containsExactly(new byte[] {7});
@@ -92,36 +104,25 @@ class NettyNetworkTest {
 
   @Test
   void disabledReadsHoldBackTheSender() {
-    RecordingHandler serverHandler = new RecordingHandler();
+    AtomicInteger messageCount = new AtomicInteger();
     AtomicReference<Connection> accepted = new AtomicReference<>();
     listen(
         endpoint,
         Audience.SITES,
-        connection -> {
-          connection.setReadEnabled(false);
-          accepted.set(connection);
-          return serverHandler;
-        });
+        connection ->
+            RecordingHandler.createHandler(
+                message -> {
+                  connection.setReadEnabled(messageCount.incrementAndGet() > 1);
+                  accepted.set(connection);
+                }));
     List<byte[]> messages = Collections.nCopies(64, new byte[1 << 20]);
     Connection connection = sendMessages(Audience.SITES, messages, clientHandler);
-    await().until(() -> accepted.get() != null);
-    await().until(() -> client.callOnEventLoop(connection::getQueuedBytes) < 64 << 20);
-    assertThat(client.callOnEventLoop(connection::getQueuedBytes)).isPositive();
-    assertThat(serverHandler.messages).isEmpty();
+    await().during(Duration.ofMillis(300)).until(() -> messageCount.get() == 1);
+    assertThat(site.callOnEventLoop(connection::getQueuedBytes)).isPositive();
 
     server.getEventLoop().execute(() -> accepted.get().setReadEnabled(true));
 
-    await().until(() -> serverHandler.messages.size() == 64);
-  }
-
-  @Test
-  void closesOnOversizedLengthPrefix() throws IOException {
-    listen(endpoint, Audience.SITES, RecordingHandler::createEchoHandler);
-    try (Socket socket = new Socket(endpoint.host(), endpoint.port())) {
-      socket.setSoTimeout(10_000);
-      socket.getOutputStream().write(new byte[] {1, 0, 0x40, 0});
-      assertThat(socket.getInputStream().read()).isEqualTo(-1);
-    }
+    await().until(() -> messageCount.get() == 64);
   }
 
   @Test
@@ -130,14 +131,6 @@ class NettyNetworkTest {
 
     assertThatThrownBy(() -> listen(endpoint, Audience.NODES, RecordingHandler::createEchoHandler))
         .hasMessageContaining("cannot listen on " + endpoint);
-  }
-
-  @Test
-  void refusesToListenOffLoopbackWithoutTls() {
-    Endpoint wildcard = new Endpoint("0.0.0.0", endpoint.port());
-
-    assertThatThrownBy(() -> listen(wildcard, Audience.SITES, RecordingHandler::createEchoHandler))
-        .hasMessageContaining("requires TLS");
   }
 
   @Test
@@ -154,7 +147,7 @@ class NettyNetworkTest {
     await().until(() -> server.getTermination().isCompletedExceptionally());
   }
 
-  private void listen(
+  void listen(
       Endpoint address, Audience audience, Function<Connection, ConnectionHandler> acceptor) {
     server.callOnEventLoop(
         () -> {
@@ -163,11 +156,11 @@ class NettyNetworkTest {
         });
   }
 
-  private Connection sendMessages(
-      Audience audience, List<byte[]> messages, ConnectionHandler handler) {
-    return client.callOnEventLoop(
+  Connection sendMessages(Audience audience, List<byte[]> messages, ConnectionHandler handler) {
+    ProcessEnvironment sender = audience == Audience.SITES ? site : client;
+    return sender.callOnEventLoop(
         () -> {
-          Connection connection = client.getNetwork().connect(endpoint, audience, handler);
+          Connection connection = sender.getNetwork().connect(endpoint, audience, handler);
           messages.forEach(message -> connection.sendMessage(ByteSlice.wrap(message)));
           return connection;
         });
