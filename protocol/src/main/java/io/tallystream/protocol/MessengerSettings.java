@@ -1,13 +1,14 @@
 package io.tallystream.protocol;
 
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.runtime.net.NettyNetwork;
 import java.util.List;
 
-/** The tuning parameters of {@link NetworkMessenger}. */
+/** The tuning parameters of a node's connections. */
 public final class MessengerSettings {
   public static final Setting MAX_QUEUED_BYTES =
       new Setting(
-          "messenger.max_queued_bytes",
+          "peer_queue_bytes",
           64 << 20,
           1 << 10,
           1L << 32,
@@ -15,13 +16,23 @@ public final class MessengerSettings {
 
   public static final Setting MAX_RECONNECT_DELAY_MILLIS =
       new Setting(
-          "messenger.max_reconnect_delay_ms",
+          "peer_reconnect_delay_millis",
           250,
           1,
           60_000,
           "Longest time between the starts of two connection attempts to one peer.");
 
-  public static final List<Setting> ALL = List.of(MAX_QUEUED_BYTES, MAX_RECONNECT_DELAY_MILLIS);
+  /** 0 gives the lowest latency and costs more CPU per frame; journal/site-socket-polling.md. */
+  public static final Setting SITE_POLL_INTERVAL_MILLIS =
+      new Setting(
+          "site_poll_interval_millis",
+          NettyNetwork.DEFAULT_SITE_POLL_INTERVAL_MILLIS,
+          0,
+          100,
+          "Time between reads of a worker's site connections beyond the first 128.");
+
+  public static final List<Setting> ALL =
+      List.of(SITE_POLL_INTERVAL_MILLIS, MAX_QUEUED_BYTES, MAX_RECONNECT_DELAY_MILLIS);
 
   private MessengerSettings() {}
 }

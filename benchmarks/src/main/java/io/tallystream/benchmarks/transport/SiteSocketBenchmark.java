@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SiteSocketBenchmark {
   private static final int FRAME_BYTES = 800;
-  private static final long WARMUP_MILLIS = 9_000;
+  private static final long WARMUP_MILLIS = 25_000;
   private static final long MEASURED_MILLIS = 8_000;
 
   private final ProcessEnvironment environment;

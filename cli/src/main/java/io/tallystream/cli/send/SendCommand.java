@@ -14,6 +14,8 @@ import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.security.Credential;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -72,6 +75,12 @@ public final class SendCommand implements Callable<Integer> {
       description = "Fail after this long without an acknowledgement. Default: 60s.")
   private Duration timeout = Duration.ofMinutes(1);
 
+  @Option(
+      names = "--credential",
+      paramLabel = "FILE",
+      description = "With TLS, a site's or gateway's PEM file. Default: the default gateway's.")
+  private @Nullable Path credentialFile;
+
   @Option(names = "--json", description = "Print one JSON object.")
   private boolean json;
 
@@ -120,7 +129,11 @@ public final class SendCommand implements Callable<Integer> {
                 config.spec().getNodes(Role.WORKER).stream()
                     .map(NodeSpec::getSiteEndpoint)
                     .toList())
-            .withSchema(schema);
+            .withSchema(schema)
+            .withCredential(
+                credentialFile == null
+                    ? config.readClientCredential(Principal.Kind.GATEWAY)
+                    : Credential.readFile(credentialFile));
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
       sender.sendRecords(assignedStream);

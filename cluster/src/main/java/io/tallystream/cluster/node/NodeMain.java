@@ -3,12 +3,17 @@ package io.tallystream.cluster.node;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.monitor.MetricsExporter;
+import io.tallystream.cluster.security.CredentialStore;
+import io.tallystream.cluster.security.RevocationService;
+import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.http.HttpRoutes;
 import io.tallystream.runtime.http.HttpServer;
 import io.tallystream.runtime.log.DirectoryIdentity;
 import io.tallystream.runtime.process.ProcessEnvironment;
+import io.tallystream.runtime.security.Credential;
+import io.tallystream.runtime.security.TlsContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -45,9 +50,13 @@ public final class NodeMain {
   private static ProcessEnvironment startNode(ClusterConfig config, NodeSpec node)
       throws IOException {
     Path dataDirectory = config.getDataDirectory(node.name());
+    Credential credential = config.readCredential(CredentialStore.getPrincipal(node));
     ProcessEnvironment environment =
-        ProcessEnvironment.createForNode(
-            node.name(), dataDirectory, computeThreadCount(config, node));
+        ProcessEnvironment.createEnvironment(
+            new ProcessEnvironment.Options(
+                node.name(), dataDirectory, computeThreadCount(config, node), true, credential));
+    environment.setSitePollIntervalMillis(
+        config.spec().getSetting(MessengerSettings.SITE_POLL_INTERVAL_MILLIS));
     try {
       DirectoryIdentity.claimDirectory(
           environment.getDisk(), config.spec().formatIdentity(config.job().name()), node.name());
@@ -72,6 +81,10 @@ public final class NodeMain {
             environment,
             NetworkMessenger.start(environment, config.spec(), node.name()),
             routes);
+    TlsContext tls = environment.getTlsContext();
+    if (tls != null) {
+      RevocationService.start(environment, tls, config, context.messenger()).addRoutes(routes);
+    }
     HealthRoutes.addRoutes(context, RoleAssembly.startRole(context));
     MetricsExporter.start(context);
     return context;

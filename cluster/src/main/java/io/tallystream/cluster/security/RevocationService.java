@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
@@ -54,11 +54,19 @@ public final class RevocationService {
         environment.getMetrics().getMetric("revocation_list_version", "The list that is in force");
   }
 
-  /** Loads the stored list. Call on the main event loop, before it accepts any connection. */
+  /**
+   * Loads the newer of the installed and the stored list. Call on the main event loop, before it
+   * accepts any connection.
+   */
   public static RevocationService start(
-      NodeEnvironment environment, TlsContext tls, ClusterSpec spec, Messenger messenger)
+      NodeEnvironment environment, TlsContext tls, ClusterConfig config, Messenger messenger)
       throws IOException {
     RevocationService service = new RevocationService(environment, tls, messenger);
+    RevocationList installed =
+        config.getCredentialStore().readRevocations(tls.getAuthorityCertificate());
+    if (installed.getVersion() > 0) {
+      tls.updateRevocations(installed.getText());
+    }
     try {
       AtomicFiles.readFile(environment.getDisk(), FILE_NAME)
           .ifPresent(stored -> tls.updateRevocations(new String(stored.toByteArray(), UTF_8)));
@@ -69,7 +77,7 @@ public final class RevocationService {
     }
     service.versionGauge.set(tls.getRevocations().getVersion());
     messenger.setHandler(Envelope.BodyCase.REVOCATIONS, service::handleRevocations);
-    List<NodeSpec> coordinators = spec.getNodes(Role.COORDINATOR);
+    List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
     coordinators.forEach(coordinator -> service.sendVersion(coordinator.name(), false));
     environment
         .getEventLoop()

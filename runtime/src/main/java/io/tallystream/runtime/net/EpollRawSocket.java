@@ -37,7 +37,8 @@ final class EpollRawSocket implements RawSocket, EpollIoHandle {
 
   @Override
   public void setInterests(boolean readable, boolean writable) {
-    EpollIoOps interests = readable ? EpollIoOps.EPOLLIN : EpollIoOps.NONE;
+    // A socket submitted with NONE receives no events after a later submission either.
+    EpollIoOps interests = readable ? EpollIoOps.EPOLLIN : EpollIoOps.EPOLLERR;
     Objects.requireNonNull(registration)
         .submit(writable ? interests.with(EpollIoOps.EPOLLOUT) : interests);
   }

@@ -48,6 +48,10 @@ public final class TlsContext {
     this.credential = credential;
   }
 
+  public X509Certificate getAuthorityCertificate() {
+    return credential.authorityCertificate();
+  }
+
   public RevocationList getRevocations() {
     return revocations;
   }
