@@ -1,0 +1,134 @@
+package io.tallystream.ledger.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.BatchSummary;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class AuditStateTest {
+  private final Columns decoded = new Columns(AuditSchemas.RUNS, 0);
+
+  @Property(tries = 200, seed = "1")
+  void compactedRunsDecodeFromACheckpoint(@ForAll long seed) {
+    Random random = new Random(seed);
+    long[] bases = {0, 1L << 40, Long.MAX_VALUE - 199};
+    Set<List<Long>> acceptedIds = new HashSet<>();
+    AuditState writer = new AuditState();
+    AuditState reader = new AuditState();
+    for (int batch = 1; batch <= 10; batch++) {
+      RunList runs = new RunList();
+      List<List<Long>> expected = new ArrayList<>();
+      for (int count = random.nextInt(60); count > 0; count--) {
+        int stream = random.nextInt(bases.length);
+        List<Long> run =
+            List.of(
+                (long) random.nextInt(3),
+                bases[stream],
+                bases[stream] + 10L * random.nextInt(20),
+                10L);
+        if (acceptedIds.add(run.subList(0, 3))) {
+          runs.addRun(run.get(0), run.get(1), run.get(2), run.get(3), 0);
+          expected.add(run);
+        }
+      }
+      BatchSummary summary =
+          BatchSummary.newBuilder().setCompactedRuns(writer.compactRuns(runs)).build();
+      writer.applySummary(summary, decoded);
+      reader.applySummary(summary, decoded);
+      assertThat(listRows(decoded)).containsExactlyInAnyOrderElementsOf(expected);
+      reader = AuditState.decodeCheckpoint(batch, reader.encodeCheckpoint());
+    }
+    for (long base : bases) {
+      for (long offset = 0; offset < 200; offset++) {
+        assertThat(reader.containsRecord(1, base, base + offset))
+            .isEqualTo(acceptedIds.contains(List.of(1L, base, base + offset / 10 * 10)));
+      }
+    }
+  }
+
+  @Test
+  void continuingRunTakesOneByteAndALateRunFillsItsGap() {
+    AuditState state = new AuditState();
+    applyRun(state, 100, 20);
+    assertThat(applyRun(state, 120, 20)).isEqualTo(1);
+    applyRun(state, 150, 5);
+    assertThat(listRows(state.listGaps())).containsExactly(List.of(1L, 2L, 140L, 10L));
+    applyRun(state, 140, 10);
+    assertThat(state.listGaps().getRowCount()).isZero();
+  }
+
+  @Property(tries = 3000, seed = "2")
+  void decodersRefuseMutatedInputCleanly(@ForAll long seed) {
+    Random random = new Random(seed);
+    AuditState state = new AuditState();
+    RunList runs = new RunList();
+    for (int index = 0; index < 6; index++) {
+      runs.addRun(index % 3, random.nextInt(2), 1000L * index, 1 + random.nextInt(100), 0);
+    }
+    ByteString compacted = state.compactRuns(runs);
+    state.applySummary(BatchSummary.newBuilder().setCompactedRuns(compacted).build(), decoded);
+    ByteSlice checkpoint =
+        ByteSlice.wrap(mutateBytes(state.encodeCheckpoint().toByteArray(), random));
+    ByteSlice rows =
+        ByteSlice.wrap(mutateBytes(PackedRows.encodeRows(decoded).bytes().toByteArray(), random));
+    BatchSummary summary =
+        BatchSummary.newBuilder()
+            .setCompactedRuns(ByteString.copyFrom(mutateBytes(compacted.toByteArray(), random)))
+            .build();
+    List<Runnable> decoders =
+        List.of(
+            () -> AuditState.decodeCheckpoint(1, checkpoint).listGaps(),
+            () -> new AuditState().applySummary(summary, decoded),
+            () -> new PackedRows(random.nextInt() >> random.nextInt(32), rows).decodeInto(decoded));
+    for (Runnable decoder : decoders) {
+      Throwable thrown = catchThrowable(decoder::run);
+      if (thrown != null) {
+        assertThat(thrown).isInstanceOf(MalformedDataException.class);
+      }
+    }
+  }
+
+  /** Returns the size of the compacted run. */
+  private int applyRun(AuditState state, long firstSequence, long count) {
+    RunList runs = new RunList();
+    runs.addRun(1, 2, firstSequence, count, 0);
+    ByteString compacted = state.compactRuns(runs);
+    state.applySummary(BatchSummary.newBuilder().setCompactedRuns(compacted).build(), decoded);
+    return compacted.size();
+  }
+
+  private static byte[] mutateBytes(byte[] bytes, Random random) {
+    for (int count = 1 + random.nextInt(3); count > 0; count--) {
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+    }
+    return random.nextInt(4) == 0 ? Arrays.copyOf(bytes, random.nextInt(bytes.length)) : bytes;
+  }
+
+  private static List<List<Long>> listRows(Columns table) {
+    List<List<Long>> rows = new ArrayList<>();
+    for (int row = 0; row < table.getRowCount(); row++) {
+      rows.add(
+          List.of(
+              table.getLong(0, row),
+              table.getLong(1, row),
+              table.getLong(2, row),
+              table.getLong(3, row)));
+    }
+    return rows;
+  }
+}
