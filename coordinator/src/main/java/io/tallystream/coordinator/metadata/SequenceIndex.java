@@ -1,12 +1,14 @@
 package io.tallystream.coordinator.metadata;
 
 import io.tallystream.protocol.RunList;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The exact set of record ids that plans have accepted, as intervals per stream. */
 final class SequenceIndex {
@@ -18,13 +20,61 @@ final class SequenceIndex {
     void visitExcluded(long firstSequence, long count, long maxEventTime);
   }
 
-  private record StreamKey(long siteId, long streamId) {}
+  /**
+   * A stream's intervals. The highest is stored inline, so that extending it, which is what nearly
+   * every run does, touches one object and allocates nothing that survives. Equality covers the id
+   * alone.
+   */
+  private static final class Stream {
+    final long siteId;
+    final long streamId;
+    long first;
+    long last;
+    long maxEventTime;
+    @Nullable NavigableMap<Long, Interval> lowerIntervals;
+
+    /** Creates a stream whose only interval is run {@code runIndex}. */
+    Stream(RunList runs, int runIndex) {
+      siteId = runs.getSiteId(runIndex);
+      streamId = runs.getStreamId(runIndex);
+      first = runs.getFirstSequence(runIndex);
+      last = first + runs.getCount(runIndex) - 1;
+      maxEventTime = runs.getMaxEventTime(runIndex);
+    }
+
+    /** Returns all intervals in a map that the caller must pass to {@link #putIntervals}. */
+    NavigableMap<Long, Interval> takeIntervals() {
+      NavigableMap<Long, Interval> intervals =
+          lowerIntervals == null ? new TreeMap<>() : lowerIntervals;
+      intervals.put(first, new Interval(first, last, maxEventTime));
+      return intervals;
+    }
+
+    void putIntervals(NavigableMap<Long, Interval> intervals) {
+      Interval highest = intervals.pollLastEntry().getValue();
+      first = highest.first();
+      last = highest.last();
+      maxEventTime = highest.maxEventTime();
+      lowerIntervals = intervals.isEmpty() ? null : intervals;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Stream stream
+          && siteId == stream.siteId
+          && streamId == stream.streamId;
+    }
+
+    @Override
+    public int hashCode() {
+      return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(siteId) + streamId);
+    }
+  }
 
   /** Both ends are inclusive, because a sequence may be {@link Long#MAX_VALUE}. */
   private record Interval(long first, long last, long maxEventTime) {}
 
-  private final Map<StreamKey, NavigableMap<Long, Interval>> intervalsByStream =
-      new LinkedHashMap<>();
+  private final ObjectLinkedOpenHashSet<Stream> streams = new ObjectLinkedOpenHashSet<>();
   private long intervalCount;
 
   long getIntervalCount() {
@@ -33,7 +83,24 @@ final class SequenceIndex {
 
   /** Adds run {@code runIndex} of {@code runs} and tells {@code visitor} which parts were new. */
   void insertRun(RunList runs, int runIndex, RunVisitor visitor) {
-    NavigableMap<Long, Interval> intervals = getIntervals(runs, runIndex);
+    Stream run = new Stream(runs, runIndex);
+    Stream stream = streams.addOrGet(run);
+    if (stream == run) {
+      intervalCount++;
+    } else if (run.first - 1 == stream.last) {
+      stream.last = run.last;
+      stream.maxEventTime = Math.max(stream.maxEventTime, run.maxEventTime);
+    } else {
+      NavigableMap<Long, Interval> intervals = stream.takeIntervals();
+      mergeRun(intervals, runs, runIndex, visitor);
+      stream.putIntervals(intervals);
+      return;
+    }
+    visitor.visitAccepted(run.first, runs.getCount(runIndex));
+  }
+
+  private void mergeRun(
+      NavigableMap<Long, Interval> intervals, RunList runs, int runIndex, RunVisitor visitor) {
     long first = runs.getFirstSequence(runIndex);
     long count = runs.getCount(runIndex);
     long last = first + count - 1;
@@ -80,39 +147,37 @@ final class SequenceIndex {
   /** Returns every interval as a run, in lists of at most {@code maxRunCount}. */
   List<RunList> exportIntervals(int maxRunCount) {
     List<RunList> pages = new ArrayList<>(List.of(new RunList()));
-    intervalsByStream.forEach(
-        (stream, intervals) -> {
-          for (Interval interval : intervals.values()) {
-            if (pages.get(pages.size() - 1).getRunCount() == maxRunCount) {
-              pages.add(new RunList());
-            }
-            pages
-                .get(pages.size() - 1)
-                .addRun(
-                    stream.siteId(),
-                    stream.streamId(),
-                    interval.first(),
-                    interval.last() - interval.first() + 1,
-                    interval.maxEventTime());
-          }
-        });
+    for (Stream stream : streams) {
+      NavigableMap<Long, Interval> intervals = stream.takeIntervals();
+      for (Interval interval : intervals.values()) {
+        if (pages.get(pages.size() - 1).getRunCount() == maxRunCount) {
+          pages.add(new RunList());
+        }
+        pages
+            .get(pages.size() - 1)
+            .addRun(
+                stream.siteId,
+                stream.streamId,
+                interval.first(),
+                interval.last() - interval.first() + 1,
+                interval.maxEventTime());
+      }
+      stream.putIntervals(intervals);
+    }
     return pages;
   }
 
   /** Adds one list from {@link #exportIntervals}. */
   void importIntervals(RunList runs) {
     for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
-      long first = runs.getFirstSequence(runIndex);
-      long last = first + runs.getCount(runIndex) - 1;
-      getIntervals(runs, runIndex)
-          .put(first, new Interval(first, last, runs.getMaxEventTime(runIndex)));
+      Stream run = new Stream(runs, runIndex);
+      Stream stream = streams.addOrGet(run);
+      if (stream != run) {
+        NavigableMap<Long, Interval> intervals = stream.takeIntervals();
+        intervals.putAll(run.takeIntervals());
+        stream.putIntervals(intervals);
+      }
       intervalCount++;
     }
-  }
-
-  private NavigableMap<Long, Interval> getIntervals(RunList runs, int runIndex) {
-    return intervalsByStream.computeIfAbsent(
-        new StreamKey(runs.getSiteId(runIndex), runs.getStreamId(runIndex)),
-        stream -> new TreeMap<>());
   }
 }
