@@ -84,8 +84,9 @@ final class SequenceIndex {
   /** Adds run {@code runIndex} of {@code runs} and tells {@code visitor} which parts were new. */
   void insertRun(RunList runs, int runIndex, RunVisitor visitor) {
     Stream run = new Stream(runs, runIndex);
-    Stream stream = streams.addOrGet(run);
-    if (stream == run) {
+    Stream stream = streams.get(run);
+    if (stream == null) {
+      streams.add(run);
       intervalCount++;
     } else if (run.first - 1 == stream.last) {
       stream.last = run.last;
@@ -171,8 +172,10 @@ final class SequenceIndex {
   void importIntervals(RunList runs) {
     for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
       Stream run = new Stream(runs, runIndex);
-      Stream stream = streams.addOrGet(run);
-      if (stream != run) {
+      Stream stream = streams.get(run);
+      if (stream == null) {
+        streams.add(run);
+      } else {
         NavigableMap<Long, Interval> intervals = stream.takeIntervals();
         intervals.putAll(run.takeIntervals());
         stream.putIntervals(intervals);
