@@ -5,7 +5,7 @@ import java.util.function.Function;
 /**
  * Connections that carry messages, each prefixed on the wire with its length as a little-endian
  * 32-bit integer. All calls and callbacks happen on the main event loop, and no callback happens
- * inside a call.
+ * inside a call other than {@link #pollSites}.
  */
 public interface Network {
   /** Who is at the other end, which selects limits, socket options and credentials. */
@@ -49,4 +49,10 @@ public interface Network {
 
   /** Starts to connect. Messages queue until connected; a failure closes the connection. */
   Connection connect(Endpoint endpoint, Audience audience, ConnectionHandler handler);
+
+  /**
+   * Delivers, within this call, messages that wait in site sockets which are otherwise read at an
+   * interval. Call it from a timer, never from a connection's callback.
+   */
+  default void pollSites() {}
 }

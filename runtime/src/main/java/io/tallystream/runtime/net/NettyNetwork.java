@@ -118,6 +118,11 @@ public final class NettyNetwork implements Network {
     return connection;
   }
 
+  @Override
+  public void pollSites() {
+    sitePoller.pollNow();
+  }
+
   private void openChannel(
       InetAddress address, Endpoint endpoint, Audience audience, SocketConnection connection) {
     if (connection.isClosed()) {

@@ -60,6 +60,13 @@ final class SitePoller {
     polledSockets.remove(socket);
   }
 
+  /** Reads the sockets that are ready, between two regular polls. */
+  void pollNow() {
+    if (polledLoop != null) {
+      polledLoop.runNow();
+    }
+  }
+
   private void schedulePoll(ManualIoEventLoop loop, long delayMillis) {
     if (!pollScheduled && !mainLoop.isShuttingDown()) {
       pollScheduled = true;

@@ -153,6 +153,7 @@ public final class Receiver {
         .schedule(
             delayMillis,
             () -> {
+              context.environment().getNetwork().pollSites();
               commitScheduled = false;
               commitBlock();
             });

@@ -187,6 +187,16 @@ final class Replicator implements BlockLog {
     return sendCount;
   }
 
+  /** A late peer usually does store its blocks, so durable ones are not sent to its successor. */
+  private void handleTimeout(String peer) {
+    for (PendingBlock block : List.copyOf(pendingBlocks.values())) {
+      if (block.durable && block.sendTickByAwaitedPeer.containsKey(peer)) {
+        removeBlock(block);
+      }
+    }
+    replacePeer(peer, "did not answer in time");
+  }
+
   private void replacePeer(String peer, String reason) {
     boolean changed = selector.suspectPeer(peer, context.getMonotonicMillis());
     if (changed) {
@@ -239,7 +249,7 @@ final class Replicator implements BlockLog {
       for (String peer : List.copyOf(block.sendTickByAwaitedPeer.keySet())) {
         long sendTick = block.sendTickByAwaitedPeer.getOrDefault(peer, currentTick);
         if (currentTick - sendTick > peerTimeoutTicks) {
-          replacePeer(peer, "did not answer in time");
+          handleTimeout(peer);
         }
       }
     }
