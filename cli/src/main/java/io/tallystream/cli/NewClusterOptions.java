@@ -89,7 +89,8 @@ final class NewClusterOptions {
     addDifference(conflicts, given, "--job-option", existing.job().options());
     if (!conflicts.isEmpty()) {
       throw new ConfigurationException(
-          String.join("; ", conflicts) + "; this cannot change, so use another directory");
+          String.join("; ", conflicts)
+              + "; use another directory or, for the job, 'tally job upgrade'");
     }
   }
 

@@ -36,9 +36,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
     },
     subcommands = {
       DemoCommand.class,
-      ClusterCommand.class, CredentialsCommand.class,
+      ClusterCommand.class,
+      CredentialsCommand.class,
       RunNodeCommand.class,
       SendCommand.class,
+      JobCommand.class,
+      PeriodCommand.class,
       BenchCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -23,6 +23,10 @@ public final class Json {
     }
   }
 
+  public static <T> T convertJson(JsonNode json, Class<T> type) {
+    return MAPPER.convertValue(json, type);
+  }
+
   public static JsonNode parseJson(String text) throws JsonProcessingException {
     return MAPPER.readTree(text);
   }

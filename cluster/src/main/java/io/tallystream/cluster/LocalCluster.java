@@ -3,7 +3,9 @@ package io.tallystream.cluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.cluster.node.JobLoader;
+import io.tallystream.cluster.job.DeterminismScanner;
+import io.tallystream.cluster.job.JobFiles;
+import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.security.SecureClusterSetup;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Endpoint;
@@ -63,11 +65,12 @@ public final class LocalCluster {
     ClusterConfig config = template.createConfig(file);
     checkNoOrphanedData(config);
     // Checked first, so that a cluster that cannot start leaves no configuration behind.
-    JobLoader.loadJob(config.job());
+    DeterminismScanner.checkJob(JobLoader.loadJob(config.job()));
     checkLimits(config);
     config.spec().nodes().forEach(node -> checkPorts(node, launchOptions, Duration.ZERO));
     try {
       Files.createDirectories(directory);
+      template.setJob(JobFiles.copyJars(config.job(), directory));
       Files.writeString(
           file, template.formatConfig(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
       if (config.credentialsDirectory() != null) {

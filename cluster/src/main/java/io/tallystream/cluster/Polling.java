@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /** Waits for conditions outside this process. */
-final class Polling {
+public final class Polling {
   private static final long INTERVAL_MILLIS = 40;
 
   private Polling() {}
 
   /** Returns whether {@code condition} became true within {@code timeout}. */
-  static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+  public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos >= 0) {

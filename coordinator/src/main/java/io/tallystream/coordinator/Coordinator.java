@@ -11,6 +11,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.JobJar;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +61,9 @@ public final class Coordinator implements MetadataLog.StateMachine {
                 .ifPresent(leader -> leader.handleShardStatus(sender, envelope.getShardStatus())));
     messenger.addDisconnectListener(
         peer -> coordinator.getLeader().ifPresent(leader -> leader.handleDisconnect(peer)));
+    messenger.setHandler(
+        Envelope.BodyCase.JAR_REQUEST,
+        (sender, envelope) -> coordinator.sendJar(sender, envelope.getJarRequest()));
     log.start(coordinator);
     return coordinator;
   }
@@ -70,6 +74,10 @@ public final class Coordinator implements MetadataLog.StateMachine {
         metadata.getPlannedBatch(),
         metadata.getReleasedBatch(),
         getLeader().map(Leader::getStatus));
+  }
+
+  public boolean isLeading() {
+    return leader != null;
   }
 
   /** Returns the applied metadata, which the caller must not modify. */
@@ -129,6 +137,14 @@ public final class Coordinator implements MetadataLog.StateMachine {
       LOGGER.info("Stopped leading at plannedBatch={}", metadata.getPlannedBatch());
       leader.stop();
       leader = null;
+    }
+  }
+
+  private void sendJar(String worker, JobJar request) {
+    if (isLeading()) {
+      JobJar.Builder answer = JobJar.newBuilder().setJarHash(request.getJarHash());
+      metadata.getJobRegistry().findJar(request.getJarHash()).ifPresent(answer::setContent);
+      messenger.sendMessage(worker, Envelope.newBuilder().setJarResponse(answer));
     }
   }
 

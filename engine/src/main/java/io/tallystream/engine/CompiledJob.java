@@ -11,6 +11,12 @@ import java.util.List;
 public interface CompiledJob {
   Schema getInputSchema();
 
+  /** Returns whether a batch whose job version has this {@code jar_hash} can run. */
+  boolean hasJar(String jarHash);
+
+  /** Makes the versions available whose {@code jar_hash} is that of {@code jar}. */
+  void addJar(ByteSlice jar);
+
   /**
    * Runs the map stage on one range.
    *

@@ -3,18 +3,21 @@ package io.tallystream.engine;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
-import io.tallystream.protocol.proto.JobVersion;
-import java.util.function.Function;
 
 /** Turns a job into the form that workers execute. */
 public final class JobCompiler {
   private JobCompiler() {}
 
+  /** Throws {@link IllegalArgumentException} if workers could not run {@code pipeline}. */
+  public static void checkPipeline(Pipeline pipeline) {
+    new Program(pipeline, 0, 1).createTasks();
+  }
+
   /** Compiles a job that starts with default parameters and whose code never changes. */
   public static CompiledJob compileJob(Job job, int partitionCount) {
     return compileVersions(
         job.definePipeline(JobParameters.EMPTY),
-        version -> job.definePipeline(JobVersions.getParameters(version)),
+        (version, jar) -> job.definePipeline(JobVersions.getParameters(version)),
         partitionCount);
   }
 
@@ -22,10 +25,9 @@ public final class JobCompiler {
    * Compiles a job whose later versions are resolved when a batch's header names them.
    *
    * @param initial version 0
-   * @param resolver called from any thread
    */
   public static CompiledJob compileVersions(
-      Pipeline initial, Function<JobVersion, Pipeline> resolver, int partitionCount) {
+      Pipeline initial, JobResolver resolver, int partitionCount) {
     return new VersionedJob(new Program(initial, 0, partitionCount), resolver);
   }
 }

@@ -1,6 +1,8 @@
 package io.tallystream.engine;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.LookupTable;
@@ -12,7 +14,29 @@ import java.util.stream.IntStream;
 
 /** Builds the chunks in which a lookup table travels to its partitions. */
 public final class LookupChunks {
+  private static final int MAX_ROW_COUNT = 1 << 20;
+
   private LookupChunks() {}
+
+  /** Throws {@link MalformedDataException} unless every row is valid and in its key's partition. */
+  public static void checkChunk(LookupChunk chunk, LookupTable table, int partitionCount) {
+    Columns rows = new Columns(table.getSchema(), 0);
+    long rowCount = 0;
+    for (LookupChunk.PartitionRows part : chunk.getPartitionsList()) {
+      rowCount += Integer.toUnsignedLong(part.getRows().getRowCount());
+      if (rowCount > MAX_ROW_COUNT) {
+        throw new MalformedDataException("a chunk has at most %d rows".formatted(MAX_ROW_COUNT));
+      }
+      rows.clear();
+      RowCodec.appendRows(part.getRows(), rows);
+      checkValues(rows);
+      if (IntStream.of(computePartitions(table, rows, partitionCount))
+          .anyMatch(partition -> partition != part.getPartition())) {
+        throw new MalformedDataException(
+            "partition=%d has a key of another one".formatted(part.getPartition()));
+      }
+    }
+  }
 
   /**
    * Returns a chunk of {@code rows}, grouped by partition. The caller sets the load's fields.
@@ -26,10 +50,7 @@ public final class LookupChunks {
           "rows do not have the schema of lookup table \"%s\"".formatted(table.name()));
     }
     int rowCount = rows.getRowCount();
-    int[] keyFields = IntStream.range(0, table.keyFields().size()).toArray();
-    int[] partitions = new int[rowCount];
-    KeyHash.computePartitions(
-        rows, keyFields, 0, rowCount, partitionCount, new long[rowCount], partitions);
+    int[] partitions = computePartitions(table, rows, partitionCount);
     SortedMap<Integer, Columns> rowsByPartition = new TreeMap<>();
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       rowsByPartition
@@ -44,5 +65,29 @@ public final class LookupChunks {
                     .setPartition(partition)
                     .setRows(RowCodec.encodeRows(partitionRows))));
     return chunk;
+  }
+
+  private static int[] computePartitions(LookupTable table, Columns rows, int partitionCount) {
+    int rowCount = rows.getRowCount();
+    int[] keyFields = IntStream.range(0, table.keyFields().size()).toArray();
+    int[] partitions = new int[rowCount];
+    KeyHash.computePartitions(
+        rows, keyFields, 0, rowCount, partitionCount, new long[rowCount], partitions);
+    return partitions;
+  }
+
+  private static void checkValues(Columns rows) {
+    for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
+      Field field = rows.getSchema().getField(fieldIndex);
+      for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+        if (!field.accepts(
+            field.type() == FieldType.STRING
+                ? rows.getUtf8(fieldIndex, rowIndex).length()
+                : rows.getLong(fieldIndex, rowIndex))) {
+          throw new MalformedDataException(
+              "a value of %s is outside its range".formatted(field.name()));
+        }
+      }
+    }
   }
 }

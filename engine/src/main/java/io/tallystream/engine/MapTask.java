@@ -2,6 +2,7 @@ package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.job.BatchContext;
 import io.tallystream.engine.operator.OperatorChain;
@@ -21,8 +22,6 @@ import java.util.List;
  * one is requested, records of other partitions are dropped as early as possible.
  */
 final class MapTask implements OperatorContext {
-  private static final String CONFLICT_REASON = "sequence_conflict";
-
   private final Program program;
   private final OperatorChain chain;
   private final RowBatch input;
@@ -176,7 +175,7 @@ final class MapTask implements OperatorContext {
         && eventTimeField >= 0
         && records.getLong(eventTimeField, chunkIndex) > exclusion.getConflictAfterMillis()) {
       summary.conflictCount++;
-      reader.appendReject(records, chunkIndex, CONFLICT_REASON, summary.getRejects());
+      reader.appendReject(records, chunkIndex, JobSchemas.CONFLICT_REASON, summary.getRejects());
     }
   }
 

@@ -70,6 +70,12 @@ final class Program {
             && schemas.inputSchema().fields().containsAll(partitionFields);
   }
 
+  /** Binds every step to its fields, which otherwise happens in the first batch. */
+  void createTasks() {
+    mapTasks.callWithInstance(task -> task);
+    reduceTasks.callWithInstance(task -> task);
+  }
+
   OperatorChain createMapChain() {
     return new OperatorChain(schemas.inputSchema(), mapTransforms, 1, Optional.empty());
   }

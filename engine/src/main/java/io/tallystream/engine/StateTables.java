@@ -2,7 +2,6 @@ package io.tallystream.engine;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.job.LookupTable;
-import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -51,9 +50,7 @@ final class StateTables {
           definition.name(), name -> new Lookup(createTable(definition), createTable(definition)));
       for (ControlCommand command : header.getCommandsList()) {
         if (command.getType().equals(JobCommands.LOOKUP_TABLE)) {
-          LookupChunk chunk =
-              ByteStrings.parseMessage(
-                  LookupChunk.parser(), ByteStrings.toSlice(command.getPayload()));
+          LookupChunk chunk = JobCommands.parseLookupChunk(command);
           if (chunk.getTableName().equals(definition.name())) {
             applyChunk(definition, chunk);
           }

@@ -4,24 +4,31 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
-import io.tallystream.api.job.Pipeline;
+import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.PlanRange;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each batch with the version of the job that its header names. */
 final class VersionedJob implements CompiledJob {
   private static final int MAX_CACHED_VERSION_COUNT = 4;
+  private static final int MAX_CACHED_JAR_COUNT = 16;
 
   private final Program initial;
-  private final Function<JobVersion, Pipeline> resolver;
+  private final JobResolver resolver;
   private final TreeMap<Long, Program> programs = new TreeMap<>();
 
-  VersionedJob(Program initial, Function<JobVersion, Pipeline> resolver) {
+  /** In access order. It has its own lock, so that the event loop never waits for a class load. */
+  private final Map<String, ByteSlice> jarsByHash = new LinkedHashMap<>(16, 0.75f, true);
+
+  VersionedJob(Program initial, JobResolver resolver) {
     this.initial = initial;
     this.resolver = resolver;
   }
@@ -29,6 +36,22 @@ final class VersionedJob implements CompiledJob {
   @Override
   public Schema getInputSchema() {
     return initial.schemas.inputSchema();
+  }
+
+  @Override
+  public boolean hasJar(String jarHash) {
+    return findJar(jarHash) != null;
+  }
+
+  @Override
+  public void addJar(ByteSlice jar) {
+    String jarHash = JobCommands.computeJarHash(jar);
+    synchronized (jarsByHash) {
+      jarsByHash.put(jarHash, jar);
+      if (jarsByHash.size() > MAX_CACHED_JAR_COUNT) {
+        jarsByHash.remove(jarsByHash.keySet().iterator().next());
+      }
+    }
   }
 
   @Override
@@ -75,13 +98,30 @@ final class VersionedJob implements CompiledJob {
   }
 
   Program getProgram(BatchHeader header) {
-    return header.getJobVersion().getNumber() == 0 ? initial : resolve(header.getJobVersion());
+    return header.getJobVersion().getNumber() == 0
+        ? initial
+        : resolveProgram(header.getJobVersion());
   }
 
-  private synchronized Program resolve(JobVersion version) {
+  private @Nullable ByteSlice findJar(String jarHash) {
+    synchronized (jarsByHash) {
+      return jarHash.isEmpty() ? ByteSlice.EMPTY : jarsByHash.get(jarHash);
+    }
+  }
+
+  private ByteSlice getJar(JobVersion version) {
+    return Objects.requireNonNull(
+        findJar(version.getJarHash()), () -> "no JAR for job version=" + version.getNumber());
+  }
+
+  private synchronized Program resolveProgram(JobVersion version) {
     Program program = programs.get(version.getNumber());
     if (program == null) {
-      program = new Program(resolver.apply(version), version.getNumber(), initial.partitionCount);
+      program =
+          new Program(
+              resolver.resolvePipeline(version, getJar(version)),
+              version.getNumber(),
+              initial.partitionCount);
       if (!program.layout.tableSchema.equals(initial.layout.tableSchema)
           || !program.schemas.equals(initial.schemas)) {
         throw new IllegalStateException(

@@ -35,12 +35,12 @@ public final class PeriodTotalsJob implements Job {
   private static final String MAX_RECORD_AGE = "max_record_age";
   private static final String MAX_FUTURE_TIME = "max_future_time";
 
-  private static final Field CYCLE_DAY = Field.ofInteger("cycle_day", 1, 31);
+  private static final Field CYCLE_DAY = Field.ofInteger("cycle_day", 0, 31);
   private static final Field BILLING_PERIOD = Field.ofDate("billing_period");
   private static final Field ADJUSTMENT_BATCH =
       Field.ofInteger("adjustment_batch", 0, Long.MAX_VALUE);
 
-  /** The day of the month on which a subscriber's periods start; 1 for unlisted subscribers. */
+  /** The day of the month on which a subscriber's periods start; 0, or no row, means 1. */
   public static final LookupTable CYCLE_DAYS =
       LookupTable.of("cycle_days", SUBSCRIBER_ID, CYCLE_DAY);
 

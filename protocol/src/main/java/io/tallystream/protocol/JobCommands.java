@@ -1,9 +1,55 @@
 package io.tallystream.protocol;
 
-/** The types of the control commands that change a job or its data. */
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.runtime.Checksums;
+import java.util.HexFormat;
+
+/** The control commands that change a job or its lookup tables. */
 public final class JobCommands {
-  /** The payload is a {@code LookupChunk}. */
+  /** The type of a command whose payload is a {@link LookupChunk}. */
   public static final String LOOKUP_TABLE = "lookup_table";
 
+  /** The type of a command whose payload is a {@link JobUpgrade}. */
+  public static final String UPGRADE = "job_upgrade";
+
+  /** The batch that a coordinator reports for a command that a concurrent one invalidated. */
+  public static final long REFUSED_BATCH = 0;
+
+  /** The limit on a payload, which must fit one entry of the metadata log. */
+  public static final int MAX_PAYLOAD_BYTES = 8 << 20;
+
   private JobCommands() {}
+
+  public static ControlCommand createUpgrade(String commandId, JobUpgrade upgrade) {
+    return ControlCommand.newBuilder()
+        .setId(commandId)
+        .setType(UPGRADE)
+        .setPayload(upgrade.toByteString())
+        .build();
+  }
+
+  public static ControlCommand createLookupChunk(LookupChunk chunk) {
+    return ControlCommand.newBuilder()
+        .setId(chunk.getLoadId() + "/" + chunk.getChunkIndex())
+        .setType(LOOKUP_TABLE)
+        .setPayload(chunk.toByteString())
+        .build();
+  }
+
+  public static JobUpgrade parseUpgrade(ControlCommand command) {
+    return ByteStrings.parseMessage(JobUpgrade.parser(), ByteStrings.toSlice(command.getPayload()));
+  }
+
+  public static LookupChunk parseLookupChunk(ControlCommand command) {
+    return ByteStrings.parseMessage(
+        LookupChunk.parser(), ByteStrings.toSlice(command.getPayload()));
+  }
+
+  /** Returns the {@code jar_hash} of a JAR file's content. */
+  public static String computeJarHash(ByteSlice jar) {
+    return HexFormat.of().formatHex(Checksums.computeSha256(jar));
+  }
 }

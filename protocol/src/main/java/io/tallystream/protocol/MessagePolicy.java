@@ -9,9 +9,10 @@ final class MessagePolicy {
 
   static boolean maySend(Role sender, Envelope.BodyCase type) {
     return switch (type) {
-      case RAFT, WORKER_POLL, BATCH_LAUNCH, RECORD_LOOKUP, FENCE, PUBLISH, DISCARD ->
+      case RAFT, JAR_RESPONSE, WORKER_POLL, BATCH_LAUNCH, RECORD_LOOKUP, FENCE, PUBLISH, DISCARD ->
           sender == Role.COORDINATOR;
       case STORAGE,
+          JAR_REQUEST,
           WORKER_REPORT,
           SLICE,
           RELAY_SLICE,

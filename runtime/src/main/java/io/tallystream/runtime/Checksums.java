@@ -1,11 +1,24 @@
 package io.tallystream.runtime;
 
 import io.tallystream.api.data.ByteSlice;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.zip.CRC32C;
 
 /** The checksum of every stored and wire format. */
 public final class Checksums {
   private Checksums() {}
+
+  /** Returns the SHA-256 of {@code content}, where a hash must identify it. */
+  public static byte[] computeSha256(ByteSlice content) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(content.array(), content.offset(), content.length());
+      return digest.digest();
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
 
   /** Returns the CRC32C of the concatenation of {@code parts}. */
   public static int computeCrc32c(ByteSlice... parts) {

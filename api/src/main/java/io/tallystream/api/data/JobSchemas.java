@@ -17,6 +17,9 @@ public record JobSchemas(
   public static final Field SEQUENCE = Field.ofInteger("sequence", 0, Long.MAX_VALUE);
   public static final Field REASON = Field.ofString("reason");
 
+  /** The reason of a rejected record whose id another record already had. */
+  public static final String CONFLICT_REASON = "sequence_conflict";
+
   /** The fields that identify every input record. */
   public static final List<Field> RECORD_ID_FIELDS = List.of(SITE_ID, STREAM_ID, SEQUENCE);
 

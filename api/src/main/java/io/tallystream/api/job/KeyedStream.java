@@ -30,6 +30,10 @@ public final class KeyedStream {
    */
   public Pipeline aggregate(Window window, Aggregate... aggregates) {
     RecordStream.checkType(source.resolveField(window.timeField()), FieldType.TIMESTAMP);
+    if (source.getInputSchema().findEventTimeIndex() < 0) {
+      throw new IllegalArgumentException(
+          "a window needs a timestamp field in the input schema, from which the watermark derives");
+    }
     List<Field> windowKeyFields = new ArrayList<>(keyFields);
     windowKeyFields.add(Window.START);
     return createPipeline(windowKeyFields, List.of(aggregates), Optional.of(window), false);
@@ -71,6 +75,9 @@ public final class KeyedStream {
     Field resolved = source.resolveField(field);
     if (operation == Aggregate.Operation.SUM || resolved.type() == FieldType.STRING) {
       RecordStream.checkType(resolved, FieldType.INTEGER);
+    } else if (resolved.minimum() < field.minimum() || resolved.maximum() > field.maximum()) {
+      throw new IllegalArgumentException(
+          "field=%s of %s must cover the range of %s".formatted(field, operation, resolved));
     }
   }
 }

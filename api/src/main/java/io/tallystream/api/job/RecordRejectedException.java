@@ -1,5 +1,7 @@
 package io.tallystream.api.job;
 
+import io.tallystream.api.data.JobSchemas;
+
 /** Thrown by a job's function to send the current record to the reject output. */
 public final class RecordRejectedException extends RuntimeException {
   /** The greatest length of a reason, in characters; a longer one is truncated. */
@@ -11,7 +13,9 @@ public final class RecordRejectedException extends RuntimeException {
 
   public RecordRejectedException(String reason) {
     super(reason, null, false, false);
-    this.reason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
+    // The audit counts records with the reserved reason apart from those that a job rejects.
+    String prefix = reason.equals(JobSchemas.CONFLICT_REASON) ? "job_" : "";
+    this.reason = prefix + reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
   }
 
   public String getReason() {

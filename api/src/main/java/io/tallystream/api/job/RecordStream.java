@@ -73,8 +73,9 @@ public final class RecordStream {
 
   /**
    * Appends the value fields of {@code table} as of the batch's plan; they are 0 or empty for a key
-   * that the table lacks. The table is partitioned with the state, so all joins of a pipeline have
-   * the same key fields, and {@link #keyBy} starts with them.
+   * that the table lacks, and if one of them cannot be 0, that record is rejected. The table is
+   * partitioned with the state, so all joins of a pipeline have the same key fields, and {@link
+   * #keyBy} starts with them.
    */
   public RecordStream join(LookupTable table) {
     List<Field> keyFields = table.keyFields().stream().map(this::resolveField).toList();

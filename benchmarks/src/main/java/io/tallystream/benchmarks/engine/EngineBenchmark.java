@@ -1,15 +1,14 @@
 package io.tallystream.benchmarks.engine;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.job.Job;
 import io.tallystream.benchmarks.workload.Traffic;
 import io.tallystream.benchmarks.workload.Workload;
 import io.tallystream.benchmarks.workload.WorkloadParser;
+import io.tallystream.cluster.config.JobConfig;
+import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.engine.CompiledJob;
-import io.tallystream.engine.JobCompiler;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.engine.testkit.TestRange;
-import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
 import java.io.IOException;
@@ -21,7 +20,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -43,15 +41,17 @@ public final class EngineBenchmark {
   private final Map<String, List<Double>> samples = new LinkedHashMap<>();
   private long batch;
 
-  private EngineBenchmark(Workload workload) throws ReflectiveOperationException {
+  private EngineBenchmark(Workload workload) {
     int partitionCount = workload.cluster().partitionCount();
-    job = JobCompiler.compileJob(createJob(workload.cluster().job()), partitionCount);
+    job =
+        new JobLoader(new JobConfig(workload.cluster().job(), Map.of(), List.of()))
+            .compileJob(partitionCount);
     rangeCount = workload.cluster().workerCount();
     states = IntStream.range(0, partitionCount).mapToObj(job::createState).toList();
     generator = new RangeGenerator(workload.traffic());
   }
 
-  public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
+  public static void main(String[] arguments) throws IOException {
     List<String> overrides = new ArrayList<>(Arrays.asList(arguments).subList(1, arguments.length));
     overrides.add("{\"sites\": 1}");
     Workload workload =
@@ -67,13 +67,6 @@ public final class EngineBenchmark {
         });
   }
 
-  private static Job createJob(String name) throws ReflectiveOperationException {
-    Optional<Job> builtIn = BuiltInJobs.findJob(name);
-    return builtIn.isPresent()
-        ? builtIn.get()
-        : Class.forName(name).asSubclass(Job.class).getConstructor().newInstance();
-  }
-
   private void runPhases(Traffic traffic) {
     Traffic.Phase fill = traffic.phases().get(0);
     for (long millis = 0; millis < fill.durationMillis(); millis += 1000) {
@@ -85,12 +78,16 @@ public final class EngineBenchmark {
     for (int index = 0; index < MEASURED_BATCH_COUNT; index++) {
       runBatch((int) traffic.phases().get(1).getRecordsPerSecond(), index % 3 == 2);
     }
-    states.stream().limit(200).filter(state -> state.getKeyCount() > 0).forEach(this::runCheckpoint);
+    states.stream()
+        .limit(200)
+        .filter(state -> state.getKeyCount() > 0)
+        .forEach(this::runCheckpoint);
   }
 
   private void runBatch(int recordCount, boolean replay) {
     List<TestRange> ranges = generator.generateBatch(recordCount, rangeCount);
-    BatchHeader header = BatchHeader.newBuilder().setBatch(++batch).setRangeCount(rangeCount).build();
+    BatchHeader header =
+        BatchHeader.newBuilder().setBatch(++batch).setRangeCount(rangeCount).build();
     if (replay) {
       mapRanges("map of 1/8 partitions, ns/record", header, ranges, RECOVERY_SHARE, recordCount);
     }
@@ -107,14 +104,22 @@ public final class EngineBenchmark {
         states.get(partition).replayBatch(header, inputs.get(partition));
       } else {
         PartitionOutput output =
-            states.get(partition).applyBatch(header, inputs.get(partition)).completeOutput(Map.of());
+            states
+                .get(partition)
+                .applyBatch(header, inputs.get(partition))
+                .completeOutput(Map.of());
         rowCount += output.getRows().getRowCount();
         outputBytes += output.getSerializedSize();
       }
     }
-    addSample(replay ? "replay, ns/record" : "reduce, ns/record", System.nanoTime() - startNanos, recordCount);
     addSample(
-        "shuffle, bytes/record", inputs.stream().mapToLong(EngineBenchmark::countBytes).sum(), recordCount);
+        replay ? "replay, ns/record" : "reduce, ns/record",
+        System.nanoTime() - startNanos,
+        recordCount);
+    addSample(
+        "shuffle, bytes/record",
+        inputs.stream().mapToLong(EngineBenchmark::countBytes).sum(),
+        recordCount);
     if (!replay) {
       addSample("output, bytes/row", outputBytes, rowCount);
     }

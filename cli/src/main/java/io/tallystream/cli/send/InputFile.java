@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 
 /** A file or pipe, read once. Its first bytes tell whether it is gzip, and then its format. */
-final class InputFile implements Closeable {
+public final class InputFile implements Closeable {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int PEEK_BYTES = 4096;
   private static final String GZIP_MAGIC = "\u001f\u008b";
@@ -31,7 +31,7 @@ final class InputFile implements Closeable {
   private long readBytes;
 
   /** Opens {@code file}, where {@code -} is standard input. */
-  InputFile(Path file) throws IOException {
+  public InputFile(Path file) throws IOException {
     boolean standardInput = file.toString().equals("-");
     if (!standardInput && !Files.exists(file)) {
       throw new NoSuchFileException(file.toString());
@@ -47,7 +47,7 @@ final class InputFile implements Closeable {
             : raw;
   }
 
-  TextFormat detectFormat() throws IOException {
+  public TextFormat detectFormat() throws IOException {
     String start = peekText(content);
     if (start.startsWith(ZIP_MAGIC)) {
       throw new MalformedDataException(
@@ -56,7 +56,7 @@ final class InputFile implements Closeable {
     return JSON_START.matcher(start).lookingAt() ? TextFormat.JSON_LINES : TextFormat.CSV;
   }
 
-  InputStream getContent() {
+  public InputStream getContent() {
     return content;
   }
 

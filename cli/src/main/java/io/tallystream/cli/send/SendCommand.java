@@ -7,7 +7,7 @@ import io.tallystream.cli.ExitCode;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.config.ClusterConfig;
-import io.tallystream.cluster.node.JobLoader;
+import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.formats.ContentHash;
 import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.formats.RecordReader;

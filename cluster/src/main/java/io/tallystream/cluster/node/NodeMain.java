@@ -2,6 +2,7 @@ package io.tallystream.cluster.node;
 
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.job.JobFiles;
 import io.tallystream.cluster.monitor.MetricsExporter;
 import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.cluster.security.RevocationService;
@@ -59,7 +60,9 @@ public final class NodeMain {
         config.spec().getSetting(MessengerSettings.SITE_POLL_INTERVAL_MILLIS));
     try {
       DirectoryIdentity.claimDirectory(
-          environment.getDisk(), config.spec().formatIdentity(config.job().name()), node.name());
+          environment.getDisk(),
+          config.spec().formatIdentity(JobFiles.formatIdentity(config.job())),
+          node.name());
     } catch (IOException mismatch) {
       throw new ConfigurationException(dataDirectory + ": " + mismatch.getMessage(), mismatch);
     }

@@ -1,10 +1,11 @@
 package io.tallystream.cluster.node;
 
+import io.tallystream.cluster.job.JobLoader;
+import io.tallystream.cluster.job.JobRoutes;
 import io.tallystream.cluster.monitor.CoordinatorMonitor;
 import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.log.MetadataLog;
-import io.tallystream.engine.JobCompiler;
 import io.tallystream.ledger.ArchiveHost;
 import io.tallystream.ledger.LedgerShard;
 import io.tallystream.ledger.http.LedgerHttpApi;
@@ -36,6 +37,7 @@ final class RoleAssembly {
     CoordinatorMonitor.start(context, coordinator::getStatus);
     DashboardAssets.addRoutes(context.routes());
     MembershipRoutes.addRoutes(context, coordinator);
+    JobRoutes.addRoutes(context, coordinator);
     return () -> findLogObstacle(coordinator.getStatus().log());
   }
 
@@ -55,8 +57,7 @@ final class RoleAssembly {
             spec,
             context.node().name(),
             context.messenger(),
-            JobCompiler.compileJob(
-                JobLoader.loadJob(context.config().job()), spec.partitionCount()))
+            new JobLoader(context.config().job()).compileJob(spec.partitionCount()))
         .addRoutes(context.routes());
     return Optional::empty;
   }

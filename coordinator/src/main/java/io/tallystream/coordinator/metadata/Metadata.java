@@ -3,6 +3,7 @@ package io.tallystream.coordinator.metadata;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchCut;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -14,9 +15,8 @@ import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.Release;
 import io.tallystream.protocol.proto.WorkerMember;
+import io.tallystream.runtime.Checksums;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -38,6 +38,7 @@ public final class Metadata {
   private record RetainedPlan(BatchPlan plan, ByteSlice encoded, long cumulativeRecordCount) {}
 
   private final SequenceIndex sequenceIndex = new SequenceIndex();
+  private final JobRegistry jobRegistry = new JobRegistry();
   private final SegmentBlocks plannedBlocks = new SegmentBlocks();
   private final SegmentBlocks releasedBlocks = new SegmentBlocks();
   private final Map<String, Long> batchesByCommandId = new LinkedHashMap<>();
@@ -49,6 +50,7 @@ public final class Metadata {
   private Membership membership = Membership.getDefaultInstance();
   private long releasedBatch;
   private long intentBatch;
+  private OptionalLong watermarkMillis = OptionalLong.empty();
 
   public static ByteSlice encodeEntry(MetadataEntry.Builder entry) {
     return ByteSlice.wrap(entry.setFormatVersion(FORMAT_VERSION).build().toByteArray());
@@ -58,7 +60,8 @@ public final class Metadata {
     MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
     checkVersion(entry.getFormatVersion());
     switch (entry.getBodyCase()) {
-      case CUT -> applyCut(entry.getCut(), computeHash(encoded));
+      case CUT ->
+          applyCut(entry.getCut(), ByteBuffer.wrap(Checksums.computeSha256(encoded)).getLong());
       case PUBLISH_INTENT -> intentBatch = Math.max(intentBatch, entry.getPublishIntent());
       case RELEASE -> applyRelease(entry.getRelease());
       case WORKER_CHANGE -> applyWorkerChange(entry.getWorkerChange());
@@ -120,6 +123,10 @@ public final class Metadata {
     return getCumulativeRecordCount(lastBatch) - getCumulativeRecordCount(afterBatch);
   }
 
+  public JobRegistry getJobRegistry() {
+    return jobRegistry;
+  }
+
   public SegmentBlocks getPlannedBlocks() {
     return plannedBlocks;
   }
@@ -132,7 +139,7 @@ public final class Metadata {
     return sequenceIndex.getIntervalCount();
   }
 
-  /** Returns the batch of a recently planned command. */
+  /** Returns the batch of a recently planned command, or {@link JobCommands#REFUSED_BATCH}. */
   public OptionalLong findCommandBatch(String commandId) {
     Long batch = batchesByCommandId.get(commandId);
     return batch == null ? OptionalLong.empty() : OptionalLong.of(batch);
@@ -147,7 +154,9 @@ public final class Metadata {
             .setMembership(membership)
             .addAllPlannedBlocks(plannedBlocks.listBlocks())
             .addAllReleasedBlocks(releasedBlocks.listBlocks())
+            .setJobRegistry(jobRegistry.writeSnapshot())
             .setPlanCount(plans.size());
+    watermarkMillis.ifPresent(snapshot::setWatermarkMillis);
     batchesByCommandId.forEach(
         (id, batch) ->
             snapshot.addPlannedCommands(
@@ -171,6 +180,11 @@ public final class Metadata {
     }
     Metadata metadata = new Metadata();
     metadata.intentBatch = snapshot.getIntentBatch();
+    metadata.jobRegistry.readSnapshot(snapshot.getJobRegistry());
+    metadata.watermarkMillis =
+        snapshot.hasWatermarkMillis()
+            ? OptionalLong.of(snapshot.getWatermarkMillis())
+            : OptionalLong.empty();
     metadata.release = snapshot.getRelease();
     metadata.membership = snapshot.getMembership();
     metadata.releasedBatch = getLeastBatch(snapshot.getRelease());
@@ -191,21 +205,36 @@ public final class Metadata {
     if (cut.getPreviousPlanHash() != previous.getPlanHash()) {
       return;
     }
-    BatchHeader header =
+    BatchHeader.Builder header =
         BatchHeader.newBuilder()
             .setBatch(previous.getBatch() + 1)
             .setCutTimeMillis(Math.max(previous.getCutTimeMillis(), cut.getCutTimeMillis()))
             .setRangeCount(cut.getRangesCount())
-            .addAllCommands(cut.getCommandsList())
-            .setPlanHash(planHash)
-            .build();
-    retainPlan(ByteSlice.wrap(PlanBuilder.buildPlan(cut, header, sequenceIndex).toByteArray()));
+            .setPlanHash(planHash);
+    watermarkMillis.ifPresent(header::setWatermarkMillis);
+    cut.getCommandsList().forEach(command -> planCommand(command, header));
+    if (jobRegistry.getVersion().getNumber() > 0) {
+      header.setJobVersion(jobRegistry.getVersion());
+    }
+    PlanBuilder builder = new PlanBuilder(sequenceIndex);
+    retainPlan(ByteSlice.wrap(builder.buildPlan(cut, header.build()).toByteArray()));
     cut.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
-    for (ControlCommand command : cut.getCommandsList()) {
-      batchesByCommandId.put(command.getId(), header.getBatch());
-      if (batchesByCommandId.size() > REMEMBERED_COMMAND_COUNT) {
-        batchesByCommandId.remove(batchesByCommandId.keySet().iterator().next());
-      }
+    // The cap keeps a site with a wrong clock from closing every window.
+    long eventTimeMillis = Math.min(builder.getMaxAcceptedEventTime(), header.getCutTimeMillis());
+    if (eventTimeMillis > watermarkMillis.orElse(Long.MIN_VALUE)) {
+      watermarkMillis = OptionalLong.of(eventTimeMillis);
+    }
+  }
+
+  private void planCommand(ControlCommand command, BatchHeader.Builder header) {
+    if (batchesByCommandId.containsKey(command.getId())) {
+      return;
+    }
+    boolean accepted = jobRegistry.planCommand(command, header);
+    batchesByCommandId.put(
+        command.getId(), accepted ? header.getBatch() : JobCommands.REFUSED_BATCH);
+    if (batchesByCommandId.size() > REMEMBERED_COMMAND_COUNT) {
+      batchesByCommandId.remove(batchesByCommandId.keySet().iterator().next());
     }
   }
 
@@ -244,6 +273,10 @@ public final class Metadata {
       }
     }
     plans.headMap(nextBatch).clear();
+    jobRegistry.retainJars(
+        plans.values().stream()
+            .map(retained -> retained.plan().getManifest().getHeader().getJobVersion().getJarHash())
+            .toList());
     release = next;
     releasedBatch = nextBatch;
   }
@@ -261,16 +294,6 @@ public final class Metadata {
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
           "metadata format version=%d, expected %d".formatted(version, FORMAT_VERSION));
-    }
-  }
-
-  private static long computeHash(ByteSlice encoded) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(encoded.array(), encoded.offset(), encoded.length());
-      return ByteBuffer.wrap(digest.digest()).getLong();
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException(exception);
     }
   }
 }

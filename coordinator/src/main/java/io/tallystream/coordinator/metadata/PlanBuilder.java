@@ -23,24 +23,29 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private int rangeRecordCount;
   private long acceptedCount;
   private long excludedCount;
+  private long maxAcceptedEventTime = Long.MIN_VALUE;
 
-  private PlanBuilder(SequenceIndex index) {
+  PlanBuilder(SequenceIndex index) {
     this.index = index;
   }
 
-  static BatchPlan buildPlan(BatchCut cut, BatchHeader header, SequenceIndex index) {
-    PlanBuilder builder = new PlanBuilder(index);
+  /** Returns the latest event time of the accepted runs, or {@link Long#MIN_VALUE}. */
+  long getMaxAcceptedEventTime() {
+    return maxAcceptedEventTime;
+  }
+
+  BatchPlan buildPlan(BatchCut cut, BatchHeader header) {
     BatchPlan.Builder plan = BatchPlan.newBuilder();
-    for (CutRange range : cut.getRangesList()) {
-      plan.addRanges(builder.planRange(range).setRangeIndex(plan.getRangesCount()));
+    for (CutRange cutRange : cut.getRangesList()) {
+      plan.addRanges(planRange(cutRange).setRangeIndex(plan.getRangesCount()));
     }
     return plan.setManifest(
             Manifest.newBuilder()
                 .setHeader(header)
-                .setAcceptedRuns(builder.acceptedRuns.encodeRuns())
-                .setRecordCount(builder.acceptedCount)
-                .setExcludedRuns(builder.excludedRuns.encodeRuns())
-                .setDuplicateCount(builder.excludedCount))
+                .setAcceptedRuns(acceptedRuns.encodeRuns())
+                .setRecordCount(acceptedCount)
+                .setExcludedRuns(excludedRuns.encodeRuns())
+                .setDuplicateCount(excludedCount))
         .build();
   }
 
@@ -61,6 +66,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   public void visitAccepted(long firstSequence, long count) {
     addPart(acceptedRuns, firstSequence, count);
     acceptedCount += count;
+    maxAcceptedEventTime = Math.max(maxAcceptedEventTime, blockRuns.getMaxEventTime(runIndex));
   }
 
   @Override

@@ -54,6 +54,9 @@ final class BuiltInOperators {
           int match = matches[rowIndex];
           if (match == KeyedTable.ABSENT) {
             target.setLong(targetField, rowIndex, 0);
+            if (!target.getSchema().getField(targetField).accepts(0)) {
+              rejections.rejectOrigin(origins[rowIndex], "lookup_key_absent: " + definition.name());
+            }
           } else if (isString) {
             target.setUtf8(targetField, rowIndex, rows.getUtf8(sourceField, match));
           } else {
@@ -95,6 +98,9 @@ final class BuiltInOperators {
           int targetRow = target.addRows(1);
           for (int fieldIndex = 0; fieldIndex < startField; fieldIndex++) {
             target.copyCell(fieldIndex, targetRow, source, fieldIndex, rowIndex);
+          }
+          if (!Window.START.accepts(start)) {
+            rejections.rejectOrigin(origins[rowIndex], "invalid_value: " + Window.START.name());
           }
           target.setLong(startField, targetRow, start);
           output.getOrigins()[targetRow] = origins[rowIndex];

@@ -12,7 +12,6 @@ import io.tallystream.engine.LookupChunks;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchHeader;
-import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.PartitionOutput;
@@ -76,7 +75,9 @@ public final class JobTester {
     runner =
         new LocalRunner(
             JobCompiler.compileVersions(
-                pipeline, version -> versions.get((int) version.getNumber()), PARTITION_COUNT),
+                pipeline,
+                (version, jar) -> versions.get((int) version.getNumber()),
+                PARTITION_COUNT),
             PARTITION_COUNT);
     nextHeader.setCutTimeMillis(startTime.toEpochMilli());
   }
@@ -109,10 +110,7 @@ public final class JobTester {
     rows.forEach(row -> RowValues.appendRow(row, columns));
     LookupChunk chunk =
         LookupChunks.encodeChunk(table, columns, PARTITION_COUNT).setLast(true).build();
-    nextHeader.addCommands(
-        ControlCommand.newBuilder()
-            .setType(JobCommands.LOOKUP_TABLE)
-            .setPayload(chunk.toByteString()));
+    nextHeader.addCommands(JobCommands.createLookupChunk(chunk));
     return this;
   }
 

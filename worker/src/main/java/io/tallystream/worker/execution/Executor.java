@@ -80,8 +80,13 @@ public final class Executor {
     Relay relay = new Relay(context);
     messenger.setHandler(
         BodyCase.WORKER_POLL, (sender, envelope) -> handlePoll(sender, envelope.getWorkerPoll()));
+    JarFetcher jarFetcher = new JarFetcher(context, this::handleLaunch);
     messenger.setHandler(
-        BodyCase.BATCH_LAUNCH, (sender, envelope) -> handleLaunch(envelope.getBatchLaunch()));
+        BodyCase.BATCH_LAUNCH,
+        (sender, envelope) -> jarFetcher.handleLaunch(sender, envelope.getBatchLaunch()));
+    messenger.setHandler(
+        BodyCase.JAR_RESPONSE,
+        (sender, envelope) -> jarFetcher.handleJar(envelope.getJarResponse()));
     messenger.setHandler(
         BodyCase.RELAY_SLICE, (sender, envelope) -> relay.addSlice(envelope.getRelaySlice()));
     messenger.setHandler(

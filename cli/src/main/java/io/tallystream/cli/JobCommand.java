@@ -1,0 +1,147 @@
+package io.tallystream.cli;
+
+import io.tallystream.api.data.Field;
+import io.tallystream.cli.send.InputFile;
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.job.JobClient;
+import io.tallystream.cluster.job.JobStatus;
+import io.tallystream.cluster.job.LookupTableUpload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tally job}. */
+@Command(
+    name = "job",
+    description = "Show or change a running cluster's job.",
+    footer = "  tally job status --directory my-cluster",
+    subcommands = {JobCommand.Status.class, JobCommand.Upgrade.class, JobCommand.Load.class})
+final class JobCommand {
+  private JobCommand() {}
+
+  static void printStatus(JobStatus status, boolean json, PrintWriter output) {
+    if (json) {
+      output.println(Json.formatJson(status));
+      return;
+    }
+    output.printf(
+        "%s, version %d, from batch %d%n", status.job(), status.version(), status.firstBatch());
+    if (!status.jarHash().isEmpty()) {
+      output.printf("JAR SHA-256 %s%n", status.jarHash());
+    }
+    status.parameters().forEach((name, value) -> output.printf("option %s=%s%n", name, value));
+    for (JobStatus.Table table : status.lookupTables()) {
+      output.printf(
+          "lookup table %s %s: %s%n",
+          table.name(),
+          table.toDefinition().getSchema().fields().stream().map(Field::name).toList(),
+          table.version() == 0 ? "never loaded" : "loaded in batch " + table.version());
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Show the job's version, options and lookup tables.",
+      footer = "  tally job status --directory my-cluster")
+  static final class Status implements Runnable {
+    @Spec private CommandSpec command;
+    @Mixin private JobClientOptions options;
+
+    @Override
+    public void run() {
+      printStatus(options.createClient().getStatus(), options.json, command.commandLine().getOut());
+    }
+  }
+
+  @Command(
+      name = "upgrade",
+      description =
+          "Switch the job's code or options at a batch boundary and keep its state. An incompatible change is refused.",
+      footer = {
+        "  tally job upgrade --directory my-cluster --job-jar target/my-job.jar",
+        "  tally job upgrade --directory my-cluster --job-option max_record_age=P35D"
+      })
+  static final class Upgrade implements Callable<Integer> {
+    @Spec private CommandSpec command;
+    @Mixin private JobClientOptions options;
+
+    @Option(names = "--job-jar", paramLabel = "FILE", description = "The new code.")
+    private @Nullable Path jarFile;
+
+    @Option(names = "--job", paramLabel = "NAME", description = "The job's class, if it changes.")
+    private @Nullable String jobName;
+
+    @Option(
+        names = "--job-option",
+        paramLabel = "NAME=VALUE",
+        description = "Set an option, or remove it with an empty value. The others stay.")
+    private Map<String, String> parameterChanges = new TreeMap<>();
+
+    @Override
+    public Integer call() throws IOException {
+      if (jarFile == null && jobName == null && parameterChanges.isEmpty()) {
+        throw new ConfigurationException("give --job-jar, --job or --job-option");
+      }
+      JobClient client = options.createClient();
+      client.waitUntilVisible(
+          client.upgradeJob(client.getStatus(), jobName, jarFile, parameterChanges));
+      printStatus(client.getStatus(), options.json, command.commandLine().getOut());
+      return ExitCode.SUCCESS;
+    }
+  }
+
+  @Command(
+      name = "load",
+      description = "Load a new version of a lookup table. All of it takes effect in one batch.",
+      footer = "  tally job load cycle_days cycle-days.csv --directory my-cluster")
+  static final class Load implements Callable<Integer> {
+    @Spec private CommandSpec command;
+    @Mixin private JobClientOptions options;
+
+    @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name in the job.")
+    private String tableName;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "FILE",
+        description = "CSV or JSON Lines; - is standard input.")
+    private Path file;
+
+    @Option(names = "--merge", description = "Keep the keys that the file does not list.")
+    private boolean merge;
+
+    @Override
+    public Integer call() throws IOException {
+      JobClient client = options.createClient();
+      LookupTableUpload.Result result;
+      try (InputFile input = new InputFile(file)) {
+        LookupTableUpload upload = new LookupTableUpload(client, tableName);
+        result =
+            upload.uploadRows(
+                input.detectFormat().openReader(input.getContent(), upload.getTable().getSchema()),
+                merge);
+      }
+      client.waitUntilVisible(result.version());
+      command
+          .commandLine()
+          .getOut()
+          .println(
+              options.json
+                  ? Json.formatJson(result)
+                  : "Loaded %d rows into %s, in effect from batch %d."
+                      .formatted(result.rowCount(), result.table(), result.version()));
+      return ExitCode.SUCCESS;
+    }
+  }
+}

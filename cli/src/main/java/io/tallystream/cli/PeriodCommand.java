@@ -1,0 +1,95 @@
+package io.tallystream.cli;
+
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.job.JobClient;
+import io.tallystream.cluster.job.JobStatus;
+import io.tallystream.metering.PeriodTotalsJob;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tally period}. */
+@Command(
+    name = "period",
+    description = "Manage the billing periods of the period-totals job.",
+    footer = "  tally period close 2027-01-01 --directory my-cluster",
+    subcommands = PeriodCommand.Close.class)
+final class PeriodCommand {
+  private PeriodCommand() {}
+
+  /** The totals of the periods through {@code closedThrough} are final as of {@code batch}. */
+  record CloseResult(String closedThrough, long batch) {}
+
+  @Command(
+      name = "close",
+      description =
+          "Make the totals of every period that starts on or before a date final. Later records become adjustments. This cannot be undone.",
+      footer = "  tally period close 2027-01-01 --directory my-cluster")
+  static final class Close implements Callable<Integer> {
+    @Spec private CommandSpec command;
+    @Mixin private JobClientOptions options;
+
+    @Parameters(paramLabel = "PERIOD", description = "The period's first day, as YYYY-MM-DD.")
+    private LocalDate period;
+
+    @Option(names = "--before-end", description = "Close the period although it has not ended.")
+    private boolean beforeEnd;
+
+    @Override
+    public Integer call() throws IOException {
+      JobClient client = options.createClient();
+      JobStatus status = client.getStatus();
+      if (!status.job().equals(PeriodTotalsJob.NAME)) {
+        throw new ConfigurationException(
+            "the cluster runs job=%s; only %s has periods"
+                .formatted(status.job(), PeriodTotalsJob.NAME));
+      }
+      JobParameters parameters = new JobParameters(status.parameters());
+      long lastClosedDay = PeriodTotalsJob.getLastClosedDay(parameters);
+      long batch = status.firstBatch();
+      if (period.toEpochDay() > lastClosedDay) {
+        checkEnded(parameters);
+        lastClosedDay = period.toEpochDay();
+        batch =
+            client.upgradeJob(
+                status, null, null, Map.of(PeriodTotalsJob.CLOSED_THROUGH, period.toString()));
+      }
+      if (status.version() > 0 || batch != status.firstBatch()) {
+        client.waitUntilVisible(batch);
+      }
+      CloseResult result = new CloseResult(LocalDate.ofEpochDay(lastClosedDay).toString(), batch);
+      command
+          .commandLine()
+          .getOut()
+          .println(
+              options.json
+                  ? Json.formatJson(result)
+                  : "Periods that start on or before %s are final as of batch %d."
+                      .formatted(result.closedThrough(), result.batch()));
+      return ExitCode.SUCCESS;
+    }
+
+    private void checkEnded(JobParameters parameters) {
+      // A period that starts on a short month's last day may have a later cycle day.
+      LocalDate nextStart =
+          period.getDayOfMonth() == period.lengthOfMonth()
+              ? period.plusDays(1).plusMonths(1).minusDays(1)
+              : period.plusMonths(1);
+      if (!beforeEnd
+          && LocalDate.now(PeriodTotalsJob.getTimeZone(parameters)).isBefore(nextStart)) {
+        throw new ConfigurationException(
+            "the period from %s lasts until %s; --before-end closes it anyway"
+                .formatted(period, nextStart.minusDays(1)));
+      }
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.tallystream.cluster.job;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.engine.JobVersions;
+import io.tallystream.engine.LookupChunks;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.proto.LookupChunk;
+import java.util.List;
+
+/** Checks a command before it is planned, because a planned batch must run on every worker. */
+final class CommandValidator {
+  private static final int MAX_ID_LENGTH = 100;
+
+  /** A version is repeated in the header of every batch. */
+  private static final int MAX_VERSION_BYTES = 4096;
+
+  private final JobLoader loader;
+  private final int partitionCount;
+
+  CommandValidator(JobLoader loader, int partitionCount) {
+    this.loader = loader;
+    this.partitionCount = partitionCount;
+  }
+
+  /** Returns the number of the job version that {@code command} was made for. */
+  static long getBaseVersionNumber(ControlCommand command) {
+    if (command.getId().isEmpty() || command.getId().length() > MAX_ID_LENGTH) {
+      throw new MalformedDataException("id must have 1 to %d characters".formatted(MAX_ID_LENGTH));
+    }
+    if (command.getPayload().size() > JobCommands.MAX_PAYLOAD_BYTES) {
+      throw new MalformedDataException(
+          "the payload has %d bytes; the limit is %d"
+              .formatted(command.getPayload().size(), JobCommands.MAX_PAYLOAD_BYTES));
+    }
+    return switch (command.getType()) {
+      case JobCommands.UPGRADE -> JobCommands.parseUpgrade(command).getVersion().getNumber() - 1;
+      case JobCommands.LOOKUP_TABLE -> JobCommands.parseLookupChunk(command).getJobVersionNumber();
+      default ->
+          throw new MalformedDataException(
+              "type must be %s or %s".formatted(JobCommands.UPGRADE, JobCommands.LOOKUP_TABLE));
+    };
+  }
+
+  /**
+   * Returns the command to plan after {@code version}, whose JAR is {@code jar}.
+   *
+   * @throws RuntimeException whose message says why the command is invalid
+   */
+  ControlCommand validateCommand(ControlCommand command, JobVersion version, ByteSlice jar) {
+    LoadedJob current = loader.loadVersion(version, jar);
+    if (command.getType().equals(JobCommands.UPGRADE)) {
+      JobUpgrade upgrade = JobCommands.parseUpgrade(command);
+      return JobCommands.createUpgrade(command.getId(), validateUpgrade(upgrade, current, jar));
+    }
+    LookupChunk chunk = JobCommands.parseLookupChunk(command);
+    List<LookupTable> tables = current.pipeline().getLookupTables();
+    LookupChunks.checkChunk(chunk, findTable(tables, chunk.getTableName()), partitionCount);
+    return command;
+  }
+
+  static LookupTable findTable(List<LookupTable> tables, String name) {
+    return tables.stream()
+        .filter(table -> table.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ConfigurationException(
+                    "the job has no lookup table \"%s\"; it has %s"
+                        .formatted(name, tables.stream().map(LookupTable::name).toList())));
+  }
+
+  private JobUpgrade validateUpgrade(JobUpgrade upgrade, LoadedJob current, ByteSlice currentJar) {
+    JobVersion version = upgrade.getVersion();
+    if (version.getSerializedSize() > MAX_VERSION_BYTES) {
+      throw new ConfigurationException(
+          "the job's name and parameters exceed %d bytes".formatted(MAX_VERSION_BYTES));
+    }
+    ByteSlice jar = ByteStrings.toSlice(upgrade.getJar());
+    if (jar.length() == 0 && !version.getJarHash().isEmpty()) {
+      jar = currentJar;
+    }
+    if (!version.getJarHash().equals(jar.length() == 0 ? "" : JobCommands.computeJarHash(jar))) {
+      throw new MalformedDataException("jar_hash is not the SHA-256 of the JAR");
+    }
+    LoadedJob next = loader.loadVersion(version, jar);
+    DeterminismScanner.checkJob(next);
+    JobVersions.checkCompatible(current.pipeline(), next.pipeline());
+    next.job().checkParameterChange(current.parameters(), next.parameters());
+    return upgrade.toBuilder()
+        .clearLookupTableNames()
+        .addAllLookupTableNames(
+            next.pipeline().getLookupTables().stream().map(LookupTable::name).toList())
+        .build();
+  }
+}

@@ -1,0 +1,142 @@
+package io.tallystream.cluster.job;
+
+import io.tallystream.cluster.config.ConfigurationException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+
+/**
+ * Refuses a job whose bytecode reads a clock, a random source or its machine's environment.
+ *
+ * <p>It scans the job's class and every class that this refers to, transitively, within the job's
+ * package and its subpackages. Libraries are left out, because most have such calls on paths that a
+ * job never takes.
+ */
+public final class DeterminismScanner {
+  /** Matches {@code owner.name(descriptor}. Seeded generators are deterministic and allowed. */
+  private static final Pattern FORBIDDEN_CALL =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/lang/System\\.(currentTimeMillis|nanoTime|getenv|getProperty|identityHashCode)\\(",
+              "java/lang/(Strict)?Math\\.random\\(",
+              "java/lang/Thread\\.currentThread\\(",
+              "java/time/\\w+\\.now\\((?!Ljava/time/Clock;)",
+              "java/time/(Clock|InstantSource|ZoneId)\\.system\\w*\\(",
+              "java/util/(Random|SplittableRandom|Date|GregorianCalendar)\\.<init>\\(\\)",
+              "java/util/(Calendar\\.getInstance|TimeZone\\.getDefault|UUID\\.randomUUID)\\(",
+              "java/util/Collections\\.shuffle\\(Ljava/util/List;\\)",
+              "java/util/concurrent/ThreadLocalRandom\\.",
+              "java/security/SecureRandom\\.",
+              "java/net/(Socket|http/HttpClient|URL\\.open)",
+              "java/(nio/file/Files|io/File(InputStream|Reader)|sql/DriverManager)\\."));
+
+  private final ClassLoader loader;
+  private final String packagePrefix;
+  private final Set<String> seenClasses = new HashSet<>();
+  private final Deque<String> pendingClasses = new ArrayDeque<>();
+
+  private DeterminismScanner(Class<?> jobClass) {
+    loader = jobClass.getClassLoader();
+    String internalName = jobClass.getName().replace('.', '/');
+    packagePrefix = internalName.substring(0, internalName.lastIndexOf('/') + 1);
+    enqueueClass(internalName);
+  }
+
+  /** Throws a {@link ConfigurationException} that names the first nondeterministic call. */
+  public static void checkJob(LoadedJob loaded) {
+    DeterminismScanner scanner = new DeterminismScanner(loaded.job().getClass());
+    while (!scanner.pendingClasses.isEmpty()) {
+      scanner.scanClass(scanner.pendingClasses.removeFirst());
+    }
+  }
+
+  private void enqueueClass(@Nullable String internalName) {
+    if (internalName != null
+        && internalName.startsWith(packagePrefix)
+        && (!packagePrefix.isEmpty() || internalName.indexOf('/') < 0)
+        && seenClasses.add(internalName)) {
+      pendingClasses.addLast(internalName);
+    }
+  }
+
+  private void scanClass(String internalName) {
+    try (InputStream bytecode = loader.getResourceAsStream(internalName + ".class")) {
+      if (bytecode != null) {
+        ClassReader reader = new ClassReader(bytecode);
+        enqueueClass(reader.getSuperName());
+        for (String interfaceName : reader.getInterfaces()) {
+          enqueueClass(interfaceName);
+        }
+        reader.accept(
+            new ClassVisitor(Opcodes.ASM9) {
+              @Override
+              public MethodVisitor visitMethod(
+                  int access, String name, String descriptor, String signature, String[] thrown) {
+                return new CallVisitor(internalName + "." + name);
+              }
+            },
+            ClassReader.SKIP_FRAMES);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private final class CallVisitor extends MethodVisitor {
+    private final String caller;
+    private int lineNumber;
+
+    CallVisitor(String caller) {
+      super(Opcodes.ASM9);
+      this.caller = caller;
+    }
+
+    @Override
+    public void visitLineNumber(int line, Label start) {
+      lineNumber = line;
+    }
+
+    @Override
+    public void visitFieldInsn(int opcode, String owner, String name, String descriptor) {
+      enqueueClass(owner);
+    }
+
+    @Override
+    public void visitMethodInsn(
+        int opcode, String owner, String name, String descriptor, boolean isInterface) {
+      checkCall(owner, name, descriptor);
+    }
+
+    @Override
+    public void visitInvokeDynamicInsn(
+        String name, String descriptor, Handle bootstrap, Object... arguments) {
+      for (Object argument : arguments) {
+        if (argument instanceof Handle target) {
+          checkCall(target.getOwner(), target.getName(), target.getDesc());
+        }
+      }
+    }
+
+    private void checkCall(String owner, String name, String descriptor) {
+      if (FORBIDDEN_CALL.matcher(owner + "." + name + descriptor).lookingAt()) {
+        throw new ConfigurationException(
+            "the job is nondeterministic: %s (line %d) calls %s.%s; a function may depend only on its row, its state and getBatchContext()"
+                .formatted(caller.replace('/', '.'), lineNumber, owner.replace('/', '.'), name));
+      }
+      enqueueClass(owner);
+    }
+  }
+}

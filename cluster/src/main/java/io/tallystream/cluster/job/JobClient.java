@@ -1,0 +1,168 @@
+package io.tallystream.cluster.job;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.cluster.ClusterException;
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.NodeHttpClient;
+import io.tallystream.cluster.Polling;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.engine.JobVersions;
+import io.tallystream.metering.BuiltInJobs;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.runtime.security.Principal;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Changes the job of a running cluster. It finds the leader and retries through failovers. */
+public final class JobClient {
+  private static final int READ_SLACK_MILLIS = 3000;
+
+  private final ClusterConfig config;
+  private final Duration timeout;
+  private final NodeHttpClient httpClient;
+
+  /** Creates a client that gives up on each step after {@code timeout}. */
+  public JobClient(ClusterConfig config, Duration timeout) {
+    this.config = config;
+    this.timeout = timeout;
+    httpClient = new NodeHttpClient(config, Principal.Kind.ADMIN);
+  }
+
+  public JobStatus getStatus() {
+    return Json.convertJson(callLeader(JobRoutes.JOB_PATH, null), JobStatus.class);
+  }
+
+  /**
+   * Plans the version after {@code current} and returns its first batch.
+   *
+   * @param jobName null to keep the name
+   * @param jarFile null to keep the code
+   * @param parameterChanges an empty value removes a parameter
+   */
+  public long upgradeJob(
+      JobStatus current,
+      @Nullable String jobName,
+      @Nullable Path jarFile,
+      Map<String, String> parameterChanges)
+      throws IOException {
+    String name = jobName == null ? current.job() : jobName;
+    JobUpgrade.Builder upgrade = JobUpgrade.newBuilder();
+    String jarHash = BuiltInJobs.NAMES.contains(name) ? "" : current.jarHash();
+    if (jarFile != null) {
+      byte[] jar = readJar(jarFile, name);
+      jarHash = JobCommands.computeJarHash(ByteSlice.wrap(jar));
+      upgrade.setJar(ByteString.copyFrom(jar));
+    }
+    JobParameters parameters =
+        new JobParameters(current.parameters()).withChanges(parameterChanges);
+    upgrade.setVersion(JobVersions.createVersion(current.version() + 1, name, jarHash, parameters));
+    return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build()));
+  }
+
+  /** Returns once the ledger shows {@code batch}. */
+  public void waitUntilVisible(long batch) {
+    List<NodeSpec> shards = config.spec().getNodes(Role.LEDGER);
+    if (!Polling.waitUntil(
+        timeout, () -> shards.stream().anyMatch(shard -> getVisibleBatch(shard) >= batch))) {
+      throw new ClusterException(
+          "the change is planned in batch %d and will take effect, but that batch was not visible within %d s"
+              .formatted(batch, timeout.toSeconds()));
+    }
+  }
+
+  int getPartitionCount() {
+    return config.spec().partitionCount();
+  }
+
+  /** Returns the batch in which {@code command} is planned. */
+  long submitCommand(ControlCommand command) {
+    return callLeader(JobRoutes.COMMANDS_PATH, command.toByteArray()).path("batch").asLong();
+  }
+
+  private static byte[] readJar(Path jarFile, String jobName) throws IOException {
+    if (BuiltInJobs.NAMES.contains(jobName)) {
+      throw new ConfigurationException(
+          "job=%s is built in; name the class in %s with --job".formatted(jobName, jarFile));
+    }
+    long sizeBytes = Files.size(jarFile);
+    if (sizeBytes == 0 || sizeBytes > JobCommands.MAX_PAYLOAD_BYTES) {
+      throw new ConfigurationException(
+          "%s has %d bytes; an upgrade's JAR must have 1 to %d"
+              .formatted(jarFile, sizeBytes, JobCommands.MAX_PAYLOAD_BYTES));
+    }
+    return Files.readAllBytes(jarFile);
+  }
+
+  private long getVisibleBatch(NodeSpec shard) {
+    return exchangeJson(shard, "/v1/status", null)
+        .map(status -> status.path("visible_batch").asLong())
+        .orElse(0L);
+  }
+
+  private JsonNode callLeader(String path, byte @Nullable [] body) {
+    List<JsonNode> answers = new ArrayList<>();
+    List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
+    if (!Polling.waitUntil(
+        timeout,
+        () ->
+            coordinators.stream()
+                .anyMatch(node -> exchangeJson(node, path, body).map(answers::add).isPresent()))) {
+      throw new ClusterException(
+          "no leader answered within %d s%s"
+              .formatted(
+                  timeout.toSeconds(),
+                  body == null ? "" : "; 'tally job status' shows whether the change was planned"));
+    }
+    return answers.get(0);
+  }
+
+  /** Returns the body of a 200, or nothing if the node is unavailable; throws for a refusal. */
+  private Optional<JsonNode> exchangeJson(NodeSpec node, String path, byte @Nullable [] body) {
+    try {
+      HttpURLConnection connection = httpClient.openRequest(node, path);
+      if (body != null) {
+        connection.setReadTimeout(
+            Math.toIntExact(config.spec().batchIntervalMillis() + READ_SLACK_MILLIS));
+        connection.setRequestProperty("Content-Type", JobRoutes.COMMAND_MEDIA_TYPE);
+        connection.setDoOutput(true);
+        connection.getOutputStream().write(body);
+      }
+      int status = connection.getResponseCode();
+      try (InputStream input =
+          status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+        if (status >= 500 || input == null) {
+          return Optional.empty();
+        }
+        JsonNode answer = Json.parseJson(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+        if (status == HttpURLConnection.HTTP_OK) {
+          return Optional.of(answer);
+        }
+        String message = answer.path("error").asText();
+        throw status == HttpURLConnection.HTTP_BAD_REQUEST
+            ? new ConfigurationException(message)
+            : new ClusterException(message);
+      }
+    } catch (IOException unavailable) {
+      return Optional.empty();
+    }
+  }
+}

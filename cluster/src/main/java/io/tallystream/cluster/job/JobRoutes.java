@@ -1,0 +1,181 @@
+package io.tallystream.cluster.job;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.node.NodeContext;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.metadata.JobRegistry;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpHandler;
+import io.tallystream.runtime.http.HttpRequest;
+import io.tallystream.runtime.http.HttpResponder;
+import io.tallystream.runtime.http.HttpResponse;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/**
+ * Serves {@code GET /v1/job} and {@code POST /v1/commands}, whose body is a {@link ControlCommand},
+ * on the leader. The job's code runs on the compute threads.
+ */
+public final class JobRoutes {
+  static final String JOB_PATH = "/v1/job";
+  static final String COMMANDS_PATH = "/v1/commands";
+
+  /** A browser cannot send this type to another origin without a preflight request. */
+  static final String COMMAND_MEDIA_TYPE = "application/x-protobuf";
+
+  private static final int MAX_VALIDATION_COUNT = 8;
+
+  private final NodeEnvironment environment;
+  private final Coordinator coordinator;
+  private final JobLoader loader;
+  private final CommandValidator validator;
+  private int validationCount;
+
+  private JobRoutes(NodeContext context, Coordinator coordinator) {
+    environment = context.environment();
+    this.coordinator = coordinator;
+    loader = new JobLoader(context.config().job());
+    validator = new CommandValidator(loader, context.config().spec().partitionCount());
+  }
+
+  public static void addRoutes(NodeContext context, Coordinator coordinator) {
+    JobRoutes routes = new JobRoutes(context, coordinator);
+    DeterminismScanner.checkJob(routes.loader.getConfiguredJob());
+    context
+        .routes()
+        .addRoute("GET", JOB_PATH, Access.ADMIN, routes.runOnLeader(routes::sendStatus));
+    context
+        .routes()
+        .addRoute("POST", COMMANDS_PATH, Access.ADMIN, routes.runOnLeader(routes::handleCommand));
+  }
+
+  private HttpHandler runOnLeader(HttpHandler handler) {
+    return (request, responder) ->
+        environment
+            .getEventLoop()
+            .execute(
+                () -> {
+                  if (coordinator.isLeading() && validationCount < MAX_VALIDATION_COUNT) {
+                    handler.handleRequest(request, responder);
+                  } else {
+                    responder.sendResponse(createUnavailable());
+                  }
+                });
+  }
+
+  private void sendStatus(HttpRequest unusedRequest, HttpResponder responder) {
+    JobRegistry registry = coordinator.getMetadata().getJobRegistry();
+    JobVersion version = registry.getVersion();
+    long firstBatch = registry.getFirstBatch();
+    ByteSlice jar = getJar(version);
+    runJobCode(
+        () -> loader.loadVersion(version, jar),
+        loaded -> {
+          JobStatus status =
+              new JobStatus(
+                  version.getNumber(),
+                  loaded.name(),
+                  version.getJarHash(),
+                  loaded.parameters().values(),
+                  firstBatch,
+                  loaded.pipeline().getLookupTables().stream()
+                      .map(
+                          table ->
+                              new JobStatus.Table(
+                                  table.name(),
+                                  table.keyFields(),
+                                  table.valueFields(),
+                                  registry.getTableState(table.name()).getVersionBatch()))
+                      .toList());
+          responder.sendResponse(HttpResponse.createJson(200, Json.formatJson(status)));
+        },
+        responder);
+  }
+
+  private void handleCommand(HttpRequest request, HttpResponder responder) {
+    if (!request.getMediaType().equals(COMMAND_MEDIA_TYPE)) {
+      responder.sendResponse(
+          HttpResponse.createError(415, "Content-Type must be " + COMMAND_MEDIA_TYPE));
+      return;
+    }
+    ControlCommand command;
+    long baseVersionNumber;
+    try {
+      command = ByteStrings.parseMessage(ControlCommand.parser(), request.body());
+      baseVersionNumber = CommandValidator.getBaseVersionNumber(command);
+    } catch (MalformedDataException invalid) {
+      responder.sendResponse(createRefusal(invalid));
+      return;
+    }
+    JobVersion version = coordinator.getMetadata().getJobRegistry().getVersion();
+    OptionalLong plannedBatch = coordinator.getMetadata().findCommandBatch(command.getId());
+    if (plannedBatch.isPresent()) {
+      responder.sendResponse(createResult(plannedBatch));
+    } else if (baseVersionNumber > version.getNumber()) {
+      responder.sendResponse(createUnavailable()); // A deposed leader may be behind the sender.
+    } else if (baseVersionNumber < version.getNumber()) {
+      responder.sendResponse(createResult(OptionalLong.of(JobCommands.REFUSED_BATCH)));
+    } else {
+      ByteSlice jar = getJar(version);
+      runJobCode(
+          () -> validator.validateCommand(command, version, jar),
+          valid ->
+              coordinator.submitCommand(
+                  valid, batch -> responder.sendResponse(createResult(batch))),
+          responder);
+    }
+  }
+
+  private <T> void runJobCode(Callable<T> task, Consumer<T> onSuccess, HttpResponder responder) {
+    validationCount++;
+    environment
+        .getComputeExecutor()
+        .submitTask(
+            task,
+            result -> {
+              validationCount--;
+              onSuccess.accept(result);
+            },
+            failure -> {
+              validationCount--;
+              responder.sendResponse(createRefusal(failure));
+            });
+  }
+
+  private ByteSlice getJar(JobVersion version) {
+    return coordinator
+        .getMetadata()
+        .getJobRegistry()
+        .findJar(version.getJarHash())
+        .map(ByteStrings::toSlice)
+        .orElse(ByteSlice.EMPTY);
+  }
+
+  private static HttpResponse createResult(OptionalLong batch) {
+    if (batch.isEmpty()) {
+      return createUnavailable();
+    }
+    return batch.getAsLong() == JobCommands.REFUSED_BATCH
+        ? HttpResponse.createError(
+            409, "another upgrade or load of the same table came first; run the command again")
+        : HttpResponse.createJson(200, "{\"batch\": %d}".formatted(batch.getAsLong()));
+  }
+
+  private static HttpResponse createRefusal(Throwable failure) {
+    return HttpResponse.createError(
+        400, Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+  }
+
+  private static HttpResponse createUnavailable() {
+    return HttpResponse.createUnavailable("this coordinator does not lead or is busy");
+  }
+}

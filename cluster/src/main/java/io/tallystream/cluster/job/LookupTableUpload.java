@@ -1,0 +1,90 @@
+package io.tallystream.cluster.job;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.engine.LookupChunks;
+import io.tallystream.formats.RowReader;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.LookupChunk;
+import java.io.IOException;
+import java.util.UUID;
+
+/**
+ * Streams one version of a lookup table to a cluster. Nothing takes effect before the last chunk,
+ * so a file with an error changes nothing.
+ */
+public final class LookupTableUpload {
+  /**
+   * The outcome of a load.
+   *
+   * @param version the batch in which the content takes effect
+   */
+  public record Result(String table, long rowCount, long version) {}
+
+  private static final int TARGET_CHUNK_BYTES = 4 << 20;
+
+  /** Few enough rows that the longest strings keep a chunk below the payload limit. */
+  private static final int ROWS_PER_READ = 8;
+
+  private final JobClient client;
+  private final long jobVersionNumber;
+  private final LookupTable table;
+
+  /** Throws a configuration error unless the cluster's job joins a table of that name. */
+  public LookupTableUpload(JobClient client, String tableName) {
+    this.client = client;
+    JobStatus status = client.getStatus();
+    jobVersionNumber = status.version();
+    table =
+        CommandValidator.findTable(
+            status.lookupTables().stream().map(JobStatus.Table::toDefinition).toList(), tableName);
+  }
+
+  public LookupTable getTable() {
+    return table;
+  }
+
+  /** Sends all rows of {@code reader}; unless {@code merge} is set, they replace the table. */
+  public Result uploadRows(RowReader reader, boolean merge) throws IOException {
+    String loadId = UUID.randomUUID().toString();
+    Columns rows = new Columns(table.getSchema(), 0);
+    long rowCount = 0;
+    for (int chunkIndex = 0; ; chunkIndex++) {
+      boolean last = readChunk(reader, rows);
+      rowCount += rows.getRowCount();
+      LookupChunk chunk =
+          LookupChunks.encodeChunk(table, rows, client.getPartitionCount())
+              .setJobVersionNumber(jobVersionNumber)
+              .setLoadId(loadId)
+              .setChunkIndex(chunkIndex)
+              .setLast(last)
+              .setMerge(merge)
+              .build();
+      long batch = client.submitCommand(JobCommands.createLookupChunk(chunk));
+      if (last) {
+        return new Result(table.name(), rowCount, batch);
+      }
+    }
+  }
+
+  /** Replaces {@code rows} by the next chunk, and returns whether the input has ended. */
+  private static boolean readChunk(RowReader reader, Columns rows) throws IOException {
+    rows.clear();
+    long byteCount = 0;
+    while (byteCount < TARGET_CHUNK_BYTES) {
+      int firstRow = rows.getRowCount();
+      reader.readRows(rows, ROWS_PER_READ);
+      if (rows.getRowCount() == firstRow) {
+        return true;
+      }
+      for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
+        boolean isString = rows.getSchema().getField(fieldIndex).type() == FieldType.STRING;
+        for (int rowIndex = firstRow; rowIndex < rows.getRowCount(); rowIndex++) {
+          byteCount += isString ? 2 + rows.getUtf8(fieldIndex, rowIndex).length() : Long.BYTES;
+        }
+      }
+    }
+    return false;
+  }
+}

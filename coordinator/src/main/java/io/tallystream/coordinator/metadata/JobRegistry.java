@@ -1,0 +1,127 @@
+package io.tallystream.coordinator.metadata;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobJar;
+import io.tallystream.protocol.proto.JobRegistrySnapshot;
+import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.proto.LookupTableState;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The job's current version, the JAR files that retained plans need, and the progress of lookup
+ * table loads. A command's content is validated before it is submitted; this class decides, in log
+ * order, whether it still follows the state that it was validated against.
+ */
+public final class JobRegistry {
+  private final SortedMap<String, ByteString> jarsByHash = new TreeMap<>();
+  private final SortedMap<String, LookupTableState> tablesByName = new TreeMap<>();
+  private JobVersion version = JobVersion.getDefaultInstance();
+  private long firstBatch = 1;
+
+  /** Returns the latest planned version; number 0 stands for the configured job. */
+  public JobVersion getVersion() {
+    return version;
+  }
+
+  /** Returns the first batch that {@link #getVersion} processes. */
+  public long getFirstBatch() {
+    return firstBatch;
+  }
+
+  public Optional<ByteString> findJar(String jarHash) {
+    return Optional.ofNullable(jarsByHash.get(jarHash));
+  }
+
+  public LookupTableState getTableState(String tableName) {
+    return tablesByName.getOrDefault(
+        tableName, LookupTableState.newBuilder().setTableName(tableName).build());
+  }
+
+  /** Applies {@code command} to the batch of {@code header}, or returns false to refuse it. */
+  boolean planCommand(ControlCommand command, BatchHeader.Builder header) {
+    if (command.getType().equals(JobCommands.UPGRADE)) {
+      // The header gets the version without the JAR, which a worker fetches once.
+      return planUpgrade(JobCommands.parseUpgrade(command), header.getBatch());
+    }
+    if (command.getType().equals(JobCommands.LOOKUP_TABLE)
+        && !planChunk(JobCommands.parseLookupChunk(command), header.getBatch())) {
+      return false;
+    }
+    header.addCommands(command);
+    return true;
+  }
+
+  /** Drops the JAR files that none of {@code retainedHashes} names. */
+  void retainJars(Collection<String> retainedHashes) {
+    jarsByHash.keySet().retainAll(retainedHashes);
+  }
+
+  JobRegistrySnapshot writeSnapshot() {
+    JobRegistrySnapshot.Builder snapshot =
+        JobRegistrySnapshot.newBuilder()
+            .setVersion(version)
+            .setFirstBatch(firstBatch)
+            .addAllTables(tablesByName.values());
+    jarsByHash.forEach(
+        (hash, content) ->
+            snapshot.addJars(JobJar.newBuilder().setJarHash(hash).setContent(content)));
+    return snapshot.build();
+  }
+
+  void readSnapshot(JobRegistrySnapshot snapshot) {
+    version = snapshot.getVersion();
+    firstBatch = snapshot.getFirstBatch();
+    snapshot.getJarsList().forEach(jar -> jarsByHash.put(jar.getJarHash(), jar.getContent()));
+    snapshot.getTablesList().forEach(table -> tablesByName.put(table.getTableName(), table));
+  }
+
+  /** A batch takes one upgrade, so that workers see every version and drop tables as it does. */
+  private boolean planUpgrade(JobUpgrade upgrade, long batch) {
+    JobVersion next = upgrade.getVersion();
+    boolean jarAvailable =
+        !upgrade.getJar().isEmpty()
+            || next.getJarHash().isEmpty()
+            || next.getJarHash().equals(version.getJarHash());
+    if (next.getNumber() != version.getNumber() + 1
+        || (version.getNumber() > 0 && firstBatch == batch)
+        || !jarAvailable) {
+      return false;
+    }
+    if (!upgrade.getJar().isEmpty()) {
+      jarsByHash.put(next.getJarHash(), upgrade.getJar());
+    }
+    tablesByName.keySet().retainAll(upgrade.getLookupTableNamesList());
+    tablesByName.replaceAll(
+        (name, table) -> table.toBuilder().clearLoadId().clearNextChunkIndex().build());
+    version = next;
+    firstBatch = batch;
+    return true;
+  }
+
+  private boolean planChunk(LookupChunk chunk, long batch) {
+    LookupTableState table = getTableState(chunk.getTableName());
+    boolean continuesLoad =
+        chunk.getLoadId().equals(table.getLoadId())
+            && chunk.getChunkIndex() == table.getNextChunkIndex();
+    if (chunk.getJobVersionNumber() != version.getNumber()
+        || (chunk.getChunkIndex() != 0 && !continuesLoad)) {
+      return false;
+    }
+    LookupTableState.Builder next = table.toBuilder();
+    if (chunk.getLast()) {
+      next.setVersionBatch(batch).clearLoadId().clearNextChunkIndex();
+    } else {
+      next.setLoadId(chunk.getLoadId()).setNextChunkIndex(chunk.getChunkIndex() + 1);
+    }
+    tablesByName.put(chunk.getTableName(), next.build());
+    return true;
+  }
+}
