@@ -17,7 +17,7 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
-import io.tallystream.runtime.security.Principal;
+import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
