@@ -57,7 +57,9 @@ public final class Benchmark {
     this.options = options;
     this.progress = progress;
     this.cluster = cluster;
-    ledger = new LedgerClient(cluster.listEndpoints(Role.LEDGER, NodeSpec::getHttpEndpoint));
+    ledger =
+        new LedgerClient(
+            cluster.listEndpoints(Role.LEDGER, NodeSpec::getHttpEndpoint), cluster.getReaderTls());
     ignoredFields = new ArrayList<>(workload.ignoredFields());
   }
 
@@ -129,6 +131,7 @@ public final class Benchmark {
             .setPartitionCount(shape.partitionCount())
             .setBatchInterval(Duration.ofMillis(shape.batchIntervalMillis()))
             .setJob(new JobConfig(shape.job(), options.jobOptions(), options.jobClasspath()))
+            .setTls(shape.tls())
             .putSettings(shape.settings());
     if (needsNamespace(workload, options)) {
       template.setHostResolver(Firewall::getNodeAddress);

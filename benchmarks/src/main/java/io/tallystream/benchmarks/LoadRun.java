@@ -143,6 +143,7 @@ final class LoadRun {
         model.getPlan(),
         cluster.listEndpoints(
             Role.WORKER, http ? NodeSpec::getHttpEndpoint : NodeSpec::getSiteEndpoint),
+        cluster.findGatewayFile(),
         options.feedProcessCount() > 0
             ? options.feedProcessCount()
             : FeedProcesses.computeProcessCount(traffic),

@@ -87,7 +87,7 @@ public final class NodeHttpClient {
     return exchangeText(node, path, null);
   }
 
-  private synchronized SSLSocketFactory getSocketFactory() throws IOException {
+  private synchronized SSLSocketFactory getSocketFactory() {
     if (socketFactory == null) {
       socketFactory =
           Objects.requireNonNull(config.readClientCredential(credentialKind))

@@ -12,6 +12,9 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking reads of the ledger's HTTP API. Thread-safe. */
 public final class LedgerClient {
@@ -39,17 +42,23 @@ public final class LedgerClient {
   private static final int TOTALS_TIMEOUT_MILLIS = 120_000;
 
   private final List<Endpoint> shards;
+  private final @Nullable SSLSocketFactory tls;
 
-  public LedgerClient(List<Endpoint> shards) {
+  public LedgerClient(List<Endpoint> shards, @Nullable SSLSocketFactory tls) {
+    this.tls = tls;
     this.shards = shards;
   }
 
   /** Sends a GET request and returns the body of its 200 response. */
-  public static InputStream openBody(Endpoint server, String path, int timeoutMillis)
+  public static InputStream openBody(
+      @Nullable SSLSocketFactory tls, Endpoint server, String path, int timeoutMillis)
       throws IOException {
-    String url = "http://" + server + path;
+    String url = (tls == null ? "http://" : "https://") + server + path;
     HttpURLConnection connection =
         (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(tls);
+    }
     connection.setConnectTimeout(timeoutMillis);
     connection.setReadTimeout(timeoutMillis);
     int statusCode = connection.getResponseCode();
@@ -66,7 +75,8 @@ public final class LedgerClient {
 
   /** Reads the status from shard {@code selector} modulo the shard count, as all methods do. */
   public Status fetchStatus(long selector) throws IOException {
-    try (InputStream body = openBody(getShard(selector), "/v1/status", STATUS_TIMEOUT_MILLIS)) {
+    try (InputStream body =
+        openBody(tls, getShard(selector), "/v1/status", STATUS_TIMEOUT_MILLIS)) {
       return MAPPER.readValue(body, Status.class);
     }
   }
@@ -74,7 +84,7 @@ public final class LedgerClient {
   /** Returns a visible batch's manifest, or nothing if the ledger no longer has it. */
   Optional<BatchManifest> fetchManifest(long selector, long batch) throws IOException {
     try (InputStream body =
-        openBody(getShard(selector), "/v1/batches/" + batch, MANIFEST_TIMEOUT_MILLIS)) {
+        openBody(tls, getShard(selector), "/v1/batches/" + batch, MANIFEST_TIMEOUT_MILLIS)) {
       return Optional.of(MAPPER.readValue(body, BatchManifest.class));
     } catch (HttpStatusException exception) {
       if (exception.statusCode == HttpURLConnection.HTTP_GONE) {
@@ -86,7 +96,7 @@ public final class LedgerClient {
 
   /** Opens {@code GET /v1/totals} with {@code query}, which is empty or starts with "?". */
   InputStream openTotals(long selector, String query) throws IOException {
-    return openBody(getShard(selector), "/v1/totals" + query, TOTALS_TIMEOUT_MILLIS);
+    return openBody(tls, getShard(selector), "/v1/totals" + query, TOTALS_TIMEOUT_MILLIS);
   }
 
   private Endpoint getShard(long selector) {

@@ -1,5 +1,8 @@
 package io.tallystream.benchmarks.fault;
 
+import java.net.HttpURLConnection;
+import io.tallystream.cluster.NodeHttpClient;
+import io.tallystream.runtime.Principal;
 import io.tallystream.benchmarks.check.LedgerClient;
 import io.tallystream.benchmarks.feed.RunClock;
 import io.tallystream.benchmarks.system.BackgroundTasks;
@@ -38,6 +41,7 @@ public final class FaultInjector {
   private static final long DAMAGE_DETECTION_MILLIS = 5000;
 
   private final LocalCluster cluster;
+  private final NodeHttpClient httpClient;
   private final ClusterSpec spec;
   private final NodeControl control;
   private final RunClock clock;
@@ -55,6 +59,7 @@ public final class FaultInjector {
       long seed,
       Consumer<String> eventLog) {
     this.cluster = cluster;
+    httpClient = new NodeHttpClient(cluster.getConfig(), Principal.Kind.MONITOR);
     this.control = control;
     this.clock = clock;
     this.seed = seed;
@@ -247,9 +252,11 @@ public final class FaultInjector {
     }
   }
 
-  private static long fetchPlannedBatch(NodeSpec leader) throws IOException {
-    try (InputStream body =
-        LedgerClient.openBody(leader.getHttpEndpoint(), "/v1/status", STATUS_TIMEOUT_MILLIS)) {
+  private long fetchPlannedBatch(NodeSpec leader) throws IOException {
+    HttpURLConnection request = httpClient.openRequest(leader, "/v1/status");
+    request.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
+    request.setReadTimeout(STATUS_TIMEOUT_MILLIS);
+    try (InputStream body = request.getInputStream()) {
       return Json.parseJson(new String(body.readAllBytes(), StandardCharsets.UTF_8))
           .path("planned_batch")
           .asLong();

@@ -3,10 +3,17 @@ package io.tallystream.benchmarks.feed;
 import io.tallystream.benchmarks.traffic.RunPlan;
 import io.tallystream.runtime.Endpoint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The input of one feed process, which simulates every {@code processCount}th site.
  *
  * @param receivers the workers' endpoints for the plan's transport
+ * @param credentialFile a gateway's credential, or null without TLS
  */
-record FeedConfig(RunPlan plan, List<Endpoint> receivers, int processIndex, int processCount) {}
+record FeedConfig(
+    RunPlan plan,
+    List<Endpoint> receivers,
+    @Nullable String credentialFile,
+    int processIndex,
+    int processCount) {}

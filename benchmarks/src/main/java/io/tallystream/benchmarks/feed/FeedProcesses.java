@@ -68,7 +68,11 @@ public final class FeedProcesses implements AutoCloseable {
 
   /** Starts the processes, and returns when their sites are connected. */
   public void connectSites(
-      RunPlan plan, List<Endpoint> receivers, int requestedCount, List<String> commandPrefix)
+      RunPlan plan,
+      List<Endpoint> receivers,
+      @Nullable String credentialFile,
+      int requestedCount,
+      List<String> commandPrefix)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(commandPrefix);
     command.addAll(
@@ -90,7 +94,8 @@ public final class FeedProcesses implements AutoCloseable {
       Thread reader = new Thread(() -> readMessages(child), "feed-output-" + index);
       reader.setDaemon(true);
       reader.start();
-      writeLine(child, encodeJson(new FeedConfig(plan, receivers, index, processCount)));
+      writeLine(
+          child, encodeJson(new FeedConfig(plan, receivers, credentialFile, index, processCount)));
     }
     while (children.stream().anyMatch(child -> child.lastMessage == null)) {
       checkProcesses();

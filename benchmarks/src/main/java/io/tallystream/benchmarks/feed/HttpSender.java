@@ -4,7 +4,6 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
 import io.tallystream.client.FrameListener;
 import io.tallystream.client.SendException;
-import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.EventLoop;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -23,12 +22,12 @@ final class HttpSender implements RecordSender {
 
   private final HttpClient httpClient;
   private final EventLoop eventLoop;
-  private final List<Endpoint> receivers;
+  private final List<URI> receivers;
   private int receiverIndex;
   private int pendingRequestCount;
   private boolean closed;
 
-  HttpSender(HttpClient httpClient, EventLoop eventLoop, List<Endpoint> receivers, int affinity) {
+  HttpSender(HttpClient httpClient, EventLoop eventLoop, List<URI> receivers, int affinity) {
     this.httpClient = httpClient;
     this.eventLoop = eventLoop;
     this.receivers = receivers;
@@ -72,7 +71,7 @@ final class HttpSender implements RecordSender {
   private void postBody(String body, FrameListener listener) {
     int usedIndex = receiverIndex;
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://" + receivers.get(usedIndex) + "/v1/records"))
+        HttpRequest.newBuilder(receivers.get(usedIndex))
             .header("Content-Type", "application/x-ndjson")
             .timeout(REQUEST_TIMEOUT)
             .POST(HttpRequest.BodyPublishers.ofString(body))

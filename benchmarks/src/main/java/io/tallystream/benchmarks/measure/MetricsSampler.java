@@ -90,7 +90,8 @@ public final class MetricsSampler {
   private void readMetrics(NodeSpec node, Map<String, Long> point) {
     String text;
     try (InputStream body =
-        LedgerClient.openBody(node.getHttpEndpoint(), "/metrics", TIMEOUT_MILLIS)) {
+        LedgerClient.openBody(
+            cluster.getReaderTls(), node.getHttpEndpoint(), "/metrics", TIMEOUT_MILLIS)) {
       text = new String(body.readAllBytes(), UTF_8);
     } catch (IOException stoppedOrPaused) {
       return;

@@ -4,16 +4,21 @@ import io.tallystream.cluster.LaunchOptions;
 import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.Principal.Kind;
+import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster that the benchmark created and removes again, or an existing one that it leaves. */
@@ -22,6 +27,7 @@ public final class ClusterUnderTest implements AutoCloseable {
   private final @Nullable LocalCluster local;
   private final @Nullable Path ownDirectory;
   private volatile boolean logsRetained;
+  private @Nullable SSLSocketFactory readerTls;
 
   private ClusterUnderTest(
       ClusterConfig config, @Nullable LocalCluster local, @Nullable Path ownDirectory) {
@@ -54,6 +60,24 @@ public final class ClusterUnderTest implements AutoCloseable {
     }
     LocalCluster local = LocalCluster.openCluster(path, launchOptions);
     return new ClusterUnderTest(local.getConfig(), local, null);
+  }
+
+  /** Returns the sockets with which to read the ledger and metrics, or null without TLS. */
+  public synchronized @Nullable SSLSocketFactory getReaderTls() {
+    Credential credential =
+        readerTls == null ? getConfig().readClientCredential(Kind.READER) : null;
+    if (credential != null) {
+      readerTls = credential.createSslContext().getSocketFactory();
+    }
+    return readerTls;
+  }
+
+  /** Returns the file of the credential with which the feed sends, or null without TLS. */
+  public @Nullable String findGatewayFile() {
+    Principal gateway = new Principal(Kind.GATEWAY, CredentialStore.DEFAULT_NAME);
+    return getConfig().credentialsDirectory() == null
+        ? null
+        : getConfig().getCredentialStore().getFile(gateway).toString();
   }
 
   public ClusterConfig getConfig() {

@@ -29,6 +29,7 @@ public record Workload(
       int ledgerShardCount,
       int partitionCount,
       long batchIntervalMillis,
+      boolean tls,
       Map<String, Long> settings) {}
 
   /** The reads that run beside the load; 0 disables either kind. */

@@ -131,6 +131,7 @@ public final class WorkloadParser {
         root.getInt("ledger_shards", 1, 1, 1000),
         root.getInt("partitions", 1000, 1, 1_000_000),
         root.getLong("batch_interval_ms", 1000, 1, 3_600_000),
+        root.getBoolean("tls"),
         settings);
   }
 

@@ -31,7 +31,7 @@ final class FakeLedger implements AutoCloseable {
   LedgerClient createClient() {
     InetSocketAddress address = server.getAddress();
     return new LedgerClient(
-        List.of(new Endpoint(address.getAddress().getHostAddress(), address.getPort())));
+        List.of(new Endpoint(address.getAddress().getHostAddress(), address.getPort())), null);
   }
 
   @Override

@@ -68,7 +68,7 @@ public final class LedgerHttpApi {
     routes.addRoute(
         "GET",
         pattern,
-        Access.READ,
+        pattern.equals("/v1/status") ? Access.MONITOR : Access.READ,
         (request, responder) -> {
           QueryParameters parameters = new QueryParameters(request);
           Runnable read = route.prepareRead(parameters, responder);

@@ -79,7 +79,7 @@ public record Credential(
   }
 
   /** Returns a context for the JDK's HTTPS clients that trusts only this cluster. */
-  public SSLContext createSslContext() throws IOException {
+  public SSLContext createSslContext() {
     try {
       // The store exists in memory only, and JKS, unlike PKCS12, does no slow key derivation.
       KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
@@ -87,8 +87,8 @@ public record Credential(
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(keys.getKeyManagers(), createTrustManagerFactory().getTrustManagers(), null);
       return context;
-    } catch (GeneralSecurityException failure) {
-      throw new IOException("cannot set up TLS: " + failure.getMessage(), failure);
+    } catch (GeneralSecurityException | IOException failure) {
+      throw new IllegalStateException("cannot set up TLS: " + failure.getMessage(), failure);
     }
   }
 
