@@ -11,6 +11,11 @@ import java.util.List;
  * @param values one row of the output schema, in which only those fields are meaningful
  */
 public record KeyFilter(List<Integer> fieldIndexes, Columns values) {
+  /** Returns whether the filter compares all of the first {@code fieldCount} fields. */
+  public boolean bindsPrefix(int fieldCount) {
+    return fieldIndexes.size() >= fieldCount && fieldIndexes.get(fieldCount - 1) == fieldCount - 1;
+  }
+
   /**
    * Returns the index of the first selected row of {@code rows} from {@code firstRow} on, or -1.
    */

@@ -29,6 +29,9 @@ final class Compactor {
   /** History is deleted before the disk's free space falls below this many data files. */
   private static final int RESERVED_FILE_COUNT = 64;
 
+  /** A cleanup visits every partition, which costs about as much as a merge. */
+  private static final int STEPS_PER_CLEANUP = 8;
+
   private final SinkSpec spec;
   private final StoreContext context;
   private final FileSink.Options options;
@@ -37,6 +40,7 @@ final class Compactor {
   private final Metrics.Metric compactionCount;
   private final Metrics.Metric historyBytes;
   private int nextPartitionIndex;
+  private long stepCount;
 
   /** Snapshots in earlier files are rewritten, because the snapshot log is mostly garbage. */
   private long firstDenseSnapshotFileId;
@@ -59,7 +63,9 @@ final class Compactor {
   boolean runStep(Retention retention) throws IOException {
     trimHistory(retention);
     boolean merged = mergeNextPartition(retention);
-    deleteUnreferencedFiles();
+    if (stepCount++ % STEPS_PER_CLEANUP == 0) {
+      deleteUnreferencedFiles();
+    }
     return merged;
   }
 
@@ -104,8 +110,7 @@ final class Compactor {
     }
     KeyFilter everyKey = new KeyFilter(List.of(), new Columns(spec.schemas().outputSchema(), 0));
     StoredSnapshot snapshot =
-        files.writeSnapshot(
-            version.snapshot().getPartition(), batch, files.mergeVersion(version, everyKey));
+        files.writeSnapshot(version.partition(), batch, files.mergeVersion(version, everyKey));
     synchronized (files) {
       if (index.getToken().generation() == generation) {
         files.writeChange(SinkChange.newBuilder().setCompacted(snapshot));
@@ -136,7 +141,7 @@ final class Compactor {
           !chunks.isEmpty() && chunks.get(0).getFileId() < firstDenseSnapshotFileId;
       boolean pinsCommitFile =
           !partition.deltas.isEmpty()
-              && partition.deltas.getFirst().getBatch()
+              && partition.deltas.getFirst().batch
                   < Math.min(batch + 1, index.getFirstHistoryBatch());
       if (pinsSnapshotFile || pinsCommitFile) {
         return partition.getVersion(batch);
@@ -144,7 +149,7 @@ final class Compactor {
       if (partition.getDeltaBytes() >= dueBytes || partition.deltas.size() >= dueCount) {
         // Deltas after the batch cannot be merged yet.
         PartitionIndex.Version version = partition.getVersion(batch);
-        if (PartitionIndex.sumLengths(version.deltas()) >= dueBytes
+        if (version.deltas().stream().mapToLong(delta -> delta.rows.getLength()).sum() >= dueBytes
             || version.deltas().size() >= dueCount) {
           return version;
         }

@@ -14,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Where one partition's rows are: a snapshot, the published deltas after it, and later commits. */
 final class PartitionIndex {
   /** The records that hold the totals as of one batch. Deltas are in batch order. */
-  record Version(StoredSnapshot snapshot, List<RecordReference> deltas) {}
+  record Version(int partition, List<Layer> chunks, List<Layer> deltas) {}
 
-  final Deque<StoredDelta> deltas = new ArrayDeque<>();
+  final Deque<Layer> deltas = new ArrayDeque<>();
   final Deque<StoredCommit> unpublished = new ArrayDeque<>();
   private @Nullable StoredSnapshot snapshot;
+  private List<Layer> chunks = List.of();
   private long outputHash;
   private long snapshotBytes;
   private long deltaBytes;
@@ -34,10 +35,11 @@ final class PartitionIndex {
 
   StoredPartition toStored() {
     StoredPartition.Builder stored =
-        StoredPartition.newBuilder()
-            .setOutputHash(outputHash)
-            .addAllDeltas(deltas)
-            .addAllUnpublished(unpublished);
+        StoredPartition.newBuilder().setOutputHash(outputHash).addAllUnpublished(unpublished);
+
+    deltas.forEach(
+        delta ->
+            stored.addDeltas(StoredDelta.newBuilder().setBatch(delta.batch).setRows(delta.rows)));
     return snapshot == null ? stored.build() : stored.setSnapshot(snapshot).build();
   }
 
@@ -67,17 +69,15 @@ final class PartitionIndex {
 
   Version getVersion(long batch) {
     return new Version(
-        getSnapshot(),
-        deltas.stream()
-            .takeWhile(delta -> delta.getBatch() <= batch)
-            .map(StoredDelta::getRows)
-            .toList());
+        getSnapshot().getPartition(),
+        chunks,
+        deltas.stream().takeWhile(delta -> delta.batch <= batch).toList());
   }
 
   /** Returns the first file of the commit log that this partition needs. */
   long getFirstCommitFileId() {
     if (!deltas.isEmpty()) {
-      return deltas.getFirst().getRows().getFileId();
+      return deltas.getFirst().rows.getFileId();
     }
     return unpublished.isEmpty() ? Long.MAX_VALUE : unpublished.getFirst().getFirstFileId();
   }
@@ -93,9 +93,13 @@ final class PartitionIndex {
 
   void replaceSnapshot(StoredSnapshot replacement) {
     snapshot = replacement;
+    chunks =
+        replacement.getChunksList().stream()
+            .map(chunk -> new Layer(replacement.getBatch(), chunk))
+            .toList();
     snapshotBytes = sumLengths(replacement.getChunksList());
-    while (!deltas.isEmpty() && deltas.getFirst().getBatch() <= replacement.getBatch()) {
-      deltaBytes -= deltas.removeFirst().getRows().getLength();
+    while (!deltas.isEmpty() && deltas.getFirst().batch <= replacement.getBatch()) {
+      deltaBytes -= deltas.removeFirst().rows.getLength();
     }
   }
 
@@ -105,7 +109,7 @@ final class PartitionIndex {
 
   private void addDelta(long batch, RecordReference rows) {
     if (rows.getRowCount() > 0) {
-      deltas.add(StoredDelta.newBuilder().setBatch(batch).setRows(rows).build());
+      deltas.add(new Layer(batch, rows));
       deltaBytes += rows.getLength();
     }
   }

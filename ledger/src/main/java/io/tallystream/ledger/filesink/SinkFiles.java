@@ -2,6 +2,7 @@ package io.tallystream.ledger.filesink;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.SinkSpec;
@@ -16,7 +17,6 @@ import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.SinkChange;
 import io.tallystream.protocol.proto.SinkImage;
 import io.tallystream.protocol.proto.StoredCommit;
-import io.tallystream.protocol.proto.StoredDelta;
 import io.tallystream.protocol.proto.StoredSnapshot;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
@@ -96,26 +96,32 @@ final class SinkFiles {
   /** Returns the latest row of every key of {@code version} that passes {@code filter}. */
   List<PackedRows> mergeVersion(PartitionIndex.Version version, KeyFilter filter)
       throws IOException {
-    List<RecordReference> chunks = version.snapshot().getChunksList();
-    int keyFieldCount = spec.schemas().keyFieldCount();
-    boolean singleKey = filter.fieldIndexes().size() == keyFieldCount;
+    JobSchemas schemas = spec.schemas();
+    List<Layer> chunks = version.chunks();
+    boolean lookup = filter.bindsPrefix(schemas.partitionFieldCount());
+    boolean singleKey = filter.bindsPrefix(schemas.keyFieldCount());
+    long hash =
+        lookup ? BloomFilter.hashKeys(filter.values(), schemas.partitionFieldCount())[0] : 0;
     int expectedRowCount =
         filter.fieldIndexes().isEmpty()
-            ? chunks.stream().mapToInt(RecordReference::getRowCount).sum()
+            ? chunks.stream().mapToInt(chunk -> chunk.rows.getRowCount()).sum()
             : 0;
-    RowMerger merger = new RowMerger(spec.schemas(), expectedRowCount);
-    Columns decoded = new Columns(spec.schemas().outputSchema(), 0);
+    RowMerger merger = new RowMerger(schemas, expectedRowCount);
+    Columns decoded = new Columns(schemas.outputSchema(), 0);
     int deltaCount = version.deltas().size();
-    for (int age = 0; age < deltaCount + chunks.size(); age++) {
-      PackedRows rows =
-          age < deltaCount
-              ? commitLog.readRows(version.deltas().get(deltaCount - 1 - age))
-              : snapshotLog.readRows(chunks.get(age - deltaCount));
-      rows.decodeInto(decoded);
-      merger.addOlderRows(decoded, filter);
-      if (singleKey && merger.getRowCount() > 0) {
-        break;
+    for (int age = 0; age < deltaCount + chunks.size() && (!singleKey || merger.isEmpty()); age++) {
+      boolean delta = age < deltaCount;
+      Layer layer =
+          delta ? version.deltas().get(deltaCount - 1 - age) : chunks.get(age - deltaCount);
+      BloomFilter keys = layer.keys;
+      if (lookup && keys != null && !keys.mayContain(hash)) {
+        continue;
       }
+      (delta ? commitLog : snapshotLog).readRows(layer.rows).decodeInto(decoded);
+      if (lookup && keys == null) {
+        layer.keys = new BloomFilter(decoded, schemas.partitionFieldCount());
+      }
+      merger.addOlderRows(decoded, filter);
     }
     return merger.encodeChunks();
   }
@@ -146,8 +152,8 @@ final class SinkFiles {
       for (RecordReference chunk : partition.listSnapshotChunks()) {
         snapshotLog.readBytes(chunk);
       }
-      for (StoredDelta delta : partition.deltas) {
-        commitLog.readBytes(delta.getRows());
+      for (Layer delta : partition.deltas) {
+        commitLog.readBytes(delta.rows);
       }
       for (StoredCommit commit : partition.unpublished) {
         commitLog.readBytes(commit.getRows());

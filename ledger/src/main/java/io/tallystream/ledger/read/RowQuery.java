@@ -43,11 +43,7 @@ public record RowQuery(ShardQuery template, OptionalLong batch, OptionalInt part
             .setFilterRow(RowCodec.encodeRows(filter.values()))
             .build();
     RowQuery query = new RowQuery(filtered, batch, partition);
-    long boundFieldCount =
-        filter.fieldIndexes().stream()
-            .filter(index -> index < schemas.partitionFieldCount())
-            .count();
-    return boundFieldCount == schemas.partitionFieldCount() && partition.isEmpty()
+    return filter.bindsPrefix(schemas.partitionFieldCount()) && partition.isEmpty()
         ? query.withPartition(schemas.getPartition(filter.values(), 0, partitionCount))
         : query;
   }

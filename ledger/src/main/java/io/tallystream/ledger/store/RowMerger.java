@@ -1,23 +1,28 @@
 package io.tallystream.ledger.store;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
-import io.tallystream.protocol.table.KeyedTable;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Keeps the first row of each key. Rows are offered newest first. */
+/**
+ * Keeps the first row of each key. Rows are offered newest first, so a superseded row costs one
+ * probe, and the others are encoded in chunks as they arrive.
+ */
 public final class RowMerger {
-  private static final int CHUNK_ROW_COUNT = 8192;
+  private static final int CHUNK_ROW_COUNT = 4096;
 
-  private final KeyedTable table;
-  private int[] rowIndexes = new int[0];
+  private final KeySet seenKeys;
+  private final Columns chunk;
+  private final List<PackedRows> chunks = new ArrayList<>();
+  private int[] newRows = new int[0];
 
   public RowMerger(JobSchemas schemas, int expectedRowCount) {
-    table = new KeyedTable(schemas.outputSchema(), schemas.keyFieldCount());
-    table.reserveRows(expectedRowCount);
+    seenKeys = KeySet.createSet(schemas, expectedRowCount);
+    chunk = new Columns(schemas.outputSchema(), 0);
   }
 
   /** Returns the rows of both arguments, where {@code newer} wins if both have a key. */
@@ -35,8 +40,8 @@ public final class RowMerger {
     return merger.encodeChunks();
   }
 
-  public int getRowCount() {
-    return table.getRowCount();
+  public boolean isEmpty() {
+    return chunks.isEmpty() && chunk.getRowCount() == 0;
   }
 
   public void addOlderRows(Columns source, KeyFilter filter) {
@@ -52,30 +57,41 @@ public final class RowMerger {
   }
 
   public List<PackedRows> encodeChunks() {
-    List<PackedRows> chunks = new ArrayList<>();
-    Columns chunk = new Columns(table.getSchema(), 0);
-    for (int firstRow = 0; firstRow < getRowCount(); firstRow += CHUNK_ROW_COUNT) {
-      chunk.clear();
-      table
-          .getRows()
-          .exportRows(firstRow, Math.min(CHUNK_ROW_COUNT, getRowCount() - firstRow), chunk);
+    if (chunk.getRowCount() > 0) {
       chunks.add(PackedRows.encodeRows(chunk));
+      chunk.clear();
     }
     return chunks;
   }
 
   private void addAllRows(Columns source) {
-    if (rowIndexes.length < source.getRowCount()) {
-      rowIndexes = new int[source.getRowCount()];
+    if (newRows.length < source.getRowCount()) {
+      newRows = new int[source.getRowCount()];
     }
-    int nextNewRow = getRowCount();
-    int fieldCount = table.getSchema().getFieldCount();
-    table.findOrAddRows(source, rowIndexes);
-    for (int sourceRow = 0; sourceRow < source.getRowCount(); sourceRow++) {
-      if (rowIndexes[sourceRow] == nextNewRow) {
-        table
-            .getRows()
-            .copyFields(nextNewRow++, source, sourceRow, table.getKeyFieldCount(), fieldCount);
+    int newCount = seenKeys.addKeys(source, newRows);
+    for (int start = 0; start < newCount; ) {
+      int count = Math.min(newCount - start, CHUNK_ROW_COUNT - chunk.getRowCount());
+      copyNewRows(source, start, count);
+      start += count;
+      if (chunk.getRowCount() == CHUNK_ROW_COUNT) {
+        encodeChunks();
+      }
+    }
+  }
+
+  private void copyNewRows(Columns source, int start, int count) {
+    int firstRow = chunk.addRows(count);
+    for (int fieldIndex = 0; fieldIndex < chunk.getSchema().getFieldCount(); fieldIndex++) {
+      if (chunk.getSchema().getField(fieldIndex).type() == FieldType.STRING) {
+        for (int index = 0; index < count; index++) {
+          chunk.copyCell(fieldIndex, firstRow + index, source, fieldIndex, newRows[start + index]);
+        }
+      } else {
+        long[] sourceColumn = source.getColumn(fieldIndex);
+        long[] targetColumn = chunk.getColumn(fieldIndex);
+        for (int index = 0; index < count; index++) {
+          targetColumn[firstRow + index] = sourceColumn[newRows[start + index]];
+        }
       }
     }
   }

@@ -1,0 +1,113 @@
+package io.tallystream.ledger.store;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.protocol.table.KeyedTable;
+
+/** The keys that one merge has seen. */
+interface KeySet {
+  static KeySet createSet(JobSchemas schemas, int expectedCount) {
+    boolean singleLong =
+        schemas.keyFieldCount() == 1
+            && schemas.outputSchema().getField(0).type() != FieldType.STRING;
+    return singleLong ? new LongKeys(expectedCount) : new CompositeKeys(schemas, expectedCount);
+  }
+
+  /**
+   * Adds the keys of {@code source}, stores the rows with a new key in {@code newRows}, and returns
+   * their count.
+   */
+  int addKeys(Columns source, int[] newRows);
+
+  /** Any key. */
+  final class CompositeKeys implements KeySet {
+    private final KeyedTable table;
+
+    private CompositeKeys(JobSchemas schemas, int expectedCount) {
+      table = new KeyedTable(schemas.getKeySchema(), schemas.keyFieldCount());
+      table.reserveRows(expectedCount);
+    }
+
+    @Override
+    public int addKeys(Columns source, int[] newRows) {
+      int previousCount = table.getRowCount();
+      table.findOrAddRows(source, newRows);
+      int newCount = 0;
+      for (int row = 0; row < source.getRowCount(); row++) {
+        if (newRows[row] == previousCount + newCount) {
+          newRows[newCount++] = row;
+        }
+      }
+      return newCount;
+    }
+  }
+
+  /**
+   * A key of one long. Its hash is a bijection, so a linear-probing table of hashes is exact, and a
+   * probe touches one cache line.
+   */
+  final class LongKeys implements KeySet {
+    private long[] slots;
+    private int count;
+
+    /** The hash 0 marks an empty slot, so its key is tracked here. */
+    private boolean hasZeroHash;
+
+    private LongKeys(int expectedCount) {
+      slots = new long[4 * Integer.highestOneBit(expectedCount + 1)];
+    }
+
+    @Override
+    public int addKeys(Columns source, int[] newRows) {
+      int rowCount = source.getRowCount();
+      while (slots.length < 2L * (count + rowCount)) {
+        growTable();
+      }
+      long[] keys = source.getColumn(0);
+      long[] table = slots;
+      int newCount = 0;
+      for (int row = 0; row < rowCount; row++) {
+        long hash = KeyHash.combineHash(0, keys[row]);
+        newRows[newCount] = row;
+        if (hash == 0) {
+          newCount += hasZeroHash ? 0 : 1;
+          hasZeroHash = true;
+          continue;
+        }
+        int slot = findSlot(table, hash);
+        // Whether a key is new is unpredictable, so no branch depends on it.
+        newCount += (int) (~getNonZeroSign(table[slot]) >>> 63);
+        table[slot] = hash;
+      }
+      count += newCount;
+      return newCount;
+    }
+
+    /** Returns the first slot in the probe sequence that is empty or holds {@code hash}. */
+    private static int findSlot(long[] table, long hash) {
+      int mask = table.length - 1;
+      int slot = (int) hash & mask;
+      while ((getNonZeroSign(table[slot]) & getNonZeroSign(table[slot] ^ hash)) < 0) {
+        slot = (slot + 1) & mask;
+      }
+      return slot;
+    }
+
+    /** Returns a value that is negative unless {@code value} is 0. */
+    private static long getNonZeroSign(long value) {
+      return value | -value;
+    }
+
+    private void growTable() {
+      long[] grown = new long[Math.multiplyExact(slots.length, 2)];
+      for (long hash : slots) {
+        if (hash != 0) {
+          grown[findSlot(grown, hash)] = hash;
+        }
+      }
+      slots = grown;
+    }
+  }
+}
