@@ -63,6 +63,16 @@ public final class SiteClient {
   /** A second connection, to the home receiver, which takes over once it is welcomed. */
   private @Nullable ReceiverConnection homeProbe;
 
+  /**
+   * A switch that waits until every frame in flight has its answer. Closing earlier would discard
+   * the acknowledgements of the admitted frames, so an overloaded cluster would store the same
+   * frames again and again and acknowledge none.
+   */
+  private @Nullable Runnable pendingSwitch;
+
+  /** The frames in flight that were answered with a retry while the switch is pending. */
+  private int deferredFrameCount;
+
   private @Nullable SendException terminalFailure;
   private EventLoop.@Nullable Timer resumeTimer;
   private EventLoop.@Nullable Timer timeoutTimer;
@@ -174,6 +184,12 @@ public final class SiteClient {
 
   /** Sends nothing before the welcome, since the receiver's job may have another schema. */
   private void transmitFrames() {
+    if (pendingSwitch != null) {
+      if (deferredFrameCount >= sentFramesByRequestId.size()) {
+        pendingSwitch.run();
+      }
+      return;
+    }
     if (homeProbe != null && homeProbe.isWelcomed()) {
       // Switching only when no frame is in flight causes no duplicates.
       if (!sentFramesByRequestId.isEmpty()) {
@@ -247,6 +263,8 @@ public final class SiteClient {
 
   /** Closes both connections, and queues the frames in flight ahead of the unsent ones. */
   private void closeConnections() {
+    pendingSwitch = null;
+    deferredFrameCount = 0;
     closeHomeProbe();
     if (connection != null) {
       connection.close();
@@ -325,11 +343,16 @@ public final class SiteClient {
     long delayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, Math.max(1, retry.delayMillis()));
     // The frames of one window are deferred together, which counts as one deferral.
     boolean deferredTwice = retriedSinceAcknowledgement && resumeTimer == null;
-    if (retry.switchReceiver()) {
-      long minDelayMillis = options.receivers().size() == 1 ? delayMillis : 0;
-      switchReceiver(retry.reason(), retry.preferredReceiver(), minDelayMillis);
-    } else if (deferredTwice || retry.requestId() == SiteMessage.CONNECTION_REQUEST_ID) {
-      switchReceiver(retry.reason(), retry.preferredReceiver(), delayMillis);
+    long minDelayMillis =
+        retry.switchReceiver() && options.receivers().size() > 1 ? 0 : delayMillis;
+    Runnable switchAction =
+        () -> switchReceiver(retry.reason(), retry.preferredReceiver(), minDelayMillis);
+    if (retry.requestId() == SiteMessage.CONNECTION_REQUEST_ID) {
+      switchAction.run();
+    } else if (pendingSwitch != null || retry.switchReceiver() || deferredTwice) {
+      pendingSwitch = pendingSwitch == null ? switchAction : pendingSwitch;
+      deferredFrameCount++;
+      transmitFrames();
     } else {
       PendingFrame frame = sentFramesByRequestId.remove(retry.requestId());
       if (frame != null) {

@@ -102,6 +102,26 @@ class SiteClientTest {
   }
 
   @Test
+  void awaitsAdmittedFramesBeforeSwitching() {
+    for (FakeReceiver receiver : receivers) {
+      receiver.responder =
+          frame ->
+              receiver.frames.size() % 3 == 0
+                  ? FakeReceiver.acknowledgeFrame(frame)
+                  : new RetryLater(frame.requestId(), 10, true, "", "overloaded");
+    }
+    SiteClient client = createClient(0, options -> options);
+    for (int index = 0; index < 9; index++) {
+      sendFrame(client);
+    }
+    simulator.runUntil(
+        "a switch",
+        1_000,
+        () -> !receivers.get(1).frames.isEmpty() || !receivers.get(2).frames.isEmpty());
+    assertThat(latenciesMillis).hasSize(3);
+  }
+
+  @Test
   void keepsFramesWhileEveryReceiverIsDown() {
     hosts.forEach(SimulatedHost::killProcess);
     SiteClient client = createClient(0, options -> options);
