@@ -19,7 +19,7 @@ import java.util.List;
 /**
  * Writes and reads checkpoint images. Rows keep their order, so equal states give equal images.
  *
- * <p>A chunk is the format version (1 byte), the chunk's index (varint), items, and the CRC32C of
+ * <p>A chunk is the format version (1 byte), the chunk's index (varint), items, and a checksum of
  * all that. The first item is the length (varint) and bytes of a {@link StateImageHeader}; each
  * other one is a row count (varint) and that many rows of the current table as packed columns.
  */
@@ -143,7 +143,7 @@ final class StateImages {
     }
 
     void finishChunk() {
-      output.writeInt(Checksums.computeCrc32c(output.asSlice()));
+      output.writeInt(Checksums.computeNestedChecksum(output.asSlice()));
       chunks.add(output.asSlice());
     }
 
@@ -198,7 +198,7 @@ final class StateImages {
       }
       ByteReader chunk = new ByteReader(chunks.get(nextChunk));
       ByteSlice content = chunk.readSlice(chunk.getRemaining() - Integer.BYTES);
-      if (chunk.readInt() != Checksums.computeCrc32c(content)) {
+      if (chunk.readInt() != Checksums.computeNestedChecksum(content)) {
         throw new MalformedDataException(
             "checkpoint chunk=%d has a wrong checksum".formatted(nextChunk));
       }

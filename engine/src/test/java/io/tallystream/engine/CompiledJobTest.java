@@ -20,6 +20,7 @@ import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.runtime.Checksums;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -66,11 +67,22 @@ class CompiledJobTest {
     }
   }
 
+  /** Otherwise a log record's checksum would accept a stale image of the same length. */
+  @Test
+  void checkpointsOfEqualLengthHaveDifferentOuterChecksums() {
+    CompiledJob job = JobCompiler.compileJob(JOB, 3);
+    ByteSlice first = job.createState(1).writeCheckpoint().get(0);
+    ByteSlice second = job.createState(2).writeCheckpoint().get(0);
+    assertThat(first.length()).isEqualTo(second.length());
+    assertThat(Checksums.computeCrc32c(first)).isNotEqualTo(Checksums.computeCrc32c(second));
+  }
+
   @Property(tries = 60)
   void matchesTheModelForAnyRangesFramesAndExclusions(@ForAll long seed) {
     Random random = new Random(seed);
     int partitionCount = 1 + random.nextInt(9);
-    LocalRunner runner = new LocalRunner(JobCompiler.compileJob(JOB, partitionCount), partitionCount);
+    LocalRunner runner =
+        new LocalRunner(JobCompiler.compileJob(JOB, partitionCount), partitionCount);
     Model model = new Model();
     Map<Long, Long> ledger = new HashMap<>();
     for (int batch = 1; batch <= 4; batch++) {
@@ -86,7 +98,8 @@ class CompiledJobTest {
         Columns rows = new Columns(SCHEMAS.outputSchema(), 0);
         RowCodec.appendRows(output.getRows(), rows);
         for (int index = 0; index < rows.getRowCount(); index++) {
-          assertThat(SCHEMAS.getPartition(rows, index, partitionCount)).isEqualTo(output.getPartition());
+          assertThat(SCHEMAS.getPartition(rows, index, partitionCount))
+              .isEqualTo(output.getPartition());
           ledger.put(rows.getLong(0, index), rows.getLong(1, index));
         }
       }
@@ -94,7 +107,9 @@ class CompiledJobTest {
       checkRejectsAndCounts(outputs, model);
     }
     Columns exported = new Columns(SCHEMAS.outputSchema(), 0);
-    runner.getStates().forEach(state -> state.exportRows().forEach(rows -> RowCodec.appendRows(rows, exported)));
+    runner
+        .getStates()
+        .forEach(state -> state.exportRows().forEach(rows -> RowCodec.appendRows(rows, exported)));
     assertThat(exported.getRowCount()).isEqualTo(ledger.size());
   }
 
@@ -108,7 +123,10 @@ class CompiledJobTest {
       TestRange range = createRange(100, 10 + partition);
       ByteSlice section = job.mapRange(header, range.plan(), range.blocks(), both)[partition];
       totals.add(
-          job.createState(partition).applyBatch(header, List.of(section)).completeOutput(Map.of()).getTotals());
+          job.createState(partition)
+              .applyBatch(header, List.of(section))
+              .completeOutput(Map.of())
+              .getTotals());
     }
 
     assertThat(totals.get(0).getConsumedRows() + totals.get(1).getConsumedRows()).isEqualTo(100);
@@ -123,8 +141,10 @@ class CompiledJobTest {
 
     assertThat(chunks).hasSize(2);
     assertThat(job.readCheckpoint(chunks).getKeyCount()).isEqualTo(700_000);
-    for (List<ByteSlice> damaged : List.of(chunks.subList(0, 1), List.of(chunks.get(1), chunks.get(0)))) {
-      assertThatThrownBy(() -> job.readCheckpoint(damaged)).isInstanceOf(MalformedDataException.class);
+    for (List<ByteSlice> damaged :
+        List.of(chunks.subList(0, 1), List.of(chunks.get(1), chunks.get(0)))) {
+      assertThatThrownBy(() -> job.readCheckpoint(damaged))
+          .isInstanceOf(MalformedDataException.class);
     }
     assertThatThrownBy(() -> JobCompiler.compileJob(JOB, 2).readCheckpoint(chunks))
         .isInstanceOf(MalformedDataException.class)
@@ -172,7 +192,9 @@ class CompiledJobTest {
     BatchHeader header = createHeader(1, 1);
     PartitionState state = job.createState(0);
     state.replayBatch(
-        header, List.of(job.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))));
+        header,
+        List.of(
+            job.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))));
     return state;
   }
 
@@ -188,8 +210,10 @@ class CompiledJobTest {
       boolean excluded = random.nextInt(3) == 0;
       boolean suspected = random.nextBoolean();
       if (excluded) {
-        Exclusion.Builder exclusion = Exclusion.newBuilder().setFirstRecordIndex(firstRow).setRecordCount(count);
-        plan.addExclusions(suspected ? exclusion.setConflictAfterMillis(CONFLICT_AFTER_MILLIS) : exclusion);
+        Exclusion.Builder exclusion =
+            Exclusion.newBuilder().setFirstRecordIndex(firstRow).setRecordCount(count);
+        plan.addExclusions(
+            suspected ? exclusion.setConflictAfterMillis(CONFLICT_AFTER_MILLIS) : exclusion);
       }
       for (int index = firstRow; index < firstRow + count; index++) {
         records.setLong(0, index, random.nextInt(keyLimit));
@@ -203,7 +227,8 @@ class CompiledJobTest {
         }
       }
     }
-    TestRange range = TestRange.encodeRange(rangeIndex, rangeIndex, 1000, records, 1 << random.nextInt(12));
+    TestRange range =
+        TestRange.encodeRange(rangeIndex, rangeIndex, 1000, records, 1 << random.nextInt(12));
     return new TestRange(plan.mergeFrom(range.plan()).build(), range.blocks());
   }
 
@@ -219,7 +244,8 @@ class CompiledJobTest {
     long conflictCount = reasons.values().stream().filter("sequence_conflict"::equals).count();
     assertThat(reasons).isEqualTo(model.rejects).hasSize(rejects.getRowCount());
     assertThat(sumTotals(outputs, ControlTotals::getConflicts)).isEqualTo(conflictCount);
-    assertThat(sumTotals(outputs, ControlTotals::getRejected)).isEqualTo(reasons.size() - conflictCount);
+    assertThat(sumTotals(outputs, ControlTotals::getRejected))
+        .isEqualTo(reasons.size() - conflictCount);
     assertThat(sumTotals(outputs, ControlTotals::getProcessed)).isEqualTo(model.processedCount);
     assertThat(sumTotals(outputs, ControlTotals::getFiltered)).isEqualTo(model.filteredCount);
     assertThat(sumTotals(outputs, ControlTotals::getEmittedRows))
@@ -227,7 +253,8 @@ class CompiledJobTest {
     assertThat(sumTotals(outputs, ControlTotals::getShuffleChecksum)).isZero();
   }
 
-  private static long sumTotals(List<PartitionOutput> outputs, ToLongFunction<ControlTotals> field) {
+  private static long sumTotals(
+      List<PartitionOutput> outputs, ToLongFunction<ControlTotals> field) {
     return outputs.stream().map(PartitionOutput::getTotals).mapToLong(field).sum();
   }
 }

@@ -20,6 +20,15 @@ public final class Checksums {
     }
   }
 
+  /**
+   * Returns the checksum for data that is stored inside another checksummed record. The CRC of data
+   * followed by its own plain CRC depends only on the length, so the outer checksum could not tell
+   * a stale payload from the current one.
+   */
+  public static int computeNestedChecksum(ByteSlice content) {
+    return computeCrc32c(content) * 0x9E3779B1;
+  }
+
   /** Returns the CRC32C of the concatenation of {@code parts}. */
   public static int computeCrc32c(ByteSlice... parts) {
     CRC32C checksum = new CRC32C();
