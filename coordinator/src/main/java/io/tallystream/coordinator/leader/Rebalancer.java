@@ -109,7 +109,14 @@ final class Rebalancer {
                   Comparator.comparing((WorkerView worker) -> !worker.isEligible())
                       .thenComparing(byLoad))
               .orElseThrow();
-      WorkerView target = targets.stream().min(byLoad).orElseThrow();
+      // The lightest worker may already run every partition that a draining one has left.
+      WorkerView target =
+          targets.stream()
+              .min(
+                  Comparator.comparing(
+                          (WorkerView worker) -> !source.isEligible() && !canMove(source, worker))
+                      .thenComparing(byLoad))
+              .orElseThrow();
       double gap =
           source.isEligible()
               ? loads.getOrDefault(source, 0.0) - loads.getOrDefault(target, 0.0)
@@ -133,6 +140,10 @@ final class Rebalancer {
         checkpointScheduler.orderCheckpoint(moved, List.of(target));
       }
     }
+  }
+
+  private boolean canMove(WorkerView source, WorkerView target) {
+    return source.attempts.values().stream().anyMatch(attempt -> isMovable(attempt, target));
   }
 
   private boolean isPreferred(Attempt attempt) {
