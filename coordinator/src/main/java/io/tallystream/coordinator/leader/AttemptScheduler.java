@@ -70,6 +70,7 @@ final class AttemptScheduler {
     for (int partition = 0; partition < context.cluster.partitionCount(); partition++) {
       ShardView shard = shards.getShard(partition);
       if (shard.fenced
+          && shards.canResume(partition)
           && (shard.status.getReseeding()
               || shard.status.getPublishedBatch() >= latestReleasedBatch)) {
         attempts.removeAttempts(partition, attempt -> isUseless(attempt, shard.status));

@@ -9,6 +9,7 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Publish;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,8 +65,12 @@ final class Publisher {
 
   /** Returns whether the commits that {@code shard} lacks cannot be recomputed from lineage. */
   boolean needsReseed(ShardView shard) {
-    return !shard.status.getReseeding()
-        && shard.status.getPublishedBatch() < metadata.getLatestReleasedCheckpointBatch();
+    if (!shard.status.getReseeding()) {
+      return shard.status.getPublishedBatch() < metadata.getLatestReleasedCheckpointBatch();
+    }
+    // An old disk can hold the seeds of an earlier reseed, whose lineage has been released.
+    return IntStream.range(0, context.cluster.partitionCount())
+        .anyMatch(partition -> shards.getShard(partition) == shard && !shards.canResume(partition));
   }
 
   void advancePublication(Runnable onProgress) {

@@ -51,6 +51,16 @@ final class ShardRegistry {
     return requestNumber;
   }
 
+  /**
+   * Returns whether a retained checkpoint can supply what the fenced shard of {@code partition}
+   * needs next.
+   */
+  boolean canResume(int partition) {
+    long committedBatch = getCommittedBatch(partition);
+    return committedBatch < 0
+        || committedBatch >= context.metadata.getReleasedCheckpointBatch(partition);
+  }
+
   boolean isReachable(ShardView shard) {
     return shard.fenced
         && context.getMonotonicMillis() - shard.statusMillis < STATUS_TIMEOUT_MILLIS;
