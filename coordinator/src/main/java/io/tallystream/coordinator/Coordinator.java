@@ -46,6 +46,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
   public static Coordinator start(
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
     MetadataLog log = new RaftMetadataLog(environment, cluster, nodeName, messenger);
+    LeaderWatchdog watchdog = new LeaderWatchdog(environment, log);
     Coordinator coordinator = new Coordinator(environment, cluster, messenger, log);
     messenger.setHandler(
         Envelope.BodyCase.WORKER_REPORT,
@@ -58,7 +59,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
         (sender, envelope) ->
             coordinator
                 .getLeader()
-                .ifPresent(leader -> leader.handleShardStatus(sender, envelope.getShardStatus())));
+                .ifPresentOrElse(
+                    leader -> leader.handleShardStatus(sender, envelope.getShardStatus()),
+                    () ->
+                        watchdog.handleStatus(
+                            sender, envelope.getShardStatus(), coordinator.metadata)));
     messenger.addDisconnectListener(
         peer -> coordinator.getLeader().ifPresent(leader -> leader.handleDisconnect(peer)));
     messenger.setHandler(

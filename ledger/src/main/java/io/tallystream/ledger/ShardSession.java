@@ -138,6 +138,7 @@ final class ShardSession {
   private void runTick() {
     if (!hasFailed()) {
       archive.advanceCopies(getPublishedBatch());
+      writes.reportMissingLeader();
       if (!compacting) {
         compactSink();
       }

@@ -53,5 +53,8 @@ public interface MetadataLog {
   /** Passes true if a quorum confirmed, after this call, that this node leads its current epoch. */
   void confirmLeadership(Consumer<Boolean> onResult);
 
+  /** Makes a follower that knows a leader depose it. Any member may win the election. */
+  void startElection();
+
   Status getStatus();
 }

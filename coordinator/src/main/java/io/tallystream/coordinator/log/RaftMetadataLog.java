@@ -117,6 +117,13 @@ public final class RaftMetadataLog implements MetadataLog {
   }
 
   @Override
+  public void startElection() {
+    if (replica != null && gate.isCaughtUp()) {
+      replica.startElection();
+    }
+  }
+
+  @Override
   public Status getStatus() {
     boolean leading = driver != null && driver.getLeadingEpoch() > 0;
     return new Status(

@@ -215,6 +215,16 @@ final class RaftReplica {
         });
   }
 
+  /** Raises the term without a pre-vote, which the leader's followers would refuse. */
+  void startElection() {
+    submitStep(
+        () -> {
+          if (state.role() == RaftRole.FOLLOWER && state.leader() != null) {
+            node.toCandidate(true);
+          }
+        });
+  }
+
   private boolean isLeaderOf(int epoch) {
     return state.role() == RaftRole.LEADER && state.term() == epoch;
   }

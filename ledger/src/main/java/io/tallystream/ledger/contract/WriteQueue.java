@@ -5,6 +5,8 @@ import io.tallystream.ledger.audit.ArchiveReplicator;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.CommitResponse;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.Envelope;
@@ -30,6 +32,7 @@ import java.util.TreeSet;
 public final class WriteQueue {
   private static final int MAX_CONTROL_REQUESTS = 256;
   private static final int REQUEST_OVERHEAD_BYTES = 256;
+  private static final long FENCE_TIMEOUT_MILLIS = 2_000;
 
   /** A group ends at this size, so that a backlog delays a fence or a publish only briefly. */
   private static final long MAX_GROUP_BYTES = 16 << 20;
@@ -54,7 +57,9 @@ public final class WriteQueue {
   private final Deque<Request> dataRequests = new ArrayDeque<>();
   private final List<Request> controlRequests = new ArrayList<>();
   private final Map<String, Long> requestNumbersBySender = new HashMap<>();
+  private final List<NodeSpec> coordinators;
   private ShardView view;
+  private long lastFenceMillis;
   private long queuedBytes;
   private long statusNumber;
   private long nextGroupMillis;
@@ -73,7 +78,9 @@ public final class WriteQueue {
     this.writer = writer;
     this.archive = archive;
     this.onPublished = onPublished;
+    coordinators = cluster.getNodes(Role.COORDINATOR);
     view = writer.initialView();
+    lastFenceMillis = eventLoop.getMonotonicMillis();
     nextGroupMillis = eventLoop.getMonotonicMillis();
     maxQueuedBytes = cluster.getSetting(LedgerSettings.WRITE_QUEUE_BYTES);
     groupIntervalMillis = cluster.getSetting(LedgerSettings.GROUP_COMMIT_MILLIS);
@@ -101,7 +108,17 @@ public final class WriteQueue {
     return view;
   }
 
+  /** Tells every coordinator if no fence arrives, so that one with a working link can take over. */
+  public void reportMissingLeader() {
+    if (eventLoop.getMonotonicMillis() - lastFenceMillis > FENCE_TIMEOUT_MILLIS) {
+      coordinators.forEach(coordinator -> sendStatus(coordinator.name()));
+    }
+  }
+
   public void submitRequest(String sender, Envelope envelope) {
+    if (envelope.hasFence()) {
+      lastFenceMillis = eventLoop.getMonotonicMillis();
+    }
     boolean data = envelope.hasCommitRequest() || envelope.hasSeedRequest();
     if (data ? queuedBytes >= maxQueuedBytes : controlRequests.size() >= MAX_CONTROL_REQUESTS) {
       refusedRequests.increment();
