@@ -28,7 +28,10 @@ final class MessageFormatter {
     StringJoiner text = new StringJoiner(" ", message.getClass().getSimpleName() + "{", "}");
     for (Field field : message.getClass().getDeclaredFields()) {
       String name = field.getName();
-      if (!Modifier.isStatic(field.getModifiers()) && name.matches("(?!bitField).*_")) {
+      if (!Modifier.isStatic(field.getModifiers())
+          && name.endsWith("_")
+          && !name.endsWith("Case_")
+          && !name.startsWith("bitField")) {
         String value = formatField(message, field);
         if (!DEFAULT_VALUES.contains(value)) {
           text.add(name.substring(0, name.length() - 1) + "=" + value);

@@ -168,7 +168,11 @@ public final class SimulationRun {
                                 leader.node(),
                                 leader.status().waitingFor(),
                                 leader.status().alarms(),
-                                leader.status().workers()))
+                                leader.status().workers().stream()
+                                    .map(
+                                        worker ->
+                                            worker.name() + (worker.live() ? "" : " unreachable"))
+                                    .toList()))
                 .orElse("none"));
   }
 }

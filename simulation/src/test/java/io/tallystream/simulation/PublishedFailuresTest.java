@@ -210,20 +210,29 @@ class PublishedFailuresTest extends ScenarioTestBase {
     run.finishRun();
   }
 
-  /** etcd 15247, second part: every link of the leader in turn fails in each direction. */
+  /** etcd 15247, second part: a link between any two roles fails in one direction. */
   @SeededTest
   void publishesWhileOneLinkIsBrokenInOneDirection(long seed) {
     startCluster(seed);
-    for (SimulatedNode other : cluster.listNodes()) {
-      for (boolean outbound : List.of(true, false)) {
-        List<SimulatedHost> leader = List.of(getLeader().getHost());
-        List<SimulatedHost> peer = List.of(other.getHost());
-        if (!leader.equals(peer)) {
-          ActiveFault link =
-              outbound ? faults.blockLinks(leader, peer) : faults.blockLinks(peer, leader);
-          run.waitForBatches(12);
-          link.endFault();
-        }
+    for (Role sourceRole : Role.values()) {
+      for (Role targetRole : Role.values()) {
+        SimulatedNode source =
+            sourceRole == Role.COORDINATOR ? getLeader() : cluster.listNodes(sourceRole).get(0);
+        SimulatedNode target =
+            targetRole == Role.COORDINATOR && sourceRole != Role.COORDINATOR
+                ? getLeader()
+                : cluster.listNodes(targetRole).stream()
+                    .filter(node -> node != source)
+                    .findFirst()
+                    .orElseThrow();
+        ActiveFault link = faults.blockLinks(List.of(source.getHost()), List.of(target.getHost()));
+        long expectedBatch = run.getPublishedBatch() + 25;
+        simulator.runUntil(
+            "25 batches without the link from %s to %s".formatted(source, target),
+            45_000,
+            () -> run.getPublishedBatch() >= expectedBatch);
+        link.endFault();
+        run.waitUntil("fully_replicated", cluster::isFullyReplicated);
       }
     }
     run.finishRun();

@@ -119,7 +119,11 @@ public final class SimulatedNode {
     damageCount++;
   }
 
-  /** Notes damage that the node may not find before its next start, or a later one. */
+  public boolean hasLatentDamage() {
+    return hasLatentDamage;
+  }
+
+  /** Notes damage that may take effect at any later recovery of the node's storage. */
   public void recordLatentDamage() {
     hasLatentDamage = true;
   }
@@ -145,7 +149,6 @@ public final class SimulatedNode {
   void startIfAllowed() {
     if (downCount == 0 && !host.isRunning()) {
       startMillis = simulator.getNowMillis();
-      damageCount += hasLatentDamage ? 1 : 0;
       coordinator = null;
       host.startProcess(this::startRole);
     }

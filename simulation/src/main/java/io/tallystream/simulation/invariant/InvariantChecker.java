@@ -6,6 +6,7 @@ import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.simulation.cluster.DurableState;
 import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.runtime.Simulator;
@@ -91,7 +92,12 @@ public final class InvariantChecker {
 
   /** A coordinator can act on its metadata only by sending, so it is inspected at every message. */
   private void handleSentMessage(Message message) {
-    Coordinator coordinator = cluster.getNode(message.sender()).findCoordinator();
+    SimulatedNode sender = cluster.getNode(message.sender());
+    boolean isFirstStatus = message.envelope().getShardStatus().getStatusNumber() == 1;
+    if (isFirstStatus && sender.hasLatentDamage()) {
+      sender.recordDamage();
+    }
+    Coordinator coordinator = sender.findCoordinator();
     if (coordinator != null) {
       inspectMetadata(message.sender(), coordinator.getMetadata());
     }
