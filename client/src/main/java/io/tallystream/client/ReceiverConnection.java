@@ -63,7 +63,12 @@ final class ReceiverConnection implements ConnectionHandler {
   public void handleClose() {
     if (!closed) {
       closed = true;
-      listener.handleDisconnect(this, welcomed ? "connection closed" : "cannot connect");
+      String reason =
+          connection
+              .findTlsFailure()
+              .map(failure -> "TLS failed; is the credential revoked or expired? " + failure)
+              .orElse(welcomed ? "connection closed" : "cannot connect");
+      listener.handleDisconnect(this, reason);
     }
   }
 }

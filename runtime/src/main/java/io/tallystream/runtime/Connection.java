@@ -1,6 +1,7 @@
 package io.tallystream.runtime;
 
 import io.tallystream.api.data.ByteSlice;
+import java.util.Optional;
 
 /** An ordered, reliable message stream. Messages in flight when it closes may be lost. */
 public interface Connection {
@@ -16,6 +17,11 @@ public interface Connection {
   /** Returns the authenticated peer. It is known once the first message has arrived. */
   default Principal getPrincipal() {
     return Principal.LOCAL;
+  }
+
+  /** Returns why TLS failed, if that closed the connection. Retrying is then unlikely to help. */
+  default Optional<String> findTlsFailure() {
+    return Optional.empty();
   }
 
   /** Closes the connection after writing what the socket accepts at once. */

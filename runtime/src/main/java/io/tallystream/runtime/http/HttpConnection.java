@@ -36,6 +36,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** An upload must deliver this much within each timeout. */
   private static final int MIN_PROGRESS_BYTES = 64 << 10;
 
+  private static final HttpResponse MEMORY_EXHAUSTED =
+      HttpResponse.createUnavailable("too many request bodies are in progress; resend");
+
   private final HttpServer server;
   private final Channel channel;
   private final @Nullable TlsSession tlsSession;
@@ -114,6 +117,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
+  int getReservedBytes() {
+    return reservedBytes;
+  }
+
+  void refuseForMemory() {
+    refuseRequest(MEMORY_EXHAUSTED, false);
+  }
+
   /** Restarts or cancels the timeout that closes the connection of a stalled client. */
   void setAwaitingClient(boolean awaiting) {
     if (timeout != null) {
@@ -176,6 +187,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             .admitRequest(head, tlsSession == null ? Principal.LOCAL : tlsSession.getPrincipal());
     maxBodyLength = HttpUtil.getContentLength(head, HttpRequest.MAX_BODY_BYTES);
     server.setIdle(this, false);
+    server.setUploading(this, true);
     setAwaitingClient(true);
     if (HttpUtil.is100ContinueExpected(head)) {
       channel.writeAndFlush(
@@ -197,6 +209,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       closeConnection();
     } else if (!refused && admission != null && exchange != null) {
       setAwaitingClient(false);
+      server.setUploading(this, false);
       HttpRequest request = admission.attachBody(new ByteSlice(body, 0, bodyLength));
       body = new byte[0];
       exchange.runHandler(admission.handler(), request);
@@ -210,9 +223,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (newLength > body.length) {
       int capacity = Math.min(maxBodyLength, 4 * newLength);
-      if (!server.reserveBytes(capacity - reservedBytes)) {
-        throw new RefusedRequestException(
-            HttpResponse.createUnavailable("too many request bodies are in progress; resend"));
+      if (!server.reserveBytes(this, capacity - reservedBytes)) {
+        throw new RefusedRequestException(MEMORY_EXHAUSTED);
       }
       reservedBytes = capacity;
       body = Arrays.copyOf(body, capacity);
@@ -236,6 +248,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void releaseBody() {
+    server.setUploading(this, false);
     server.releaseBytes(reservedBytes);
     reservedBytes = 0;
     bodyLength = 0;

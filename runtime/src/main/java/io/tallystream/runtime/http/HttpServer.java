@@ -17,19 +17,23 @@ import org.jspecify.annotations.Nullable;
 /** An HTTP/1.1 server with its own thread, which runs until its environment closes. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
 public final class HttpServer {
-  /** Further connections replace the one that has been idle longest, or are refused. */
+  /**
+   * Further connections replace the one that has been idle or uploading longest, or are refused.
+   */
   public static final int MAX_CONNECTIONS = 1024;
 
   private final EventLoop loop;
   private final RequestGate gate;
   private final @Nullable TlsContext tls;
   private final Set<HttpConnection> idleConnections = new LinkedHashSet<>();
-  private final long maxBufferedBytes =
-      Math.max(HttpRequest.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
+  private final Set<HttpConnection> uploadingConnections = new LinkedHashSet<>();
+  private final long maxBufferedBytes;
   private long bufferedBytes;
   private int connectionCount;
 
-  private HttpServer(EventLoop loop, RequestGate gate, @Nullable TlsContext tls) {
+  private HttpServer(
+      EventLoop loop, RequestGate gate, @Nullable TlsContext tls, long maxBufferedBytes) {
+    this.maxBufferedBytes = Math.max(HttpRequest.MAX_BODY_BYTES, maxBufferedBytes);
     this.tls = tls;
     this.loop = loop;
     this.gate = gate;
@@ -42,11 +46,17 @@ public final class HttpServer {
    */
   public static void startServer(
       ProcessEnvironment environment, Endpoint endpoint, HttpRoutes routes) {
+    startServer(environment, endpoint, routes, Runtime.getRuntime().maxMemory() / 8);
+  }
+
+  static void startServer(
+      ProcessEnvironment environment, Endpoint endpoint, HttpRoutes routes, long maxBufferedBytes) {
     HttpServer server =
         new HttpServer(
             environment.createIoLoop("http"),
             new RequestGate(endpoint, routes),
-            environment.getTlsContext());
+            environment.getTlsContext(),
+            maxBufferedBytes);
     server
         .loop
         .submit(
@@ -56,12 +66,14 @@ public final class HttpServer {
 
   private void acceptChannel(Channel channel) {
     if (connectionCount >= MAX_CONNECTIONS) {
-      if (idleConnections.isEmpty()) {
+      Set<HttpConnection> candidates =
+          idleConnections.isEmpty() ? uploadingConnections : idleConnections;
+      if (candidates.isEmpty()) {
         channel.unsafe().closeForcibly();
         return;
       }
-      HttpConnection oldest = idleConnections.iterator().next();
-      idleConnections.remove(oldest);
+      HttpConnection oldest = candidates.iterator().next();
+      candidates.remove(oldest);
       oldest.closeConnection();
     }
     connectionCount++;
@@ -89,8 +101,26 @@ public final class HttpServer {
     }
   }
 
-  /** Reserves heap for request bodies, and returns false if the limit does not allow it. */
-  boolean reserveBytes(int byteCount) {
+  /** Records whether the body of an admitted request of {@code connection} is still arriving. */
+  void setUploading(HttpConnection connection, boolean uploading) {
+    if (uploading) {
+      uploadingConnections.add(connection);
+    } else {
+      uploadingConnections.remove(connection);
+    }
+  }
+
+  /**
+   * Reserves more heap for the body of {@code requester}. At the limit, a larger unfinished upload
+   * is refused instead, so that a slow sender cannot keep the memory from the others.
+   */
+  boolean reserveBytes(HttpConnection requester, int byteCount) {
+    if (bufferedBytes + byteCount > maxBufferedBytes) {
+      uploadingConnections.stream()
+          .filter(other -> other.getReservedBytes() > requester.getReservedBytes() + byteCount)
+          .findFirst()
+          .ifPresent(HttpConnection::refuseForMemory);
+    }
     if (bufferedBytes + byteCount > maxBufferedBytes) {
       return false;
     }

@@ -145,6 +145,7 @@ final class RequestGate {
     throw principal.equals(Principal.ANONYMOUS)
         ? new RefusedRequestException(401, "a valid, unrevoked client certificate is required")
         : new RefusedRequestException(
-            403, "a %s credential does not have the %s right".formatted(principal.kind(), access));
+            403,
+            "the %s credential does not have the %s right".formatted(principal.kind(), access));
   }
 }

@@ -5,7 +5,6 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.NetUtil;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Connection;
@@ -25,9 +24,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.function.Function;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -222,19 +219,10 @@ public final class NettyNetwork implements Network {
         .increment();
   }
 
-  void reportFailure(@Nullable SocketAddress remoteAddress, IOException failure) {
-    if (failure instanceof SSLException) {
-      getMetric("network_tls_failures_total", "Connections closed for a TLS or credential error")
-          .increment();
-      String detail =
-          // That exception's message may hold a hex dump of what the peer sent.
-          failure instanceof NotSslRecordException
-              ? "the peer does not use TLS"
-              : Objects.requireNonNullElse(failure.getCause(), failure).getMessage();
-      tlsWarning.logWarning(() -> "TLS with %s failed: %s".formatted(remoteAddress, detail));
-    } else {
-      LOG.debug("Connection with {} failed: {}", remoteAddress, failure.toString());
-    }
+  void reportTlsFailure(@Nullable SocketAddress remoteAddress, String reason) {
+    getMetric("network_tls_failures_total", "Connections closed for a TLS or credential error")
+        .increment();
+    tlsWarning.logWarning(() -> "TLS with %s failed: %s".formatted(remoteAddress, reason));
   }
 
   private Metric getMetric(String name, String help) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.Optional;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class SocketConnection implements Connection, RawSocket.Listener {
   private @Nullable RawSocket socket;
   private @Nullable TlsCodec tls;
   private @Nullable SocketAddress remoteAddress;
+  private @Nullable String tlsFailure;
   private @Nullable Timer setupTimeout;
 
   /** Bytes that the kernel did not accept. While there are any, the socket awaits writability. */
@@ -113,6 +115,11 @@ final class SocketConnection implements Connection, RawSocket.Listener {
       return network.usesTls() ? Principal.ANONYMOUS : Principal.LOCAL;
     }
     return tls.getPrincipal();
+  }
+
+  @Override
+  public Optional<String> findTlsFailure() {
+    return Optional.ofNullable(tlsFailure);
   }
 
   @Override
@@ -280,7 +287,10 @@ final class SocketConnection implements Connection, RawSocket.Listener {
 
   private void failConnection(IOException failure) {
     if (!closed) {
-      network.reportFailure(remoteAddress, failure);
+      if (failure instanceof SSLException tlsException) {
+        tlsFailure = TlsCodec.describeFailure(tlsException);
+        network.reportTlsFailure(remoteAddress, tlsFailure);
+      }
       if (failure instanceof SSLException && tls != null && unsentBytes == null) {
         ByteBuffer output = network.getBuffers().output.clear();
         tls.writeAlert(output);

@@ -1,8 +1,10 @@
 package io.tallystream.runtime.net;
 
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.ReferenceCountUtil;
 import io.tallystream.runtime.Principal;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -108,6 +110,13 @@ final class TlsCodec {
     } catch (SSLException sameFailure) {
       // Whatever the engine wrote before it threw is in output.
     }
+  }
+
+  /** Returns the reason for {@code failure}, without any bytes that the peer sent. */
+  static String describeFailure(SSLException failure) {
+    return failure instanceof NotSslRecordException
+        ? "the peer does not use TLS"
+        : String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
   }
 
   /** Frees the engine's native memory. */

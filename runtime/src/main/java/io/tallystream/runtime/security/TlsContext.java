@@ -95,8 +95,7 @@ public final class TlsContext {
     Principal peer = identity.principal();
     if (!side.peerKinds.contains(peer.kind())) {
       throw new CertificateException(
-          "the peer has a %s credential, expected one of %s"
-              .formatted(peer.kind(), side.peerKinds));
+          "the credential has kind=%s, expected one of %s".formatted(peer.kind(), side.peerKinds));
     }
     if (revocations.isRevoked(identity)) {
       throw new CertificateException(

@@ -39,7 +39,8 @@ class HttpServerTest {
           String text = request.getPathParameter("id") + request.findQueryParameter("q").orElse("");
           environment
               .getEventLoop()
-              .execute(() -> responder.sendResponse(HttpResponse.createJson(200, "<" + text + ">")));
+              .execute(
+                  () -> responder.sendResponse(HttpResponse.createJson(200, "<" + text + ">")));
         });
     routes.addRoute(
         "POST",
@@ -52,7 +53,7 @@ class HttpServerTest {
           }
           responder.sendResponse(HttpResponse.createJson(200, "<" + request.body().length() + ">"));
         });
-    HttpServer.startServer(environment, endpoint, routes);
+    HttpServer.startServer(environment, endpoint, routes, HttpRequest.MAX_BODY_BYTES);
   }
 
   @AfterEach
@@ -176,6 +177,22 @@ class HttpServerTest {
       for (Socket socket : idleSockets) {
         socket.close();
       }
+    }
+  }
+
+  @Test
+  void stalledUploadYieldsItsMemoryToSmallRequest() throws IOException {
+    int limit = HttpRequest.MAX_BODY_BYTES;
+    String head = "POST /upload HTTP/1.1\r\nContent-Length: %d\r\n" + CLOSE;
+    try (Socket stalled = sendText(head.formatted(limit) + "a".repeat(limit - 1))) {
+      await()
+          .untilAsserted(
+              () -> {
+                assertThat(exchangeText(head.formatted(1) + "a")).contains("<1>");
+                assertThat(stalled.getInputStream().available()).isPositive();
+              });
+      assertThat(new String(stalled.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 503");
     }
   }
 
