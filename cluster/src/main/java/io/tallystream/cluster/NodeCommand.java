@@ -4,6 +4,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.NodeMain;
 import io.tallystream.protocol.config.NodeSpec;
 import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ public final class NodeCommand {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getProcessMarker(config, node.name()));
     command.addAll(sizing.createOptions(node.role()));
+    command.addAll(listClassArchiveOptions());
     command.addAll(config.jvmOptions().getOrDefault(node.role(), List.of()));
     command.addAll(extraOptions);
     command.addAll(List.of("-cp", getClasspath(), NodeMain.class.getName()));
@@ -42,7 +44,14 @@ public final class NodeCommand {
     return "-Dtallystream.node=" + nodeName + "@" + config.spec().clusterId();
   }
 
-  static String getClasspath() {
+  /** A node has this JVM's classpath, so the launcher script's class data archive fits it too. */
+  private static List<String> listClassArchiveOptions() {
+    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:SharedArchiveFile="))
+        .toList();
+  }
+
+  private static String getClasspath() {
     return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
         .filter(entry -> !entry.isEmpty())
         .map(entry -> Path.of(entry).toAbsolutePath().toString())

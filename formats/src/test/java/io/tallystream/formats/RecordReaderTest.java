@@ -2,6 +2,7 @@ package io.tallystream.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
@@ -12,6 +13,36 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class RecordReaderTest {
+  private static final Schema SCHEMA = Schema.of(Field.ofInteger("volume"));
+
+  private static RecordReader openReader(String file) throws IOException {
+    return new RecordReader(TextFormat.CSV, new ByteArrayInputStream(file.getBytes(UTF_8)), SCHEMA);
+  }
+
+  @Test
+  void refusesIncompleteId() {
+    assertThatThrownBy(() -> openReader("site_id,volume\n1,7").readChunk(10, 10))
+        .hasMessageStartingWith("line 2: missing stream_id, sequence");
+  }
+
+  /** The expected value is the SHA-256 of the documented encoding of 7, -1, -1, -1. */
+  @Test
+  void assignedIdentityIsStable() throws IOException {
+    RecordReader reader = openReader("volume\n7");
+    ContentHash hash = reader.allowMissingIds();
+    assertThat(reader.readChunk(10, 10).runs())
+        .containsExactly(new Run(RecordReader.NO_ID, RecordReader.NO_ID, 0, 0, 1));
+    assertThat(hash.finishIdentity())
+        .isEqualTo(new ContentHash.StreamIdentity(5931952526198427750L, 3693361327903391379L));
+  }
+
+  @Test
+  void ownIdsWinOverAssignedOnes() throws IOException {
+    RecordReader reader = openReader("site_id,stream_id,sequence,volume\n1,2,3,7");
+    reader.allowMissingIds();
+    assertThat(reader.readChunk(10, 10).runs()).containsExactly(new Run(1, 2, 3, 0, 1));
+  }
+
   @Test
   void groupsInterleavedRecordsIntoBoundedRuns() throws IOException {
     String file =
@@ -25,11 +56,7 @@ class RecordReaderTest {
         1,1,6,5
         1,2,7,6
         """;
-    RecordReader reader =
-        new RecordReader(
-            TextFormat.CSV,
-            new ByteArrayInputStream(file.getBytes(UTF_8)),
-            Schema.of(Field.ofInteger("volume")));
+    RecordReader reader = openReader(file);
 
     Chunk chunk = reader.readChunk(100, 2);
 

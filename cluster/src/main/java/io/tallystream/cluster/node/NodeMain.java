@@ -48,7 +48,8 @@ public final class NodeMain {
     }
   }
 
-  private static ProcessEnvironment startNode(ClusterConfig config, NodeSpec node)
+  /** Recovers the node's data directory and starts to serve. A failure later ends the JVM. */
+  public static ProcessEnvironment startNode(ClusterConfig config, NodeSpec node)
       throws IOException {
     Path dataDirectory = config.getDataDirectory(node.name());
     Credential credential = config.readCredential(CredentialStore.getPrincipal(node));

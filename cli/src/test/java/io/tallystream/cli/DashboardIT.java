@@ -1,0 +1,97 @@
+package io.tallystream.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.monitor.CoordinatorReport;
+import io.tallystream.cluster.monitor.DashboardAssets;
+import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
+import io.tallystream.coordinator.log.MetadataLog;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpResponse;
+import io.tallystream.runtime.http.HttpRoutes;
+import io.tallystream.runtime.http.HttpServer;
+import io.tallystream.runtime.process.ProcessEnvironment;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Renders the dashboard for states that a small healthy cluster does not reach. */
+class DashboardIT {
+  @TempDir Path scratchDirectory;
+
+  @Test
+  void showsTheUnhealthyAmongThousandWorkersAndKeepsTextAsText() {
+    List<WorkerStatus> workers =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> new WorkerStatus("worker-" + index, "rack", index != 987, 1, 5))
+            .toList();
+    BatchTimeline running = new BatchTimeline(8, 1000, 50, 0, 5, 40, -1, -1, -1, 2, 1);
+    LeaderStatus leader =
+        new LeaderStatus(
+            3,
+            7,
+            false,
+            50,
+            4,
+            4000,
+            "<i>waiting</i>",
+            List.of("<b>alarm</b>"),
+            workers,
+            List.of(running));
+
+    assertThat(renderReport(Optional.of(leader)))
+        .contains("999 of 1,000 live", "worker-987</td>", "and 992 more", "reduce: 960 ms so far")
+        .contains("&lt;i&gt;waiting&lt;/i&gt;", "&lt;b&gt;alarm&lt;/b&gt;")
+        .doesNotContain("worker-500</td>");
+  }
+
+  @Test
+  void namesTheAwaitedMemberWithoutLeader() {
+    assertThat(renderReport(Optional.empty()))
+        .contains("No leader", "an answer from coordinator-2");
+  }
+
+  private String renderReport(Optional<LeaderStatus> leader) {
+    Chromium.assumeInstalled();
+    MetadataLog.Status log =
+        new MetadataLog.Status(Optional.empty(), 3, true, List.of("coordinator-2"), List.of());
+    String report =
+        Json.formatJson(
+            new CoordinatorReport(
+                "id",
+                "coordinator-0",
+                2000,
+                "job",
+                1000,
+                1000,
+                log,
+                8,
+                4,
+                leader,
+                List.of(),
+                Map.of(),
+                Map.of()));
+    HttpRoutes routes = new HttpRoutes();
+    DashboardAssets.addRoutes(routes);
+    routes.addRoute(
+        "GET",
+        "/v1/leader/status",
+        Access.MONITOR,
+        (request, responder) -> responder.sendResponse(HttpResponse.createJson(200, report)));
+    Endpoint endpoint = new Endpoint("127.0.0.1", Ports.findFreeRange(1));
+    try (ProcessEnvironment environment = ProcessEnvironment.createForClient("dashboard")) {
+      HttpServer.startServer(environment, endpoint, routes);
+      return Chromium.renderPage(URI.create("http://" + endpoint + "/"), scratchDirectory);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.tallystream.cli;
+
+import static io.tallystream.cli.ClusterFixture.CSV_HEADER;
+import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tallystream.cluster.Json;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** HTTP ingest, {@code tally send} and monitoring on one cluster. Each test has its own ids. */
+class IngestIT {
+  @TempDir static Path scratchDirectory;
+  private static ClusterFixture cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new ClusterFixture(scratchDirectory.resolve("cluster"));
+    cluster.createCluster("--ledger-shards", 2);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void httpResendToAnotherWorkerIsBilledOnce() throws Exception {
+    String record =
+        """
+        {"site_id":1,"stream_id":1,"sequence":5,"subscriber_id":"01","event_time":"2026-01-01T00:00:00Z","uplink_bytes":3,"downlink_bytes":4}
+        """;
+    for (String worker : List.of("worker-0", "worker-1")) {
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.postRecords(worker, "application/x-ndjson", record).body())
+                      .isEqualToIgnoringWhitespace("{\"acknowledged\": 1}"));
+    }
+    cluster.waitForEmptyBacklog();
+    cluster.waitForTotals("01", 3, 4, 1);
+  }
+
+  @Test
+  void refusedRequestKeepsNothing() throws Exception {
+    HttpResponse<String> refusal =
+        cluster.postRecords(
+            "worker-0", "text/csv", CSV_HEADER + "2,1,0,02,0,500,500\n2,1,1,02,0,x,1\n");
+    assertThat(refusal.statusCode()).isEqualTo(400);
+    assertThat(Json.parseJson(refusal.body()).path("error").asText())
+        .startsWith("line 3: uplink_bytes=\"x\"");
+    assertThat(cluster.postRecords("worker-0", "text/plain", "").statusCode()).isEqualTo(415);
+
+    cluster.postCsvRows("worker-0", "2,1,0,02,0,1,2\n");
+    cluster.waitForTotals("02", 1, 2, 1);
+  }
+
+  @Test
+  void fileIsCheckedWholeAndBilledOnce() throws Exception {
+    int rowCount = 600_000;
+    String rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(index -> (30 + index % 3) + ",1," + index / 3 + ",03,0,1,2\n")
+            .collect(Collectors.joining());
+    Path invalidFile =
+        writeFile(
+            "invalid.csv", CSV_HEADER + "33,1,0,03,0,1,2\n" + rows + "30,1,0,2.6E+14,0,1,2\n");
+    Path compressedFile = scratchDirectory.resolve("valid.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressedFile))) {
+      output.write((CSV_HEADER + rows).getBytes(UTF_8));
+    }
+
+    Tally.Result refusal = cluster.sendFile(invalidFile);
+    assertThat(refusal.exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
+    assertThat(refusal.errors()).contains("line 600003: subscriber_id=\"2.6E+14\"");
+    String result = cluster.sendFile(compressedFile, "--json").requireSuccess();
+    assertThat(Json.parseJson(result).path("acknowledged").asInt()).isEqualTo(rowCount);
+    Tally.runProcess(
+            Tally.createProcess("send", "-", "--directory", cluster.directory)
+                .redirectInput(compressedFile.toFile()))
+        .requireSuccess();
+
+    cluster.waitForEmptyBacklog();
+    cluster.waitForTotals("03", rowCount, 2L * rowCount, rowCount);
+  }
+
+  @Test
+  void assignedIdsDependOnValuesAndNotOnSpelling() throws Exception {
+    String header = "subscriber_id,event_time,uplink_bytes,downlink_bytes\n";
+    Path original = writeFile("original.csv", header + "04,0,1,2\n04,0,1,2\n");
+    Path savedAgain =
+        writeFile(
+            "saved-again.csv",
+            "Usage\r\nEVENT_TIME;SUBSCRIBER_ID;UPLINK_BYTES;DOWNLINK_BYTES\r\n"
+                + "1970-01-01T00:00:00Z;04;1;2\r\n".repeat(2));
+    Path different = writeFile("different.csv", header + "04,0,1,2\n04,0,10,20\n");
+
+    assertThat(cluster.sendFile(original).errors()).contains("--assign-ids");
+    for (Path file : List.of(original, savedAgain, different)) {
+      cluster.sendFile(file, "--assign-ids").requireSuccess();
+    }
+
+    cluster.waitForEmptyBacklog();
+    cluster.waitForTotals("04", 13, 26, 4);
+  }
+
+  @Test
+  void nodesExportEveryMetricThatAlertsUse() throws Exception {
+    StringBuilder exported = new StringBuilder();
+    for (String node :
+        List.of(cluster.getStatus().path("leader").asText(), "worker-0", "ledger-1")) {
+      assertThat(cluster.getPath(node, "/health").statusCode()).isEqualTo(200);
+      assertThat(cluster.getPath(node, "/ready").statusCode()).isEqualTo(200);
+      exported.append(cluster.getPath(node, "/metrics").body());
+    }
+    String rules = Files.readString(Path.of("../deploy/prometheus-alerts.yml"));
+    assertThat(Pattern.compile("tallystream_\\w+").matcher(rules).results())
+        .isNotEmpty()
+        .allSatisfy(name -> assertThat(exported).contains("\n" + name.group() + " "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator-0", "worker-0", "ledger-0"})
+  void metricsFollowPrometheusConventions(String node) throws Exception {
+    assumeTrue(Tally.isInstalled("promtool"), "promtool is not on the PATH");
+    Path metrics = writeFile("metrics.txt", cluster.getPath(node, "/metrics").body());
+    Tally.runProcess(
+            new ProcessBuilder("promtool", "check", "metrics").redirectInput(metrics.toFile()))
+        .requireSuccess();
+  }
+
+  @Test
+  void followerDashboardShowsTheLeadersView() throws Exception {
+    Chromium.assumeInstalled();
+    cluster.postCsvRows("worker-0", "5,1,0,05,0,1,2\n");
+    cluster.waitForTotals("05", 1, 2, 1);
+    waitUpToTimeout()
+        .untilAsserted(
+            () -> {
+              String leader = cluster.getStatus().path("leader").asText();
+              String follower = leader.equals("coordinator-0") ? "coordinator-1" : "coordinator-0";
+              assertThat(Chromium.renderPage(cluster.getUri(follower, "/"), scratchDirectory))
+                  .contains("<dd>" + leader + "</dd>", "is waiting for", "3 of 3 live", "<canvas")
+                  .containsPattern("class=\"stage-publish\" title=\"publish: \\d")
+                  .doesNotContain("unknown", "NaN", "undefined");
+            });
+  }
+
+  private static Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(scratchDirectory.resolve(name), text);
+  }
+}

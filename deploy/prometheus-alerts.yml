@@ -1,0 +1,72 @@
+# Scrape /metrics of every node under one job named tallystream. docs/runbook.md has a section
+# for each alert.
+groups:
+  - name: tallystream
+    rules:
+      - alert: TallystreamNoLeader
+        expr: max(tallystream_leader) == 0 or absent(tallystream_leader)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No coordinator leads. Records are stored but not billed.
+
+      - alert: TallystreamLedgerStalled
+        expr: max(tallystream_backlog_records) > 0 and max(changes(tallystream_published_batch[1m])) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Records are waiting, and no batch was published for a minute.
+
+      - alert: TallystreamAlarm
+        expr: max(tallystream_alarms) > 0
+        labels: { severity: page }
+        annotations:
+          summary: The leader reports a condition that needs an operator; see tally cluster status.
+
+      - alert: TallystreamInputDeferred
+        expr: rate(tallystream_ingest_log_full_deferrals_total[1m]) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refuses input because its log or disk is full."
+
+      - alert: TallystreamNodeDown
+        expr: up{job="tallystream"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: TallystreamNotFullyReplicated
+        expr: max(tallystream_fully_replicated) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A node or some data has awaited repair for 10 minutes.
+
+      - alert: TallystreamBatchLatencyHigh
+        expr: max(avg_over_time(tallystream_unpublished_batch_age_seconds[5m])) > 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Batches wait more than 2 seconds between cut and publication.
+
+      - alert: TallystreamCheckpointsOld
+        expr: max(tallystream_checkpoint_age_seconds) > 600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A recovery would replay more than 10 minutes of batches.
+
+      - alert: TallystreamLogFilling
+        expr: tallystream_block_log_usage_ratio > 0.8
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The block log of {{ $labels.instance }} is more than 80% full."
+
+      - alert: TallystreamRecordsRejected
+        expr: sum(increase(tallystream_ledger_rejected_records_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Acknowledged records were rejected and are not billed.
