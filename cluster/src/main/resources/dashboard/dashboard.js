@@ -204,9 +204,9 @@ function renderWorkers(workers) {
 }
 
 function renderCounters(report) {
-  const rows = COUNTERS.map(([label, source, name]) =>
-    createRow(label, name in report[source] ? formatCount(report[source][name]) : "unknown"),
-  );
+  // A node creates some counters at their first event.
+  const formatCounter = (values, name) => (Object.keys(values).length > 0 ? formatCount(values[name] ?? 0) : "unknown");
+  const rows = COUNTERS.map(([label, source, name]) => createRow(label, formatCounter(report[source], name)));
   getElement("counters").replaceChildren(...rows);
 }
 

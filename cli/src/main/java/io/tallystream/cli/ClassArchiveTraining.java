@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Runs one batch through a small cluster inside this JVM, so that the classes of every role and of
@@ -47,8 +48,10 @@ public final class ClassArchiveTraining {
         pollCount++) {
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
-    new NodeHttpClient(config, Principal.Kind.READER)
-        .fetchText(config.getNode("ledger-0"), "/v1/totals");
+    NodeHttpClient httpClient = new NodeHttpClient(config, Principal.Kind.READER);
+    for (String path : List.of("/ready", "/metrics", "/v1/totals")) {
+      httpClient.fetchText(config.getNode("ledger-0"), path);
+    }
     System.exit(runCommand("cluster", "status", "--directory", arguments[0], "--json"));
   }
 

@@ -1,6 +1,5 @@
 package io.tallystream.cluster.monitor;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.tallystream.cluster.node.NodeContext;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.MetricsResponse;
@@ -29,8 +28,7 @@ public final class MetricsExporter {
             Access.MONITOR,
             (request, responder) ->
                 responder.sendResponse(
-                    HttpResponse.createText(
-                        200, CONTENT_TYPE, formatMetrics(metrics) + formatProcessMetrics())));
+                    HttpResponse.createText(200, CONTENT_TYPE, formatMetrics(metrics))));
     context
         .messenger()
         .setHandler(
@@ -51,55 +49,59 @@ public final class MetricsExporter {
     return values;
   }
 
-  static String formatMetrics(Metrics metrics) {
+  private static String formatMetrics(Metrics metrics) {
     StringBuilder text = new StringBuilder();
     for (Metrics.Metric metric : metrics.listMetrics()) {
-      text.append(
-          formatMetric("tallystream_" + metric.name(), metric.help(), metric.value().get()));
+      appendMetric(text, "tallystream_" + metric.name(), metric.help(), metric.value().get());
     }
-    return text.toString();
-  }
-
-  private static String formatProcessMetrics() {
-    UnixOperatingSystemMXBean system =
-        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+    ProcessHandle.Info process = ProcessHandle.current().info();
+    process
+        .totalCpuDuration()
+        .ifPresent(
+            time ->
+                appendMetric(
+                    text,
+                    "process_cpu_millis_total",
+                    "User and system CPU time.",
+                    time.toMillis()));
+    process
+        .startInstant()
+        .ifPresent(
+            time ->
+                appendMetric(
+                    text,
+                    "process_start_time_millis",
+                    "Start time since the Unix epoch.",
+                    time.toEpochMilli()));
     Runtime runtime = Runtime.getRuntime();
+    appendMetric(
+        text,
+        "jvm_heap_used_bytes",
+        "Used heap, garbage included.",
+        runtime.totalMemory() - runtime.freeMemory());
+    appendMetric(text, "jvm_heap_max_bytes", "Limit on the heap.", runtime.maxMemory());
     long collectionMillis =
         ManagementFactory.getGarbageCollectorMXBeans().stream()
             .mapToLong(GarbageCollectorMXBean::getCollectionTime)
             .sum();
-    return formatMetric(
-            "process_cpu_millis_total",
-            "User and system CPU time.",
-            system.getProcessCpuTime() / 1_000_000)
-        + formatMetric(
-            "process_start_time_millis",
-            "Start time since the Unix epoch.",
-            ManagementFactory.getRuntimeMXBean().getStartTime())
-        + formatMetric(
-            "process_open_fds", "Open file descriptors.", system.getOpenFileDescriptorCount())
-        + formatMetric(
-            "process_max_fds",
-            "Limit on open file descriptors.",
-            system.getMaxFileDescriptorCount())
-        + formatMetric(
-            "jvm_heap_used_bytes",
-            "Used heap, garbage included.",
-            runtime.totalMemory() - runtime.freeMemory())
-        + formatMetric("jvm_heap_max_bytes", "Limit on the heap.", runtime.maxMemory())
-        + formatMetric("jvm_gc_pause_millis_total", "Garbage collection time.", collectionMillis);
+    appendMetric(text, "jvm_gc_pause_millis_total", "Garbage collection time.", collectionMillis);
+    return text.toString();
   }
 
   /**
    * Metrics are integers; Prometheus expects base units, so milliseconds and percent are scaled.
    */
-  private static String formatMetric(String name, String help, long value) {
+  private static void appendMetric(StringBuilder text, String name, String help, long value) {
     int scale = name.contains("_millis") ? 3 : name.endsWith("_percent") ? 2 : 0;
-    return "# HELP %1$s %2$s\n# TYPE %1$s %3$s\n%1$s %4$s\n"
-        .formatted(
-            name.replace("_millis", "_seconds").replace("_percent", "_ratio"),
-            help.replace("\\", "\\\\").replace("\n", "\\n"),
-            name.endsWith("_total") ? "counter" : "gauge",
-            BigDecimal.valueOf(value, scale).toPlainString());
+    String exportedName = name.replace("_millis", "_seconds").replace("_percent", "_ratio");
+    text.append("# HELP ").append(exportedName).append(' ').append(help);
+    text.append("\n# TYPE ")
+        .append(exportedName)
+        .append(name.endsWith("_total") ? " counter" : " gauge");
+    text.append('\n')
+        .append(exportedName)
+        .append(' ')
+        .append(BigDecimal.valueOf(value, scale).toPlainString())
+        .append('\n');
   }
 }
