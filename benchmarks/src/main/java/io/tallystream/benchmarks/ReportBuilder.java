@@ -217,8 +217,18 @@ final class ReportBuilder {
     return failures;
   }
 
-  private static boolean overlapsFault(Stall stall, FaultOutcome outcome) {
+  /** A stall that a later fault interrupts belongs to that one, once this fault has been undone. */
+  private boolean overlapsFault(Stall stall, FaultOutcome outcome) {
+    boolean superseded =
+        stall.startMillis() > outcome.endMillis()
+            && run.faults().stream()
+                .anyMatch(
+                    later ->
+                        later.applied()
+                            && later.startMillis() > outcome.endMillis()
+                            && later.startMillis() < stall.endMillis());
     return outcome.applied()
+        && !superseded
         && stall.overlaps(
             outcome.startMillis(), outcome.endMillis() + outcome.fault().settleMillis());
   }

@@ -1,22 +1,24 @@
 package io.tallystream.client;
 
 /**
- * The time without an answer after which a receiver is left. It stays at its minimum while answers
- * are fast, so that a paused receiver is left quickly. It grows with the measured latency and with
- * consecutive timeouts, so that resends cannot amplify an overload.
+ * The time without an answer after which another receiver is tried. It is a multiple of the recent
+ * peak latency: it rises at once and decays with each fast answer, so that a paused receiver is
+ * left quickly but resends cannot sustain an overload. See journal/client-failover.md.
  */
 final class AdaptiveTimeout {
   static final long MAX_TIMEOUT_MILLIS = 30_000;
+  private static final long INITIAL_PEAK_LATENCY_MILLIS = 1000;
+  private static final double PEAK_DECAY = 0.7;
   private static final int LATENCY_MULTIPLE = 3;
-  private static final double BACKOFF_FACTOR = 1.5;
+  private static final int BACKOFF_FACTOR = 3;
 
   private final long minTimeoutMillis;
-  private long smoothedLatencyMillis;
+  private long peakLatencyMillis = INITIAL_PEAK_LATENCY_MILLIS;
   private long timeoutMillis;
 
   AdaptiveTimeout(long minTimeoutMillis) {
     this.minTimeoutMillis = minTimeoutMillis;
-    timeoutMillis = minTimeoutMillis;
+    setTimeout(LATENCY_MULTIPLE * peakLatencyMillis);
   }
 
   long getTimeoutMillis() {
@@ -24,12 +26,12 @@ final class AdaptiveTimeout {
   }
 
   void recordLatency(long latencyMillis) {
-    smoothedLatencyMillis = (smoothedLatencyMillis + latencyMillis) / 2;
-    setTimeout(LATENCY_MULTIPLE * smoothedLatencyMillis);
+    peakLatencyMillis = Math.max(latencyMillis, (long) (peakLatencyMillis * PEAK_DECAY));
+    setTimeout(LATENCY_MULTIPLE * peakLatencyMillis);
   }
 
   void recordTimeout() {
-    setTimeout((long) Math.ceil(timeoutMillis * BACKOFF_FACTOR));
+    setTimeout(BACKOFF_FACTOR * timeoutMillis);
   }
 
   private void setTimeout(long millis) {

@@ -18,15 +18,21 @@ final class ReceiverConnection implements ConnectionHandler {
     void handleDisconnect(ReceiverConnection source, String reason);
   }
 
+  private final Endpoint receiver;
   private final Listener listener;
   private final Connection connection;
   private boolean welcomed;
   private boolean closed;
 
   ReceiverConnection(Network network, Endpoint receiver, Listener listener) {
+    this.receiver = receiver;
     this.listener = listener;
     connection = network.connect(receiver, Network.Audience.SITES, this);
     connection.sendMessage(SiteCodec.encodeMessage(new SiteMessage.Hello(SiteMessage.VERSION)));
+  }
+
+  Endpoint getReceiver() {
+    return receiver;
   }
 
   boolean isWelcomed() {

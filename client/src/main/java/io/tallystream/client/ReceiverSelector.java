@@ -44,8 +44,8 @@ final class ReceiverSelector {
     return currentIndex == homeIndex;
   }
 
-  void selectHome() {
-    currentIndex = homeIndex;
+  void selectReceiver(Endpoint receiver) {
+    currentIndex = receiver.equals(getHome()) ? homeIndex : receivers.indexOf(receiver);
   }
 
   void recordSuccess() {

@@ -1,22 +1,15 @@
 package io.tallystream.client;
 
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
-import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
-import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
 import io.tallystream.protocol.site.SiteMessage.Welcome;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,26 +20,10 @@ import org.jspecify.annotations.Nullable;
  * of instances may share one environment.
  */
 public final class SiteClient {
-  /** The memory of a pending frame apart from its message. */
-  private static final int FRAME_OVERHEAD_BYTES = 160;
-
   /** A timer this late means that this process was stalled, and answers may be waiting unread. */
   private static final long LOCAL_STALL_MILLIS = 50;
 
   private static final long MAX_RETRY_DELAY_MILLIS = 10_000;
-
-  private static final class PendingFrame {
-    final long requestId;
-    final ByteSlice message;
-    final FrameListener listener;
-    long sentMillis;
-
-    PendingFrame(long requestId, ByteSlice message, FrameListener listener) {
-      this.requestId = requestId;
-      this.message = message;
-      this.listener = listener;
-    }
-  }
 
   private final NodeEnvironment environment;
   private final EventLoop eventLoop;
@@ -54,8 +31,7 @@ public final class SiteClient {
   private final ReceiverSelector selector;
   private final AdaptiveTimeout timeout;
   private final ConnectionEvents connectionEvents = new ConnectionEvents();
-  private final ArrayDeque<PendingFrame> unsentFrames = new ArrayDeque<>(2);
-  private final Map<Long, PendingFrame> sentFramesByRequestId = new LinkedHashMap<>(2);
+  private final PendingFrames frames = new PendingFrames();
 
   private @Nullable Schema schema;
   private @Nullable ReceiverConnection connection;
@@ -70,8 +46,11 @@ public final class SiteClient {
    */
   private @Nullable Runnable pendingSwitch;
 
-  /** The frames in flight that were answered with a retry while the switch is pending. */
-  private int deferredFrameCount;
+  /**
+   * A connection that timed out. It stays open until a later one has acknowledged a frame, and is
+   * used again if it answers first. There is never both a fallback and a home probe.
+   */
+  private @Nullable ReceiverConnection fallback;
 
   private @Nullable SendException terminalFailure;
   private EventLoop.@Nullable Timer resumeTimer;
@@ -81,8 +60,6 @@ public final class SiteClient {
   private boolean retriedSinceAcknowledgement;
   private String lastProblem = "";
   private long lastProgressMillis;
-  private long nextRequestId = 1;
-  private long pendingBytes;
 
   /**
    * Creates a client and starts to connect.
@@ -101,11 +78,11 @@ public final class SiteClient {
 
   /** Returns whether {@link #sendFrame} accepts a frame. Each outcome frees capacity. */
   public boolean hasCapacity() {
-    return pendingBytes < options.maxPendingBytes();
+    return frames.getByteCount() < options.maxPendingBytes();
   }
 
   public int getPendingFrameCount() {
-    return unsentFrames.size() + sentFramesByRequestId.size();
+    return frames.getFrameCount();
   }
 
   /** Returns whether a receiver has accepted the current connection. */
@@ -142,20 +119,9 @@ public final class SiteClient {
     if (!hasCapacity()) {
       throw new IllegalStateException(
           "pendingBytes=%d has reached maxPendingBytes=%d"
-              .formatted(pendingBytes, options.maxPendingBytes()));
+              .formatted(frames.getByteCount(), options.maxPendingBytes()));
     }
-    long requestId = nextRequestId++;
-    ByteSlice message =
-        SiteCodec.encodeMessage(
-            new DataFrame(
-                requestId,
-                frame.siteId(),
-                frame.streamId(),
-                frame.firstSequence(),
-                frame.recordCount(),
-                frame.body()));
-    pendingBytes += message.length() + FRAME_OVERHEAD_BYTES;
-    unsentFrames.add(new PendingFrame(requestId, message, listener));
+    frames.addFrame(frame, listener);
     transmitFrames();
   }
 
@@ -176,23 +142,28 @@ public final class SiteClient {
   }
 
   private void suspendSending(long delayMillis) {
+    cancelResume();
+    resumeTimer = eventLoop.schedule(delayMillis, this::resumeSending);
+  }
+
+  private void cancelResume() {
     if (resumeTimer != null) {
       resumeTimer.cancel();
+      resumeTimer = null;
     }
-    resumeTimer = eventLoop.schedule(delayMillis, this::resumeSending);
   }
 
   /** Sends nothing before the welcome, since the receiver's job may have another schema. */
   private void transmitFrames() {
     if (pendingSwitch != null) {
-      if (deferredFrameCount >= sentFramesByRequestId.size()) {
+      if (!frames.hasInFlight()) {
         pendingSwitch.run();
       }
       return;
     }
     if (homeProbe != null && homeProbe.isWelcomed()) {
       // Switching only when no frame is in flight causes no duplicates.
-      if (!sentFramesByRequestId.isEmpty()) {
+      if (frames.hasInFlight()) {
         return;
       }
       switchToHome(homeProbe);
@@ -200,18 +171,14 @@ public final class SiteClient {
     if (connection == null
         || !connection.isWelcomed()
         || resumeTimer != null
-        || unsentFrames.isEmpty()) {
+        || !frames.hasUnsent()) {
       return;
     }
     long nowMillis = eventLoop.getMonotonicMillis();
-    if (sentFramesByRequestId.isEmpty()) {
+    if (!frames.hasInFlight()) {
       lastProgressMillis = nowMillis;
     }
-    for (PendingFrame frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
-      frame.sentMillis = nowMillis;
-      sentFramesByRequestId.put(frame.requestId, frame);
-      connection.sendMessage(frame.message);
-    }
+    frames.transmitUnsent(connection, nowMillis);
     armTimeoutTimer(lastProgressMillis + timeout.getTimeoutMillis());
   }
 
@@ -230,13 +197,13 @@ public final class SiteClient {
 
   private void checkTimeout() {
     timeoutTimer = null;
-    if (connection == null || (connection.isWelcomed() && sentFramesByRequestId.isEmpty())) {
+    if (connection == null || (connection.isWelcomed() && !frames.hasInFlight())) {
       return;
     }
     long nowMillis = eventLoop.getMonotonicMillis();
     long deadlineMillis = lastProgressMillis + timeout.getTimeoutMillis();
-    if (!sentFramesByRequestId.isEmpty()) {
-      long oldestSentMillis = sentFramesByRequestId.values().iterator().next().sentMillis;
+    if (frames.hasInFlight()) {
+      long oldestSentMillis = frames.getOldestSentMillis();
       deadlineMillis =
           Math.min(deadlineMillis, oldestSentMillis + 2 * AdaptiveTimeout.MAX_TIMEOUT_MILLIS);
     }
@@ -245,9 +212,14 @@ public final class SiteClient {
     } else if (nowMillis - timeoutTimerDueMillis > LOCAL_STALL_MILLIS) {
       armTimeoutTimer(nowMillis + LOCAL_STALL_MILLIS);
     } else {
-      countEvent("client_timeouts_total", "Receivers left because they did not answer in time.");
+      countEvent("client_timeouts_total", "Connections without an answer in time.");
       String problem = "no answer within " + timeout.getTimeoutMillis() + " ms";
       timeout.recordTimeout();
+      if (fallback == null) {
+        frames.markFallback();
+        fallback = connection;
+        connection = null;
+      }
       switchReceiver(problem, "", 0);
     }
   }
@@ -261,20 +233,32 @@ public final class SiteClient {
     scheduleRebalance();
   }
 
-  /** Closes both connections, and queues the frames in flight ahead of the unsent ones. */
+  /** Closes the connection and the home probe, and queues the frames in flight for a resend. */
   private void closeConnections() {
     pendingSwitch = null;
-    deferredFrameCount = 0;
     closeHomeProbe();
     if (connection != null) {
       connection.close();
       connection = null;
     }
-    List<PendingFrame> sentFrames = new ArrayList<>(sentFramesByRequestId.values());
-    sentFramesByRequestId.clear();
-    for (int index = sentFrames.size() - 1; index >= 0; index--) {
-      unsentFrames.addFirst(sentFrames.get(index));
+    frames.requeueInFlight();
+  }
+
+  private void closeFallback() {
+    if (fallback != null) {
+      fallback.close();
+      fallback = null;
     }
+  }
+
+  private void returnToFallback(ReceiverConnection lateConnection) {
+    countEvent("client_spurious_timeouts_total", "Timed-out connections that answered first.");
+    closeConnections();
+    cancelResume();
+    fallback = null;
+    connection = lateConnection;
+    selector.selectReceiver(lateConnection.getReceiver());
+    frames.restoreFallback();
   }
 
   private void closeHomeProbe() {
@@ -296,8 +280,10 @@ public final class SiteClient {
     rebalanceScheduled = false;
     if (terminalFailure == null && !selector.isAtHome()) {
       closeHomeProbe();
-      homeProbe =
-          new ReceiverConnection(environment.getNetwork(), selector.getHome(), connectionEvents);
+      if (fallback == null) {
+        homeProbe =
+            new ReceiverConnection(environment.getNetwork(), selector.getHome(), connectionEvents);
+      }
       scheduleRebalance();
       transmitFrames();
     }
@@ -308,10 +294,13 @@ public final class SiteClient {
     homeProbe = null;
     closeConnections();
     connection = probe;
-    selector.selectHome();
+    selector.selectReceiver(probe.getReceiver());
   }
 
   private void handleWelcome(Welcome welcome) {
+    if (frames.getFrameCount() == 0) {
+      closeFallback();
+    }
     if (schema == null) {
       schema = welcome.schema();
     } else if (!describeLayout(schema).equals(describeLayout(welcome.schema()))) {
@@ -328,9 +317,10 @@ public final class SiteClient {
   }
 
   private void handleAcknowledgement(long requestId) {
-    PendingFrame frame = completeFrame(requestId);
+    PendingFrames.Entry frame = completeFrame(requestId);
     if (frame != null) {
       timeout.recordLatency(lastProgressMillis - frame.sentMillis);
+      closeFallback();
       selector.recordSuccess();
       retriedSinceAcknowledgement = false;
       transmitFrames();
@@ -351,17 +341,14 @@ public final class SiteClient {
       switchAction.run();
     } else if (pendingSwitch != null || retry.switchReceiver() || deferredTwice) {
       pendingSwitch = pendingSwitch == null ? switchAction : pendingSwitch;
-      deferredFrameCount++;
+      frames.requeueFrame(retry.requestId());
       transmitFrames();
     } else {
-      PendingFrame frame = sentFramesByRequestId.remove(retry.requestId());
-      if (frame != null) {
-        lastProblem = selector.getCurrent() + ": " + retry.reason();
-        lastProgressMillis = eventLoop.getMonotonicMillis();
-        retriedSinceAcknowledgement = true;
-        unsentFrames.add(frame);
-        suspendSending(delayMillis + environment.getRandom().nextLong(delayMillis));
-      }
+      lastProblem = selector.getCurrent() + ": " + retry.reason();
+      lastProgressMillis = eventLoop.getMonotonicMillis();
+      retriedSinceAcknowledgement = true;
+      frames.requeueFrame(retry.requestId());
+      suspendSending(delayMillis + environment.getRandom().nextLong(delayMillis));
     }
   }
 
@@ -372,7 +359,7 @@ public final class SiteClient {
     } else if (refusal.requestId() == SiteMessage.CONNECTION_REQUEST_ID) {
       stopClient(new SendException(selector.getCurrent() + " refused the connection: " + problem));
     } else {
-      PendingFrame frame = completeFrame(refusal.requestId());
+      PendingFrames.Entry frame = completeFrame(refusal.requestId());
       if (frame != null) {
         transmitFrames();
         frame.listener.handleFailure(new SendException("the frame was refused: " + problem));
@@ -380,13 +367,9 @@ public final class SiteClient {
     }
   }
 
-  private @Nullable PendingFrame completeFrame(long requestId) {
-    PendingFrame frame = sentFramesByRequestId.remove(requestId);
-    if (frame != null) {
-      lastProgressMillis = eventLoop.getMonotonicMillis();
-      pendingBytes -= frame.message.length() + FRAME_OVERHEAD_BYTES;
-    }
-    return frame;
+  private PendingFrames.@Nullable Entry completeFrame(long requestId) {
+    lastProgressMillis = eventLoop.getMonotonicMillis();
+    return frames.completeFrame(requestId);
   }
 
   private void stopClient(SendException failure) {
@@ -395,13 +378,9 @@ public final class SiteClient {
     }
     terminalFailure = failure;
     closeConnections();
-    if (resumeTimer != null) {
-      resumeTimer.cancel();
-    }
-    pendingBytes = 0;
-    for (PendingFrame frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
-      frame.listener.handleFailure(failure);
-    }
+    closeFallback();
+    cancelResume();
+    frames.failAll(failure);
   }
 
   private void countEvent(String name, String help) {
@@ -411,6 +390,14 @@ public final class SiteClient {
   private final class ConnectionEvents implements ReceiverConnection.Listener {
     @Override
     public void handleAnswer(ReceiverConnection source, SiteMessage answer) {
+      if (source == fallback) {
+        if (answer instanceof Acknowledgement || (answer instanceof Welcome && !isConnected())) {
+          returnToFallback(source);
+        } else {
+          closeFallback();
+          return;
+        }
+      }
       if (answer instanceof Welcome welcome) {
         handleWelcome(welcome);
       } else if (source == homeProbe) {
@@ -428,7 +415,9 @@ public final class SiteClient {
 
     @Override
     public void handleDisconnect(ReceiverConnection source, String reason) {
-      if (source == homeProbe) {
+      if (source == fallback) {
+        closeFallback();
+      } else if (source == homeProbe) {
         closeHomeProbe();
         transmitFrames();
       } else {

@@ -59,9 +59,9 @@ class SiteClientTest {
   @Test
   void leavesPausedReceiverWithin500MillisAndReturnsAfterwards() {
     SiteClient client = createClient(0, options -> options);
-    sendEverySecond(List.of(client), 2);
+    sendEverySecond(List.of(client), 6);
     hosts.get(0).setPaused(true);
-    sendEverySecond(List.of(client), 30);
+    sendEverySecond(List.of(client), 26);
     assertThat(latenciesMillis).hasSize(32).allMatch(latency -> latency < 500);
     assertThat(latenciesMillis).filteredOn(latency -> latency > 100).hasSize(1);
 
@@ -119,6 +119,20 @@ class SiteClientTest {
         1_000,
         () -> !receivers.get(1).frames.isEmpty() || !receivers.get(2).frames.isEmpty());
     assertThat(latenciesMillis).hasSize(3);
+  }
+
+  @Test
+  void acceptsLateAcknowledgementWhenAllReceiversSlowDownAtOnce() {
+    SiteClient client = createClient(0, options -> options);
+    sendEverySecond(List.of(client), 10);
+    latenciesMillis.clear();
+    receivers.forEach(receiver -> receiver.answerDelayMillis = 5000);
+    sendEverySecond(List.of(client), 30);
+    simulator.runFor(6000);
+    assertThat(latenciesMillis).hasSize(30);
+    assertThat(latenciesMillis.get(0)).isLessThan(5100);
+    assertThat(receivers.get(0).frames).hasSize(40);
+    assertThat(countFrames().stream().mapToInt(Integer::intValue).sum()).isLessThan(50);
   }
 
   @Test

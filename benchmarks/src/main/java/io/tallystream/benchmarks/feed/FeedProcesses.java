@@ -23,8 +23,8 @@ public final class FeedProcesses implements AutoCloseable {
   static final ObjectMapper MAPPER =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-  /** A site holds a second descriptor while it probes its home receiver; the limit is 20,000. */
-  private static final double SITES_PER_PROCESS = 10_000;
+  /** A site holds a second descriptor during a failover or a probe; the limit is 20,000. */
+  private static final double SITES_PER_PROCESS = 9000;
 
   private static final double RECORDS_PER_PROCESS_SECOND = 3_000_000;
   private static final double FRAMES_PER_PROCESS_SECOND = 12_000;
@@ -142,6 +142,7 @@ public final class FeedProcesses implements AutoCloseable {
   @Override
   public void close() {
     children.forEach(child -> child.process.destroyForcibly());
+    children.forEach(child -> child.process.onExit().join());
   }
 
   private long sumMessages(ToLongFunction<FeedMessage> getter) {
