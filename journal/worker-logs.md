@@ -33,7 +33,9 @@ gigabyte, while a reserve larger than a small file system refuses everything. Th
 worker holds, times the workers on the host, plus a fixed part capped at a quarter of the space.
 
 Recycled files count as used space. Without a rule for them, a full disk would stay full after the release that emptied the log, so they
-are deleted whenever the free space is below the reserve. `BlockStorageTest` fills and drains a small disk three times.
+are deleted when space is short. `BlockStorageTest` fills and drains a small disk three times, and found a bug in the first rule,
+"delete them below the reserve": a release that left the free space just above the reserve kept them, and the emptied worker refused
+input again after 3 frames instead of 50. They now go at twice the reserve.
 
 ## Limiting streams and gaps
 

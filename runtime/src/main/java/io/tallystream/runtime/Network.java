@@ -53,6 +53,9 @@ public interface Network {
   /**
    * Delivers, within this call, messages that wait in site sockets which are otherwise read at an
    * interval. Call it from a timer, never from a connection's callback.
+   *
+   * @param nextCallMillis the time within which the caller promises to call again, which replaces
+   *     the regular reads until then; 0 promises nothing
    */
-  default void pollSites() {}
+  default void pollSites(long nextCallMillis) {}
 }

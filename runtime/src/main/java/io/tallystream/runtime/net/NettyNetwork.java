@@ -116,8 +116,8 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
-  public void pollSites() {
-    sitePoller.pollNow();
+  public void pollSites(long nextCallMillis) {
+    sitePoller.pollNow(nextCallMillis);
   }
 
   private void openChannel(

@@ -5,6 +5,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +22,14 @@ final class SitePoller {
   /** Bounds the time for which a storm of handshakes or backlogs keeps node traffic waiting. */
   private static final int MAX_EVENTS_PER_POLL = 128;
 
+  private static final int MAX_ROUNDS_ON_DEMAND = 4;
+
   private final SingleThreadIoEventLoop mainLoop;
   private final Set<RawSocket> wakingSockets = new HashSet<>();
   private final Set<RawSocket> polledSockets = new HashSet<>();
   private @Nullable ManualIoEventLoop polledLoop;
   private long intervalMillis;
-  private boolean pollScheduled;
+  private @Nullable Future<?> scheduledPoll;
 
   SitePoller(SingleThreadIoEventLoop mainLoop, long intervalMillis) {
     this.mainLoop = mainLoop;
@@ -60,22 +63,29 @@ final class SitePoller {
     polledSockets.remove(socket);
   }
 
-  /** Reads the sockets that are ready, between two regular polls. */
-  void pollNow() {
-    if (polledLoop != null) {
-      polledLoop.runNow();
+  /** Reads the sockets that are ready and, if that drains them, postpones the next regular poll. */
+  void pollNow(long postponementMillis) {
+    if (polledLoop == null || scheduledPoll == null) {
+      return;
     }
+    boolean moreReady = true;
+    for (int round = 0; moreReady && round < MAX_ROUNDS_ON_DEMAND; round++) {
+      moreReady = polledLoop.runNow() >= MAX_EVENTS_PER_POLL;
+    }
+    scheduledPoll.cancel(false);
+    scheduledPoll = null;
+    schedulePoll(polledLoop, moreReady ? 0 : postponementMillis + intervalMillis);
   }
 
   private void schedulePoll(ManualIoEventLoop loop, long delayMillis) {
-    if (!pollScheduled && !mainLoop.isShuttingDown()) {
-      pollScheduled = true;
-      mainLoop.schedule(() -> pollSockets(loop), delayMillis, TimeUnit.MILLISECONDS);
+    if (scheduledPoll == null && !mainLoop.isShuttingDown()) {
+      scheduledPoll =
+          mainLoop.schedule(() -> pollSockets(loop), delayMillis, TimeUnit.MILLISECONDS);
     }
   }
 
   private void pollSockets(ManualIoEventLoop loop) {
-    pollScheduled = false;
+    scheduledPoll = null;
     long startNanos = System.nanoTime();
     boolean moreReady = loop.runNow() >= MAX_EVENTS_PER_POLL;
     if (!polledSockets.isEmpty()) {

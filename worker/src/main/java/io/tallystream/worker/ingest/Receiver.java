@@ -23,6 +23,9 @@ public final class Receiver {
   /** Keeps acknowledgements well within the time after which a site tries another receiver. */
   private static final long MAX_DEFAULT_INTERVAL_MILLIS = 250;
 
+  /** From this much input per interval, one read per interval could limit a site's rate. */
+  private static final int HEAVY_INPUT_BYTES = 200 << 10;
+
   /** The phase difference of ring neighbours, which spreads a large host's syncs over time. */
   private static final double PHASE_STEP_MILLIS = 1_000.0 / MAX_HOST_BLOCKS_PER_SECOND;
 
@@ -45,6 +48,8 @@ public final class Receiver {
   private long openBytes;
   private long pendingBytes;
   private long lastCommitMillis;
+  private long intervalBytes;
+  private boolean heavyInput;
   private boolean commitScheduled;
 
   public Receiver(WorkerContext context, BlockLog log) {
@@ -69,6 +74,10 @@ public final class Receiver {
     openingDeferralCount =
         context.getMetric(
             "ingest_opening_deferrals_total", "Input deferred for too many streams or gaps.");
+  }
+
+  long getPendingBytes() {
+    return pendingBytes;
   }
 
   long getMaxPendingBytes() {
@@ -135,6 +144,7 @@ public final class Receiver {
     }
     builder.addFrame(frame);
     openListeners.add(listener);
+    intervalBytes += frame.body().length();
     openBytes += frame.getChargedBytes();
     pendingBytes += frame.getChargedBytes();
     if (!commitScheduled) {
@@ -148,15 +158,19 @@ public final class Receiver {
     long delayMillis =
         idle ? 0 : intervalMillis - Math.floorMod(wallClockMillis - phaseMillis, intervalMillis);
     commitScheduled = true;
-    context
-        .getEventLoop()
-        .schedule(
-            delayMillis,
-            () -> {
-              context.environment().getNetwork().pollSites();
-              commitScheduled = false;
-              commitBlock();
-            });
+    context.getEventLoop().schedule(delayMillis, this::runScheduledCommit);
+  }
+
+  /** Reads the sites' sockets and commits. While input lasts, this is the only reader of most. */
+  private void runScheduledCommit() {
+    context.environment().getNetwork().pollSites(heavyInput ? 0 : intervalMillis);
+    commitScheduled = false;
+    heavyInput = intervalBytes >= HEAVY_INPUT_BYTES;
+    intervalBytes = 0;
+    if (!builder.isEmpty()) {
+      commitBlock();
+      scheduleCommit();
+    }
   }
 
   private void commitBlock() {

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the site protocol.
  *
- * <p>The connections with unanswered frames share half of the receiver's memory equally. One that
- * exceeds its share is not read until it has answers, which leaves the other half to light senders.
+ * <p>Once half of the receiver's memory is in use, the connections with unanswered frames share
+ * that half equally. One that exceeds its share is not read until it has answers, which leaves the
+ * other half to light senders.
  */
 public final class SiteServer {
   private static final long HELLO_TIMEOUT_MILLIS = 10_000;
@@ -96,7 +97,9 @@ public final class SiteServer {
   }
 
   private long getMemoryShareBytes() {
-    return receiver.getMaxPendingBytes() / 2 / Math.max(1, busyConnectionCount);
+    long sharedBytes = receiver.getMaxPendingBytes() / 2;
+    boolean contended = receiver.getPendingBytes() > sharedBytes;
+    return contended ? sharedBytes / Math.max(1, busyConnectionCount) : sharedBytes;
   }
 
   /** One site's connection. */

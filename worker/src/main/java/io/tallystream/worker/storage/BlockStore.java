@@ -6,6 +6,7 @@ import io.tallystream.api.data.ByteWriter;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.worker.storage.WorkerStorage.Reader;
 import java.io.IOException;
@@ -97,6 +98,10 @@ final class BlockStore implements RecordStore.Owner {
           }
           onSynced.run();
         });
+    // Each interval brings one block from this worker and one from each of its two predecessors.
+    if (store.getQueuedWriteCount() >= ClusterSpec.TARGET_COPY_COUNT) {
+      store.syncNow();
+    }
   }
 
   /** Returns a block's encoded runs in an array of their own, which does not retain the block. */

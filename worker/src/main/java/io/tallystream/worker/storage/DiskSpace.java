@@ -80,8 +80,9 @@ final class DiskSpace {
     return getFreeBytes() - byteCount > reserveBytes / 8;
   }
 
-  boolean isBelowReserve() {
-    return getFreeBytes() <= checkpointReserveBytes + reserveBytes;
+  /** Returns whether to free recycled and pinned bytes, which starts before input is refused. */
+  boolean isNearReserve() {
+    return getFreeBytes() <= checkpointReserveBytes + 2 * reserveBytes;
   }
 
   int getUsagePercent() {

@@ -56,12 +56,12 @@ final class LogMaintainer {
   /** Does a bounded amount of work, and frees all that it can if {@code diskSpace} is short. */
   void runStep(DiskSpace diskSpace) {
     store.deleteEmptyFiles();
-    if (diskSpace.isBelowReserve() && !deletingRecycledFiles) {
+    if (diskSpace.isNearReserve() && !deletingRecycledFiles) {
       deletingRecycledFiles = true;
       store.deleteRecycledFiles(() -> deletingRecycledFiles = false);
     }
     if (!compacting
-        && (diskSpace.isBelowReserve()
+        && (diskSpace.isNearReserve()
             || store.getFiles().getPinnedBytes() > store.getLiveBytes() + toleratedPinnedBytes)) {
       compactFile(diskSpace);
     }

@@ -1,6 +1,7 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +68,10 @@ final class RecordStore {
   private final Metric deletedFileCount;
   private WriteGroup openGroup = new WriteGroup();
   private WriteGroup syncingGroup = new WriteGroup();
-  private boolean openGroupDue;
+
+  /** Present while the open group waits for more appends. */
+  private EventLoop.@Nullable Timer syncTimer;
+
   private boolean deletingFile;
   private long liveBytes;
 
@@ -161,6 +166,20 @@ final class RecordStore {
     growOpenGroup(0);
   }
 
+  /** Returns the number of appends whose sync has not started. */
+  int getQueuedWriteCount() {
+    return openGroup.writes.size();
+  }
+
+  /** Ends the sync delay of the queued appends. */
+  void syncNow() {
+    if (syncTimer != null) {
+      syncTimer.cancel();
+      syncTimer = null;
+      startSync();
+    }
+  }
+
   void deleteRecord(StoredRecord record) {
     if (!record.deleted) {
       record.deleted = true;
@@ -232,26 +251,18 @@ final class RecordStore {
   private void growOpenGroup(int payloadLength) {
     if (openGroup.isEmpty()) {
       openGroup.startMillis = context.getMonotonicMillis();
-      context
-          .getEventLoop()
-          .schedule(
-              syncDelayMillis,
-              () -> {
-                openGroupDue = true;
-                startSync();
-              });
+      syncTimer = context.getEventLoop().schedule(syncDelayMillis, this::syncNow);
     }
     openGroup.byteCount += ENTRY_OVERHEAD_BYTES + (long) payloadLength;
   }
 
   private void startSync() {
-    if (!openGroupDue || !syncingGroup.isEmpty()) {
+    if (openGroup.isEmpty() || syncTimer != null || !syncingGroup.isEmpty()) {
       return;
     }
     WriteGroup group = openGroup;
     syncingGroup = group;
     openGroup = new WriteGroup();
-    openGroupDue = false;
     writeExecutor.submitTask(
         () -> writeAndSync(group.writes), locations -> finishSync(group, locations));
   }

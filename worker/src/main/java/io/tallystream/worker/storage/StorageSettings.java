@@ -29,10 +29,10 @@ public final class StorageSettings {
   public static final Setting SYNC_DELAY_MILLIS =
       new Setting(
           "block_sync_delay_millis",
-          2,
+          5,
           0,
           1_000,
-          "Time that a block waits for other workers' blocks, so that one fdatasync covers all.");
+          "Longest wait of a block for two more, so that one fdatasync covers all three.");
   public static final Setting MAX_UNSYNCED_BYTES =
       new Setting(
           "max_unsynced_block_bytes",
