@@ -3,11 +3,11 @@
 
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 3000;
-const MAX_BATCH_ROWS = 22;
+const MAX_BATCH_ROWS = 19;
 const MAX_WORKER_ROWS = 8;
 const DENSE_WORKER_COUNT = 100;
 const HIGH_LOG_USAGE_PERCENT = 80;
-const CHART_HEIGHT = 150;
+const CHART_HEIGHT = 160;
 
 /** Each stage's name, and the field of a batch that holds its end. */
 const STAGES = [
@@ -28,7 +28,7 @@ const COUNTERS = [
   ["Partitions recovered", "metrics", "partition_recoveries_total"],
 ];
 
-const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 2 });
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const formatCompact = (value) => compactFormat.format(value);
 const formatCount = (value) => value.toLocaleString("en");
 const formatTime = (epochMillis) => new Date(epochMillis).toLocaleTimeString("en-GB");
@@ -130,11 +130,9 @@ function renderSummary(report, leader) {
 function createTimeline(batch, totalMillis, scaleMillis) {
   const timeline = createElement("div", { className: "stages" });
   let startMillis = 0;
-  for (const [index, [stage]] of STAGES.entries()) {
-    // The leader may see a later stage end before it sees this one end.
-    const knownEnds = STAGES.slice(index).map(([, later]) => batch[later]).filter((end) => end >= 0);
-    const running = knownEnds.length === 0;
-    const endMillis = Math.max(startMillis, running ? totalMillis : Math.min(...knownEnds));
+  for (const [stage, field] of STAGES) {
+    const running = batch[field] < 0;
+    const endMillis = Math.max(startMillis, running ? totalMillis : batch[field]);
     const title = `${stage}: ${formatDuration(endMillis - startMillis)}${running ? " so far" : ""}`;
     const bar = createElement("span", { className: `stage-${stage}${running ? " running" : ""}`, title });
     bar.style.width = `${(100 * (endMillis - startMillis)) / scaleMillis}%`;

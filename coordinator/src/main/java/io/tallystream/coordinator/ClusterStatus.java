@@ -43,8 +43,8 @@ public record ClusterStatus(
       String name, String domain, boolean live, int attemptCount, int logUsagePercent) {}
 
   /**
-   * When a batch passed each stage, in milliseconds after its cut; -1 if it has not. The leader
-   * sees the map and reduce stages end in polls, so those two are upper bounds.
+   * When a batch passed each stage, in milliseconds after its cut; -1 if it has not. The map and
+   * reduce stages end when the slowest worker says so.
    *
    * @param retryCount map tasks that were launched again
    * @param speculativeAttemptCount attempts started beside another one while this batch was next

@@ -36,12 +36,13 @@ public final class Leader {
   private final Repairer repairer;
   private final MembershipManager members;
   private final SiteBalancer siteBalancer;
+  private final Timelines timelines;
   private final StatusReporter statusReporter;
   private boolean reconcileScheduled;
 
   private Leader(LeaderContext context) {
     this.context = context;
-    Timelines timelines = new Timelines(context);
+    timelines = new Timelines(context);
     workers = new WorkerRegistry(context);
     checkpoints = new CheckpointDirectory(context.cluster.partitionCount());
     shards = new ShardRegistry(context);
@@ -130,6 +131,7 @@ public final class Leader {
       attempts.updateProgress(worker);
     }
     report.getRecordLookupsList().forEach(lookup -> mapScheduler.forwardLookup(worker, lookup));
+    report.getStageTimesList().forEach(timelines::recordWorkerTimes);
     poller.handleReport(worker);
     if (!wasLive || report.getPollNumber() == previous.getPollNumber()) {
       scheduleReconcile();

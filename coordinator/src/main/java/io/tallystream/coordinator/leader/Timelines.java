@@ -3,6 +3,7 @@ package io.tallystream.coordinator.leader;
 import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.protocol.proto.StageTimes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
@@ -27,6 +28,8 @@ final class Timelines {
     final long duplicateCount;
     final long startMillis;
     final long[] stageMillis = {-1, -1, -1, -1, -1};
+    long workerMappedMillis = -1;
+    long workerReducedMillis = -1;
     int retryCount;
     int speculativeAttemptCount;
 
@@ -82,6 +85,16 @@ final class Timelines {
     }
   }
 
+  /** Keeps the slowest worker's times, which are more precise than what polls reveal. */
+  void recordWorkerTimes(StageTimes times) {
+    Timeline timeline = timelines.get(times.getBatch());
+    if (timeline != null) {
+      timeline.workerMappedMillis = Math.max(timeline.workerMappedMillis, times.getMappedMillis());
+      timeline.workerReducedMillis =
+          Math.max(timeline.workerReducedMillis, times.getReducedMillis());
+    }
+  }
+
   void recordRetries(long batch, int count) {
     context.getMetric("map_retries_total", "Map tasks that were launched again.").add(count);
     Timeline timeline = timelines.get(batch);
@@ -106,6 +119,10 @@ final class Timelines {
         context.getSetting(CoordinatorSettings.STRAGGLER_TIMEOUT), 2 * medianDurationMillis);
   }
 
+  private static long refineStage(long polledMillis, long plannedMillis, long workerMillis) {
+    return workerMillis < 0 ? polledMillis : Math.min(polledMillis, plannedMillis + workerMillis);
+  }
+
   List<BatchTimeline> listTimelines() {
     return timelines.entrySet().stream()
         .map(
@@ -118,8 +135,8 @@ final class Timelines {
                   timeline.recordCount,
                   timeline.duplicateCount,
                   stages[0],
-                  stages[1],
-                  stages[2],
+                  refineStage(stages[1], stages[0], timeline.workerMappedMillis),
+                  refineStage(stages[2], stages[0], timeline.workerReducedMillis),
                   stages[3],
                   stages[4],
                   timeline.retryCount,

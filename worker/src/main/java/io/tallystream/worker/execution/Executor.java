@@ -37,6 +37,7 @@ public final class Executor {
   private final long incarnation;
   private final AttemptSet attempts;
   private final ShuffleInbox inbox = new ShuffleInbox();
+  private final StageTimer stageTimer;
   private final MapRunner mapRunner;
   private final ReduceRunner reduceRunner;
   private final LedgerWriter ledgerWriter;
@@ -56,7 +57,8 @@ public final class Executor {
     incarnation = context.environment().getRandom().nextLong();
     attempts = new AttemptSet(context);
     mapRunner = new MapRunner(context);
-    reduceRunner = new ReduceRunner(context, attempts, inbox, this::scheduleAdvance);
+    stageTimer = new StageTimer(context);
+    reduceRunner = new ReduceRunner(context, attempts, inbox, stageTimer, this::scheduleAdvance);
     ledgerWriter =
         new LedgerWriter(
             context,
@@ -95,6 +97,7 @@ public final class Executor {
     messenger.setHandler(
         BodyCase.SLICE,
         (sender, envelope) -> {
+          stageTimer.recordMapOutput(envelope.getSlice().getBatch());
           if (inbox.addSlice(envelope.getSlice(), context.getMonotonicMillis())) {
             scheduleAdvance();
           }
@@ -148,6 +151,7 @@ public final class Executor {
   private void handleLaunch(BatchLaunch launch) {
     if (launch.getEpoch() >= epoch) {
       inbox.addHeader(launch.getHeader(), context.getMonotonicMillis());
+      stageTimer.recordLaunch(launch.getHeader().getBatch());
       mapRunner.runMaps(launch);
       scheduleAdvance();
     }
@@ -207,6 +211,7 @@ public final class Executor {
             .setStorage(context.storage().applyOrders(orders))
             .setAssignmentVersion(assignmentVersion)
             .addAllRecordLookups(lookups)
+            .addAllStageTimes(stageTimer.listTimes())
             .setMembershipVersion(roster.getVersion())
             .setReceivedRecordCount(steering.getReceivedRecordCount())
             .setPendingMapCount(mapRunner.getPendingCount());

@@ -33,14 +33,20 @@ final class ReduceRunner {
   private final ExecutorContext context;
   private final AttemptSet attempts;
   private final ShuffleInbox inbox;
+  private final StageTimer stageTimer;
   private final Runnable onProgress;
 
   /** {@code onProgress} runs after every task. */
   ReduceRunner(
-      ExecutorContext context, AttemptSet attempts, ShuffleInbox inbox, Runnable onProgress) {
+      ExecutorContext context,
+      AttemptSet attempts,
+      ShuffleInbox inbox,
+      StageTimer stageTimer,
+      Runnable onProgress) {
     this.context = context;
     this.attempts = attempts;
     this.inbox = inbox;
+    this.stageTimer = stageTimer;
     this.onProgress = onProgress;
   }
 
@@ -184,6 +190,7 @@ final class ReduceRunner {
           for (int index = 0; index < group.size(); index++) {
             Work work = group.get(index);
             work.attempt().appliedBatch += work.inputs().size();
+            stageTimer.recordReduce(work.attempt().appliedBatch);
             work.attempt().outputs.addAll(results.get(index));
             context
                 .getMetric(
