@@ -88,7 +88,6 @@ final class BatchChanges {
     finalOutput.clear();
     stateRow.setRows(rows);
     stateRow.setBatchContext(context);
-    collectChangedRows(rows);
     collectResetRows(rows);
     // A new row is untouched if every record for it was rejected.
     for (int rowIndex = firstNewRow; rowIndex < rows.getRowCount(); rowIndex++) {
@@ -96,19 +95,16 @@ final class BatchChanges {
         markEvicted(rows, rowIndex);
       }
     }
-    if (layout.hasStatus || pipeline.finalPredicate().isPresent()) {
-      for (int index = 0; index < touchedRows.getSize(); index++) {
-        evictIfFinal(rows, touchedRows.getMembers()[index], context);
-      }
-    }
+    collectTouchedRows(rows, context);
     removeEvictedRows(table);
     sweepRows(state, context);
     rows.compactStrings();
     touchedRows.clear();
   }
 
-  private void collectChangedRows(RowStore rows) {
-    if (!layout.hasStatus) {
+  /** A changed row that is final is reported only as final, so that each key appears once. */
+  private void collectTouchedRows(RowStore rows, BatchContext context) {
+    if (!layout.hasStatus && pipeline.finalPredicate().isEmpty()) {
       rows.gatherRows(touchedRows.getMembers(), touchedRows.getSize(), changedOutput);
       return;
     }
@@ -116,13 +112,20 @@ final class BatchChanges {
     int count = 0;
     for (int index = 0; index < touchedRows.getSize(); index++) {
       int rowIndex = touchedRows.getMembers()[index];
-      long status = rows.getLong(layout.statusField, rowIndex);
-      if ((status & StateLayout.OUTPUT_CHANGED) != 0) {
-        rows.setLong(layout.statusField, rowIndex, status & ~StateLayout.OUTPUT_CHANGED);
+      if (!evictIfFinal(rows, rowIndex, context) && takeChangedFlag(rows, rowIndex)) {
         selection[count++] = rowIndex;
       }
     }
     rows.gatherRows(selection, count, changedOutput);
+  }
+
+  private boolean takeChangedFlag(RowStore rows, int rowIndex) {
+    if (!layout.hasStatus) {
+      return true;
+    }
+    long status = rows.getLong(layout.statusField, rowIndex);
+    rows.setLong(layout.statusField, rowIndex, status & ~StateLayout.OUTPUT_CHANGED);
+    return (status & StateLayout.OUTPUT_CHANGED) != 0;
   }
 
   /** Reports each key's last overwritten output as final, unless the key has a newer output. */
@@ -177,13 +180,15 @@ final class BatchChanges {
     return trigger;
   }
 
-  private void evictIfFinal(RowStore rows, int rowIndex, BatchContext context) {
-    if (isFinal(rows, rowIndex, context)) {
+  private boolean evictIfFinal(RowStore rows, int rowIndex, BatchContext context) {
+    boolean isFinal = isFinal(rows, rowIndex, context);
+    if (isFinal) {
       if (layout.hasOutput(rows, rowIndex)) {
         rows.exportRows(rowIndex, 1, finalOutput);
       }
       markEvicted(rows, rowIndex);
     }
+    return isFinal;
   }
 
   private boolean isFinal(RowStore rows, int rowIndex, BatchContext context) {

@@ -8,8 +8,11 @@ import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.invariant.InvariantChecker;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.model.JobModel;
+import io.tallystream.simulation.model.PeriodTotalsModel;
 import io.tallystream.simulation.model.UsageTotalsModel;
+import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.Simulator;
+import io.tallystream.simulation.workload.JobOperator;
 import io.tallystream.simulation.workload.SentRecord;
 import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.simulation.workload.Workload;
@@ -35,18 +38,20 @@ public final class SimulationRun {
   private final InvariantChecker checker;
   private final LedgerReader reader;
   private final Faults faults;
+  private final JobOperator operator;
 
   /** Starts the nodes, the sites and a reader of the ledger. */
   public SimulationRun(
       Simulator simulator, ClusterShape shape, TrafficProfile profile, JobModel model) {
     simulator.writeTrace(() -> shape + " " + profile + " " + model.getClass().getSimpleName());
     this.simulator = simulator;
-    cluster = new SimulatedCluster(simulator, shape.createSpec(), model.getJob());
+    cluster = new SimulatedCluster(simulator, shape.createSpec(), model);
     workload = new Workload(simulator, profile, cluster.listReceivers());
     history = new BatchHistory(workload.getHistory(), model);
     checker = new InvariantChecker(cluster, history);
     reader = new LedgerReader(cluster, checker::checkLedgerRead);
     faults = new Faults(cluster, workload.listHosts());
+    operator = new JobOperator(cluster, model);
     cluster.startNodes();
   }
 
@@ -54,7 +59,13 @@ public final class SimulationRun {
   public static SimulationRun drawRun(Simulator simulator) {
     ClusterShape shape = ClusterShape.drawShape(simulator);
     TrafficProfile profile = TrafficProfile.drawProfile(simulator, shape.getBatchIntervalMillis());
-    return new SimulationRun(simulator, shape, profile, new UsageTotalsModel());
+    JobModel model =
+        switch (simulator.getRandom().nextInt(4)) {
+          case 0 -> new PeriodTotalsModel();
+          case 1 -> new WindowedUsageModel();
+          default -> new UsageTotalsModel();
+        };
+    return new SimulationRun(simulator, shape, profile, model);
   }
 
   /** Injects random faults, ends them, and then calls {@link #finishRun}. */
@@ -77,6 +88,7 @@ public final class SimulationRun {
    * record per subscriber, and compares the whole ledger with the model.
    */
   public void finishRun() {
+    operator.stopCommands();
     workload.setProducing(false);
     waitUntilDrained();
     workload.sendRecordPerSubscriber();

@@ -6,6 +6,7 @@ import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
+import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.model.UsageTotalsModel;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.runtime.Simulator;
@@ -27,6 +28,7 @@ abstract class ScenarioTestBase {
           .putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, CHECKPOINT_INTERVAL_MILLIS)
           .putSetting(StorageSettings.LOG_FILE_BYTES, 4_096);
   TrafficProfile traffic = STEADY_TRAFFIC;
+  JobModel model = new UsageTotalsModel();
   Simulator simulator;
   SimulationRun run;
   SimulatedCluster cluster;
@@ -39,7 +41,7 @@ abstract class ScenarioTestBase {
   /** Starts the cluster, and returns at a random instant after some batches were published. */
   void startCluster(long seed) {
     simulator = new Simulator(seed);
-    run = new SimulationRun(simulator, shape, traffic, new UsageTotalsModel());
+    run = new SimulationRun(simulator, shape, traffic, model);
     cluster = run.getCluster();
     faults = run.getFaults();
     run.waitForBatches(10);

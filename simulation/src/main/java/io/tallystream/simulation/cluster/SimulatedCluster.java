@@ -1,7 +1,7 @@
 package io.tallystream.simulation.cluster;
 
 import io.tallystream.api.data.JobSchemas;
-import io.tallystream.api.job.Job;
+import io.tallystream.api.job.JobParameters;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.engine.CompiledJob;
@@ -11,6 +11,7 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Metrics;
+import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.LinkedHashMap;
@@ -32,18 +33,18 @@ public final class SimulatedCluster {
   private final Simulator simulator;
   private final ClusterSpec spec;
   private final JobSchemas schemas;
-  private final CompiledJob job;
+  private final JobModel model;
   private final MessageFaults messageFaults;
   private final Map<String, SimulatedNode> nodesByName = new LinkedHashMap<>();
   private final Set<String> damagedDomains = new LinkedHashSet<>();
   private final SortedMap<String, Long> stoppedProcessCounters = new TreeMap<>();
 
   /** Creates the hosts. No node runs before {@link #startNodes}. */
-  public SimulatedCluster(Simulator simulator, ClusterSpec spec, Job job) {
+  public SimulatedCluster(Simulator simulator, ClusterSpec spec, JobModel model) {
     this.simulator = simulator;
     this.spec = spec;
-    this.schemas = job.getSchemas();
-    this.job = JobCompiler.compileJob(job, spec.partitionCount());
+    this.schemas = model.getJob().getSchemas();
+    this.model = model;
     this.messageFaults = new MessageFaults(simulator);
     spec.nodes().forEach(node -> nodesByName.put(node.name(), new SimulatedNode(this, node, spec)));
   }
@@ -140,8 +141,12 @@ public final class SimulatedCluster {
     return sums;
   }
 
-  CompiledJob getJob() {
-    return job;
+  /** Compiles the job for one start of a worker, which begins without any upgrade's JAR. */
+  CompiledJob compileJob() {
+    return JobCompiler.compileVersions(
+        model.getJob().definePipeline(JobParameters.EMPTY),
+        model::resolvePipeline,
+        spec.partitionCount());
   }
 
   void addCounters(Metrics metrics) {

@@ -170,7 +170,7 @@ public final class SimulatedNode {
             .getMessageFaults()
             .wrapMessenger(host, NetworkMessenger.start(environment, clusterSpec, name));
     switch (spec.role()) {
-      case WORKER -> Worker.start(environment, clusterSpec, name, messenger, cluster.getJob());
+      case WORKER -> Worker.start(environment, clusterSpec, name, messenger, cluster.compileJob());
       case COORDINATOR -> {
         coordinator = Coordinator.start(environment, clusterSpec, name, messenger);
         ArchiveHost.start(environment, clusterSpec, name, messenger);

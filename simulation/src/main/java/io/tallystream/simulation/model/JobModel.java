@@ -1,9 +1,16 @@
 package io.tallystream.simulation.model;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.job.Job;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.coordinator.metadata.JobRegistry;
+import io.tallystream.engine.JobVersions;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** A job, and a second implementation of it that handles one record at a time. */
 public interface JobModel {
@@ -11,4 +18,20 @@ public interface JobModel {
 
   /** Applies {@code records} in plan order, and adds the results to {@code output}. */
   void applyBatch(BatchHeader header, List<SentRecord> records, ExpectedOutput output);
+
+  /** Returns the pipeline of a version after the first. */
+  default Pipeline resolvePipeline(JobVersion version, ByteSlice jar) {
+    return getJob().definePipeline(JobVersions.getParameters(version));
+  }
+
+  /** Returns whether an operator changes this job while it runs. */
+  default boolean hasCommands() {
+    return false;
+  }
+
+  /** Returns a command that is valid after the state of {@code registry}. */
+  default ControlCommand drawCommand(
+      RandomGenerator random, JobRegistry registry, int partitionCount) {
+    throw new IllegalStateException("the job has no commands");
+  }
 }

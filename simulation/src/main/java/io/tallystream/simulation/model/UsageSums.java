@@ -4,6 +4,7 @@ import io.tallystream.simulation.workload.SentRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Uplink bytes, downlink bytes and record count by key, with the rules for rejecting a record. */
 final class UsageSums {
@@ -19,6 +20,17 @@ final class UsageSums {
       output.addReject(record, "volume_too_large");
     }
     return tooLarge;
+  }
+
+  /** Drops the keys that match, and reports each one's last row. */
+  void finalizeKeys(Predicate<List<Object>> isFinal, ExpectedOutput output) {
+    sumsByKey.forEach(
+        (key, sums) -> {
+          if (isFinal.test(key)) {
+            output.putRow(key, sums);
+          }
+        });
+    sumsByKey.keySet().removeIf(isFinal);
   }
 
   /** Adds {@code record} to the row of {@code key}, or rejects it if a sum would overflow. */

@@ -128,7 +128,7 @@ public final class Workload {
   }
 
   /** Pairs of subscribers differ only in a leading zero. */
-  private static long getSubscriberId(int rank) {
+  public static long getSubscriberId(int rank) {
     return Digits.encodeDigits("0".repeat(rank % 2) + (26_201_000_000L + rank / 2 * 7_919L));
   }
 }

@@ -1,0 +1,136 @@
+package io.tallystream.simulation.model;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.job.Job;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.coordinator.metadata.JobRegistry;
+import io.tallystream.engine.JobVersions;
+import io.tallystream.engine.LookupChunks;
+import io.tallystream.metering.PeriodTotalsJob;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.proto.LookupTableState;
+import io.tallystream.simulation.workload.SentRecord;
+import io.tallystream.simulation.workload.Workload;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * The model of {@code period-totals}. Simulated time starts shortly before February 2026. Its
+ * operator loads cycle days, in one or more chunks, and closes periods of January.
+ */
+public final class PeriodTotalsModel implements JobModel {
+  private static final LocalDate FIRST_CLOSED_DAY = LocalDate.of(2025, 12, 31);
+  private static final int[] CYCLE_DAYS = {1, 2, 15, 31};
+
+  private final UsageSums sums = new UsageSums();
+  private final Map<Object, Object> cycleDays = new HashMap<>();
+  private final Map<Object, Object> stagedCycleDays = new HashMap<>();
+
+  @Override
+  public Job getJob() {
+    return new PeriodTotalsJob();
+  }
+
+  @Override
+  public void applyBatch(BatchHeader header, List<SentRecord> records, ExpectedOutput output) {
+    header.getCommandsList().forEach(command -> applyChunk(JobCommands.parseLookupChunk(command)));
+    long lastClosedDay =
+        PeriodTotalsJob.getLastClosedDay(JobVersions.getParameters(header.getJobVersion()));
+    for (SentRecord record : records) {
+      if (!UsageSums.rejectIfTooLarge(record, output)) {
+        SentRecord.Usage usage = record.getUsage();
+        long period = findPeriodStart(usage);
+        long adjustmentBatch = period <= lastClosedDay ? header.getBatch() : 0;
+        sums.addRecord(
+            List.of(usage.subscriberId(), period, usage.ratingGroup(), adjustmentBatch),
+            record,
+            output);
+      }
+    }
+    sums.finalizeKeys(key -> (long) key.get(1) <= lastClosedDay, output);
+  }
+
+  @Override
+  public boolean hasCommands() {
+    return true;
+  }
+
+  @Override
+  public ControlCommand drawCommand(
+      RandomGenerator random, JobRegistry registry, int partitionCount) {
+    return random.nextInt(6) == 0
+        ? drawClose(random, registry)
+        : drawChunk(random, registry, partitionCount);
+  }
+
+  private long findPeriodStart(SentRecord.Usage usage) {
+    long cycleDay = (long) cycleDays.getOrDefault(usage.subscriberId(), 1L);
+    LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(usage.eventTime()), ZoneOffset.UTC);
+    while (date.getDayOfMonth() != Math.min(cycleDay, date.lengthOfMonth())) {
+      date = date.minusDays(1);
+    }
+    return date.toEpochDay();
+  }
+
+  private void applyChunk(LookupChunk chunk) {
+    if (chunk.getChunkIndex() == 0) {
+      stagedCycleDays.clear();
+    }
+    for (LookupChunk.PartitionRows part : chunk.getPartitionsList()) {
+      Rows.decodeRows(PeriodTotalsJob.CYCLE_DAYS.getSchema(), part.getRows())
+          .forEach(row -> stagedCycleDays.put(row.get(0), row.get(1)));
+    }
+    if (chunk.getLast()) {
+      if (!chunk.getMerge()) {
+        cycleDays.clear();
+      }
+      cycleDays.putAll(stagedCycleDays);
+    }
+  }
+
+  private static ControlCommand drawClose(RandomGenerator random, JobRegistry registry) {
+    long closedDay =
+        Math.max(
+            PeriodTotalsJob.getLastClosedDay(JobVersions.getParameters(registry.getVersion())),
+            FIRST_CLOSED_DAY.toEpochDay());
+    String nextDate = LocalDate.ofEpochDay(closedDay + random.nextInt(10)).toString();
+    JobParameters parameters = new JobParameters(Map.of(PeriodTotalsJob.CLOSED_THROUGH, nextDate));
+    return JobCommands.createUpgrade(
+        "close-" + random.nextLong(),
+        JobUpgrade.newBuilder()
+            .setVersion(
+                JobVersions.createVersion(
+                    registry.getVersion().getNumber() + 1, PeriodTotalsJob.NAME, "", parameters))
+            .addLookupTableNames(PeriodTotalsJob.CYCLE_DAYS.name())
+            .build());
+  }
+
+  private static ControlCommand drawChunk(
+      RandomGenerator random, JobRegistry registry, int partitionCount) {
+    Columns rows = new Columns(PeriodTotalsJob.CYCLE_DAYS.getSchema(), 0);
+    for (int count = random.nextInt(8); count > 0; count--) {
+      int rowIndex = rows.addRows(1);
+      rows.setLong(0, rowIndex, Workload.getSubscriberId(random.nextInt(12)));
+      rows.setLong(1, rowIndex, CYCLE_DAYS[random.nextInt(CYCLE_DAYS.length)]);
+    }
+    LookupTableState table = registry.getTableState(PeriodTotalsJob.CYCLE_DAYS.name());
+    boolean restart = table.getLoadId().isEmpty() || random.nextInt(8) == 0;
+    return JobCommands.createLookupChunk(
+        LookupChunks.encodeChunk(PeriodTotalsJob.CYCLE_DAYS, rows, partitionCount)
+            .setJobVersionNumber(registry.getVersion().getNumber())
+            .setLoadId(restart ? "load-" + random.nextLong() : table.getLoadId())
+            .setChunkIndex(restart ? 0 : table.getNextChunkIndex())
+            .setLast(random.nextBoolean())
+            .setMerge(random.nextBoolean())
+            .build());
+  }
+}
