@@ -1,0 +1,91 @@
+package io.tallystream.coordinator.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.Release;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JobRegistryTest {
+  private Metadata metadata = new Metadata();
+
+  @Test
+  void plansTheFirstOfTwoUpgradesFromOneVersion() {
+    assertThat(planCommands(createUpgrade("a", 1), createUpgrade("b", 1))).containsExactly(1L, 0L);
+    assertThat(planCommands(createUpgrade("c", 1))).containsExactly(0L);
+
+    assertThat(metadata.getLastHeader().getJobVersion().getJarHash()).isEqualTo("a");
+    assertThat(metadata.getLastHeader().getCommandsList()).isEmpty();
+  }
+
+  @Test
+  void keepsAJarUntilNoRetainedPlanNeedsIt() {
+    planCommands(createUpgrade("a", 1));
+    planCommands(createUpgrade("b", 2));
+    releaseBatch(1);
+    assertThat(metadata.getJobRegistry().findJar("a")).isPresent();
+
+    releaseBatch(2);
+    assertThat(metadata.getJobRegistry().findJar("a")).isEmpty();
+    assertThat(metadata.getJobRegistry().findJar("b")).contains(ByteString.copyFromUtf8("b"));
+  }
+
+  @Test
+  void refusesTheRestOfALoadThatAnotherLoadOrAnUpgradeInterrupted() {
+    planCommands(createChunk("first", 0, false), createChunk("second", 0, false));
+    assertThat(planCommands(createChunk("first", 1, true), createChunk("second", 1, true)))
+        .containsExactly(0L, 2L);
+    planCommands(createChunk("third", 0, false), createUpgrade("a", 1));
+
+    assertThat(planCommands(createChunk("third", 1, true))).containsExactly(0L);
+    assertThat(metadata.getJobRegistry().getTableState("table").getVersionBatch()).isEqualTo(2);
+  }
+
+  /** Cuts a batch, continues from a snapshot, and returns each command's batch. */
+  private List<Long> planCommands(ControlCommand... commands) {
+    BatchCut.Builder cut =
+        BatchCut.newBuilder()
+            .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
+            .addAllCommands(List.of(commands));
+    metadata.applyEntry(Metadata.encodeEntry(MetadataEntry.newBuilder().setCut(cut)));
+    metadata = Metadata.readSnapshot(metadata.writeSnapshot());
+    return cut.getCommandsList().stream()
+        .map(command -> metadata.findCommandBatch(command.getId()).orElseThrow())
+        .toList();
+  }
+
+  private void releaseBatch(long batch) {
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setRelease(Release.newBuilder().addCheckpointBatches(batch))));
+  }
+
+  private static ControlCommand createUpgrade(String name, long number) {
+    return JobCommands.createUpgrade(
+        name,
+        JobUpgrade.newBuilder()
+            .setVersion(JobVersion.newBuilder().setNumber(number).setJarHash(name))
+            .setJar(ByteString.copyFromUtf8(name))
+            .addLookupTableNames("table")
+            .build());
+  }
+
+  private static ControlCommand createChunk(String loadId, int chunkIndex, boolean last) {
+    return JobCommands.createLookupChunk(
+        LookupChunk.newBuilder()
+            .setTableName("table")
+            .setLoadId(loadId)
+            .setChunkIndex(chunkIndex)
+            .setLast(last)
+            .build());
+  }
+}
