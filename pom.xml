@@ -24,7 +24,9 @@
     <module>client</module>
     <module>worker</module>
     <module>coordinator</module>
+    <module>sink-conformance</module>
     <module>ledger</module>
+    <module>connectors/postgresql</module>
     <module>metering</module>
     <module>cluster</module>
     <module>benchmarks</module>

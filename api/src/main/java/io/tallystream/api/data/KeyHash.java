@@ -7,7 +7,8 @@ import java.util.Arrays;
  * values, so the functions are part of the storage format.
  */
 public final class KeyHash {
-  private static final long PARTITION_SEED = 0x9E3779B97F4A7C15L;
+  /** The initial value of the hash that selects a partition. */
+  public static final long PARTITION_SEED = 0x9E3779B97F4A7C15L;
 
   private KeyHash() {}
 

@@ -1,0 +1,55 @@
+package io.tallystream.postgresql;
+
+import java.util.Objects;
+import java.util.Properties;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+
+/** A PostgreSQL JDBC URL that holds no secret, so that it can be stored and logged. */
+public record DatabaseUrl(String text) {
+  private static final String DEFAULT_SCHEMA = "tally";
+
+  /** Throws {@link IllegalArgumentException}, whose message does not repeat {@code text}. */
+  public DatabaseUrl {
+    // Checked before parsing, because the driver logs a URL that it cannot parse.
+    if (text.matches("(?is).*[?&;][a-z]*password=.*|[^?]*@.*")) {
+      throw new IllegalArgumentException(
+          "the ledger URL must not contain a password or user@; append ?user=NAME, and give the password in a file or in TALLY_LEDGER_PASSWORD");
+    }
+    Properties properties = Driver.parseURL(text, null);
+    if (properties == null) {
+      throw new IllegalArgumentException(
+          "the ledger URL must have the form jdbc:postgresql://HOST:PORT/DATABASE?user=NAME");
+    }
+    String schema = getSchemaName(properties);
+    if (!schema.matches("[a-z_][a-z0-9_]{0,62}")) {
+      throw new IllegalArgumentException(
+          "currentSchema=\"%s\" must be one name of lower-case letters, digits and underscores"
+              .formatted(schema));
+    }
+  }
+
+  /**
+   * Returns the schema that holds the ledger: the {@code currentSchema} parameter, or {@code
+   * tally}.
+   */
+  public String getSchemaName() {
+    return getSchemaName(Objects.requireNonNull(Driver.parseURL(text, null)));
+  }
+
+  /**
+   * Returns this URL with another schema. Of a repeated parameter, the driver uses the last value.
+   */
+  public DatabaseUrl withSchema(String schemaName) {
+    return new DatabaseUrl(text + (text.contains("?") ? "&" : "?") + "currentSchema=" + schemaName);
+  }
+
+  @Override
+  public String toString() {
+    return text;
+  }
+
+  private static String getSchemaName(Properties properties) {
+    return properties.getProperty(PGProperty.CURRENT_SCHEMA.getName(), DEFAULT_SCHEMA);
+  }
+}

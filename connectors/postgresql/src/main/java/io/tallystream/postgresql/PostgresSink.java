@@ -1,0 +1,159 @@
+package io.tallystream.postgresql;
+
+import io.tallystream.api.sink.Commit;
+import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.api.sink.PublishedBatch;
+import io.tallystream.api.sink.Retention;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkManifest;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.api.sink.SinkState;
+import io.tallystream.api.sink.WriteToken;
+import io.tallystream.runtime.Metrics;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+
+/**
+ * A ledger shard's storage in PostgreSQL. A commit is one table row of arrays, publishing changes
+ * one number, and deltas are merged into snapshots in the background. It keeps no state in memory.
+ * See journal/postgresql-layout.md.
+ */
+public final class PostgresSink implements Sink {
+  /** A smaller share of a group of commits is not worth a transaction of its own. */
+  private static final int MIN_ROWS_PER_CONNECTION = 8192;
+
+  private interface Write {
+    void runStatements(Session session) throws SQLException, IOException;
+  }
+
+  private final int writeConnections;
+  private final ConnectionPool pool;
+  private final ParallelTasks tasks = new ParallelTasks();
+  private final ShardWriter writer;
+  private final ShardReader reader;
+  private final Compactor compactor;
+
+  private PostgresSink(SinkSpec spec, Database database, PostgresOptions options, Metrics metrics) {
+    writeConnections = options.writeConnections();
+    pool = new ConnectionPool(database);
+    TotalChunks chunks = new TotalChunks(spec.schemas());
+    writer = new ShardWriter(spec, chunks);
+    reader = new ShardReader(spec, chunks);
+    compactor = new Compactor(spec, options, pool, tasks, metrics);
+  }
+
+  public static Sink.Factory createFactory(
+      Database database, PostgresOptions options, Metrics metrics) {
+    return spec -> {
+      // A failed transaction closes its connection, so a failure here leaks nothing.
+      PostgresSink sink = new PostgresSink(spec, database, options, metrics);
+      sink.runWrite(
+          session -> LedgerSchema.prepareSchema(session, database.url().getSchemaName(), spec));
+      return sink;
+    };
+  }
+
+  @Override
+  public SinkState loadState() throws IOException {
+    return pool.runWrite(reader::loadState);
+  }
+
+  @Override
+  public void raiseEpoch(long epoch) throws IOException {
+    runWrite(session -> writer.raiseEpoch(session, epoch));
+  }
+
+  @Override
+  public void commitPartitions(WriteToken token, List<Commit> commits) throws IOException {
+    long rowCount = commits.stream().mapToLong(commit -> commit.rows().rowCount()).sum();
+    int connectionCount = (int) Math.min(writeConnections, 1 + rowCount / MIN_ROWS_PER_CONNECTION);
+    // All commits of a partition share a transaction. Consecutive partitions take turns.
+    Map<Integer, Integer> connectionByPartition = new HashMap<>();
+    Map<Integer, List<Commit>> commitsByConnection = new TreeMap<>();
+    for (Commit commit : commits) {
+      int partition = commit.summary().head().partition();
+      connectionByPartition.putIfAbsent(partition, connectionByPartition.size() % connectionCount);
+      commitsByConnection
+          .computeIfAbsent(connectionByPartition.get(partition), key -> new ArrayList<>())
+          .add(commit);
+    }
+    List<Callable<Void>> writes = new ArrayList<>();
+    for (List<Commit> group : commitsByConnection.values()) {
+      writes.add(
+          () -> {
+            runWrite(session -> writer.commitPartitions(session, token, group));
+            return null;
+          });
+    }
+    tasks.runTasks(writes);
+  }
+
+  @Override
+  public void publishBatch(WriteToken token, long batch, long planHash, SinkManifest manifest)
+      throws IOException {
+    runWrite(session -> writer.publishBatch(session, token, batch, planHash, manifest));
+  }
+
+  @Override
+  public void discardCommits(WriteToken token, boolean reseed) throws IOException {
+    runWrite(session -> writer.discardCommits(session, token, reseed));
+  }
+
+  @Override
+  public void seedPartition(WriteToken token, PartitionHead head, List<PackedRows> chunks)
+      throws IOException {
+    runWrite(session -> writer.seedPartition(session, token, head, chunks));
+  }
+
+  @Override
+  public void restoreFinalRows(
+      WriteToken token, SortedMap<Integer, List<PackedRows>> rowsByPartition) throws IOException {
+    runWrite(session -> writer.restoreFinalRows(session, token, rowsByPartition));
+  }
+
+  @Override
+  public Optional<PublishedBatch> readBatch(long batch) throws IOException {
+    return pool.runRead(session -> reader.readBatch(session, batch));
+  }
+
+  @Override
+  public Optional<List<PackedRows>> readOutput(long batch, List<Integer> partitions, Output output)
+      throws IOException {
+    return pool.runRead(session -> reader.readOutput(session, batch, partitions, output));
+  }
+
+  @Override
+  public Optional<List<PackedRows>> readTotals(long batch, int partition, KeyFilter filter)
+      throws IOException {
+    return pool.runRead(session -> reader.readTotals(session, batch, partition, filter));
+  }
+
+  @Override
+  public boolean compactStorage(Retention retention) throws IOException {
+    return compactor.runStep(retention);
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+    tasks.close();
+  }
+
+  private void runWrite(Write write) throws IOException {
+    pool.runWrite(
+        session -> {
+          write.runStatements(session);
+          return true;
+        });
+  }
+}

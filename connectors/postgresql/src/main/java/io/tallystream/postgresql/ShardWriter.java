@@ -1,0 +1,238 @@
+package io.tallystream.postgresql;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.sink.Commit;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkManifest;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.api.sink.StaleTokenException;
+import io.tallystream.api.sink.WriteToken;
+import io.tallystream.postgresql.ShardRow.Lock;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+
+/**
+ * The statements of a shard's writes. Each method is one transaction that checks the token first.
+ */
+final class ShardWriter {
+  /** About the size of a row of {@code commits} or of a log, with its index entry. */
+  private static final int ROW_OVERHEAD_BYTES = 160;
+
+  /** A run's latest event time is not stored. */
+  private static final int RUN_FIELD_COUNT = 4;
+
+  private final SinkSpec spec;
+  private final int shard;
+  private final TotalChunks chunks;
+
+  ShardWriter(SinkSpec spec, TotalChunks chunks) {
+    this.spec = spec;
+    shard = spec.shardIndex();
+    this.chunks = chunks;
+  }
+
+  void raiseEpoch(Session session, long epoch) throws SQLException, IOException {
+    WriteToken stored = ShardRow.readRow(session, spec, Lock.EXCLUSIVE).token();
+    if (epoch < stored.epoch()) {
+      throw new StaleTokenException(new WriteToken(epoch, stored.generation()), stored);
+    }
+    session.executeUpdate("UPDATE shards SET epoch = ? WHERE shard = ?", epoch, shard);
+  }
+
+  void commitPartitions(Session session, WriteToken token, List<Commit> commits)
+      throws SQLException, IOException {
+    Columns rows = new Columns(spec.schemas().outputSchema(), 0);
+    Columns rejects = new Columns(spec.schemas().getRejectSchema(), 0);
+    int rejectFieldCount = rejects.getSchema().getFieldCount();
+    int rowCount =
+        commits.stream()
+            .mapToInt(commit -> commit.rows().rowCount() + commit.finalRows().rowCount())
+            .sum();
+    CopyBuffer chunkBuffer = chunks.createBuffer(rowCount, 2 * commits.size());
+    CopyBuffer rejectBuffer = new CopyBuffer(0);
+    CopyBuffer commitBuffer = new CopyBuffer(commits.size() * ROW_OVERHEAD_BYTES);
+    for (Commit commit : commits) {
+      PartitionHead head = commit.summary().head();
+      long historyBytes = (long) ROW_OVERHEAD_BYTES + commit.summary().details().length();
+      for (Sink.Output output : List.of(Sink.Output.ROWS, Sink.Output.FINAL_ROWS)) {
+        (output == Sink.Output.ROWS ? commit.rows() : commit.finalRows()).decodeInto(rows);
+        TotalChunks.addChunk(
+            chunkBuffer, head.partition(), TotalChunks.getPrecedence(head.batch(), output), rows);
+        historyBytes += ArrayCodec.estimateStoredBytes(rows);
+      }
+      commit.rejects().decodeInto(rejects);
+      if (rejects.getRowCount() > 0) {
+        rejectBuffer
+            .startRow(3 + rejectFieldCount)
+            .addInt(shard)
+            .addLong(head.batch())
+            .addInt(head.partition())
+            .addArrays(rejects, rejectFieldCount);
+      }
+      long rejectBytes = ArrayCodec.estimateStoredBytes(rejects);
+      commitBuffer
+          .startRow(7)
+          .addInt(shard)
+          .addLong(head.batch())
+          .addInt(head.partition())
+          .addLong(head.outputHash())
+          .addBytes(commit.summary().details())
+          .addLong(historyBytes + rejectBytes)
+          .addLong(rejectBytes);
+    }
+    ShardRow.readRow(session, spec, Lock.SHARED).checkToken(token);
+    session.copyRows("commits", commitBuffer);
+    session.copyRows("total_chunks", chunkBuffer);
+    session.copyRows("reject_chunks", rejectBuffer);
+  }
+
+  void publishBatch(
+      Session session, WriteToken token, long batch, long planHash, SinkManifest manifest)
+      throws SQLException, IOException {
+    ShardRow stored = ShardRow.readRow(session, spec, Lock.EXCLUSIVE).checkToken(token);
+    checkComplete(session, stored, batch);
+    if (stored.reseeding()) {
+      session.executeUpdate(
+          "UPDATE shards SET reseeding = false, reseeded_batch = ? WHERE shard = ?", batch, shard);
+    } else {
+      appendLogs(session, batch, manifest);
+    }
+    session.executeUpdate(
+        "UPDATE shards SET published_batch = ?, plan_hash = ? WHERE shard = ?",
+        batch,
+        planHash,
+        shard);
+  }
+
+  void discardCommits(Session session, WriteToken token, boolean reseed)
+      throws SQLException, IOException {
+    ShardRow stored = ShardRow.readRow(session, spec, Lock.EXCLUSIVE).checkToken(token);
+    boolean dropsAll = reseed || stored.reseeding();
+    long keptBatch = dropsAll ? 0 : stored.publishedBatch();
+    if (dropsAll) {
+      // This waits for running merges, so that the statements below see the snapshots they wrote.
+      session.executeUpdate("DELETE FROM partitions WHERE shard = ?", shard);
+      session.executeUpdate(
+          "UPDATE shards SET reseeding = true, published_batch = 0, plan_hash = 0 WHERE shard = ?",
+          shard);
+    }
+    session.executeUpdate(
+        "DELETE FROM total_chunks WHERE partition = ANY (?) AND precedence >= ?",
+        spec.listPartitions().stream().mapToInt(Integer::intValue).toArray(),
+        dropsAll ? Long.MIN_VALUE : TotalChunks.getPrecedence(keptBatch + 1, Sink.Output.ROWS));
+    for (String table : List.of("commits", "reject_chunks", "history_log", "audit_log")) {
+      session.executeUpdate(
+          "DELETE FROM " + table + " WHERE shard = ? AND batch > ?", shard, keptBatch);
+    }
+    session.executeUpdate("UPDATE shards SET generation = generation + 1 WHERE shard = ?", shard);
+  }
+
+  void seedPartition(Session session, WriteToken token, PartitionHead head, List<PackedRows> rows)
+      throws SQLException, IOException {
+    ShardRow.readRow(session, spec, Lock.SHARED).checkToken(token);
+    session.executeUpdate(
+        "INSERT INTO partitions VALUES (?, ?, ?, ?)",
+        head.partition(),
+        shard,
+        head.batch(),
+        head.outputHash());
+    chunks.extendSnapshot(session, head.partition(), rows);
+  }
+
+  void restoreFinalRows(
+      Session session, WriteToken token, SortedMap<Integer, List<PackedRows>> rowsByPartition)
+      throws SQLException, IOException {
+    ShardRow.readRow(session, spec, Lock.SHARED).checkToken(token);
+    for (Map.Entry<Integer, List<PackedRows>> entry : rowsByPartition.entrySet()) {
+      chunks.extendSnapshot(session, entry.getKey(), entry.getValue());
+    }
+  }
+
+  /**
+   * The shard has checked this against its own memory. The database may know less: after a failover
+   * to an asynchronous replica, new connections reach a server that lacks the latest commits.
+   */
+  private void checkComplete(Session session, ShardRow stored, long batch)
+      throws SQLException, IOException {
+    long completeCount =
+        stored.reseeding()
+            ? session
+                .findLong(
+                    """
+                    SELECT count(*) FROM partitions p WHERE shard = ? AND snapshot_batch + (
+                      SELECT count(*) FROM commits c
+                      WHERE c.shard = p.shard AND c.partition = p.partition AND batch <= ?) = ?
+                    """,
+                    shard,
+                    batch,
+                    batch)
+                .orElseThrow()
+            : session
+                .findLong(
+                    "SELECT count(*) FROM commits WHERE shard = ? AND batch = ?", shard, batch)
+                .orElseThrow();
+    if (completeCount != spec.listPartitions().size()
+        || (!stored.reseeding() && batch != stored.publishedBatch() + 1)) {
+      throw new IOException(
+          "cannot publish batch=%d: the database has published_batch=%d and %d complete partitions"
+              .formatted(batch, stored.publishedBatch(), completeCount));
+    }
+  }
+
+  private void appendLogs(Session session, long batch, SinkManifest manifest) throws SQLException {
+    Columns runs = new Columns(SinkManifest.RUN_SCHEMA, 0);
+    if (shard == 0) {
+      manifest.runs().decodeInto(runs);
+    }
+    CopyBuffer history = startLogRow(session, "history", batch, 1, manifest.encoded().length());
+    session.copyRows("history_log", history.addBytes(manifest.encoded()));
+    CopyBuffer audit =
+        startLogRow(
+            session,
+            "audit",
+            batch,
+            5 + RUN_FIELD_COUNT,
+            RUN_FIELD_COUNT * Long.BYTES * runs.getRowCount());
+    audit
+        .addLong(manifest.cutTimeMillis())
+        .addLong(manifest.recordCount())
+        .addLong(manifest.excludedCount())
+        .addLong(manifest.conflictCount())
+        .addLong(manifest.rejectedCount());
+    session.copyRows("audit_log", audit.addArrays(runs, RUN_FIELD_COUNT));
+  }
+
+  /**
+   * Starts a row of {@code history_log} or {@code audit_log} with the four columns that both have.
+   */
+  private CopyBuffer startLogRow(
+      Session session, String logName, long batch, int payloadColumnCount, int payloadBytes)
+      throws SQLException {
+    long commitBytes =
+        session
+            .findLong(
+                "SELECT sum(" + logName + "_bytes) FROM commits WHERE shard = ? AND batch = ?",
+                shard,
+                batch)
+            .orElseThrow();
+    long startOffset =
+        session
+            .findLong(
+                "SELECT end_offset FROM " + logName + "_log WHERE shard = ? AND batch = ?",
+                shard,
+                batch - 1)
+            .orElse(0L);
+    long byteCount = commitBytes + payloadBytes + ROW_OVERHEAD_BYTES;
+    return new CopyBuffer(2 * payloadBytes)
+        .startRow(4 + payloadColumnCount)
+        .addInt(shard)
+        .addLong(batch)
+        .addLong(startOffset + byteCount)
+        .addLong(byteCount);
+  }
+}

@@ -1,0 +1,309 @@
+package io.tallystream.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.Commit;
+import io.tallystream.api.sink.Retention;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.conformance.SinkDriver;
+import io.tallystream.conformance.TestRows;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads the documented views and functions as a SQL user would. */
+class SqlViewsTest {
+  @RegisterExtension static final ServerExtension SERVER = new ServerExtension();
+
+  private static final JobSchemas SCHEMAS = TestRows.WIDE_SCHEMAS;
+  private static final String FIELDS = "\"user\", partition, \"order\", batch, f0, \"select\"";
+  private static final long NO_LIMIT = 1L << 40;
+
+  private final Database database = SERVER.getServer().withNewSchema();
+  private final List<SinkDriver> shards = new ArrayList<>();
+  private Connection connection;
+
+  @BeforeEach
+  void openShards() throws Exception {
+    for (int shard = 0; shard < 2; shard++) {
+      shards.add(
+          new SinkDriver(
+              ServerExtension.createEagerFactory(database, NO_LIMIT),
+              new SinkSpec("views", shard, 2, 5, SCHEMAS),
+              shard));
+    }
+    connection = database.openConnection();
+  }
+
+  @AfterEach
+  void closeShards() throws Exception {
+    connection.close();
+    for (SinkDriver shard : shards) {
+      shard.close();
+    }
+  }
+
+  @Test
+  void showsTheLastBatchThatEveryShardPublished() throws Exception {
+    assertThat(queryRows("SELECT visible_batch FROM status")).containsExactly(List.of(0L));
+    shards.get(0).publishBatches(5);
+    shards.get(1).publishBatches(4);
+    shards.get(1).commitThrough(6, List.of(1, 3));
+    assertTotals(4);
+    for (SinkDriver shard : shards) {
+      long batch = shard.getPublishedBatch();
+      shard.compactStorage(new Retention(batch, batch, batch, 0));
+    }
+    assertThat(queryRows("SELECT DISTINCT snapshot_batch FROM partitions"))
+        .containsExactly(List.of(4L));
+    assertTotals(4);
+    shards.get(1).publishBatches(1);
+    assertTotals(5);
+  }
+
+  @Test
+  void findsEveryKeyByItsPartitionFields() throws Exception {
+    publishEverywhere(3);
+    shards.get(0).compactStorage(new Retention(2, 2, 0, 0));
+    shards.get(0).publishBatches(1);
+    Map<List<Object>, List<List<Object>>> rowsByPrefix =
+        listExpectedTotals(3).stream().collect(Collectors.groupingBy(row -> row.subList(0, 2)));
+    assertThat(rowsByPrefix.size()).isGreaterThan(40);
+    for (Map.Entry<List<Object>, List<List<Object>>> entry : rowsByPrefix.entrySet()) {
+      // The octal escape stands for U+0000 too, which no SQL text can name.
+      if (!entry.getKey().get(0).equals("\\000")) {
+        assertThat(
+                queryRows("SELECT " + FIELDS + " FROM find_totals(?, ?)", entry.getKey().toArray()))
+            .containsExactlyInAnyOrderElementsOf(entry.getValue());
+      }
+    }
+    for (String absentDigits : List.of("1", "", "7x", " 7", "9".repeat(30))) {
+      assertThat(queryRows("SELECT * FROM find_totals('a', ?)", absentDigits)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INTEGER", "TIMESTAMP", "DATE"})
+  void findsKeysOfOtherTypes(String typeName) throws Exception {
+    Field key =
+        Map.of(
+                "INTEGER",
+                Field.ofInteger("key"),
+                "TIMESTAMP",
+                Field.ofTimestamp("key"),
+                "DATE",
+                Field.ofDate("key"))
+            .get(typeName);
+    JobSchemas schemas =
+        new JobSchemas(Schema.of(key), Schema.of(key, Field.ofInteger("total")), 1, 1);
+    Database other = SERVER.getServer().withNewSchema();
+    try (SinkDriver driver =
+        new SinkDriver(
+            ServerExtension.createEagerFactory(other, 0),
+            new SinkSpec("keys", 0, 1, 7, schemas),
+            1)) {
+      driver.publishBatches(2);
+      String schemaName = other.url().getSchemaName();
+      assertThat(
+              queryRows(
+                  "SELECT found.* FROM %1$s.totals, %1$s.find_totals(key) found"
+                      .formatted(schemaName)))
+          .isNotEmpty()
+          .containsExactlyInAnyOrderElementsOf(
+              queryRows("SELECT * FROM %s.totals".formatted(schemaName)));
+    }
+  }
+
+  @Test
+  void showsChangesRejectsAndManifestsOfVisibleBatches() throws Exception {
+    publishEverywhere(2);
+    shards.get(0).publishBatches(1);
+    List<List<Object>> expectedRejects = new ArrayList<>();
+    List<List<Object>> expectedChanges = new ArrayList<>();
+    for (int partition = 0; partition < 5; partition++) {
+      SinkDriver shard = shards.get(partition % 2);
+      Commit commit = shard.getCommit(partition, 2);
+      expectedRejects.addAll(
+          toSqlRows(
+              SCHEMAS.getRejectSchema(),
+              TestRows.unpackRows(SCHEMAS.getRejectSchema(), List.of(commit.rejects()))));
+      expectedChanges.addAll(
+          toSqlRows(
+              SCHEMAS.outputSchema(),
+              shard.keepLastRows(
+                  TestRows.unpackRows(
+                      SCHEMAS.outputSchema(), List.of(commit.rows(), commit.finalRows())))));
+    }
+    assertThat(
+            queryRows(
+                "SELECT site_id, stream_id, sequence, text, batch, reason FROM rejects WHERE _batch >= 2"))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(expectedRejects);
+    assertThat(queryRows("SELECT " + FIELDS + " FROM changes WHERE _batch >= 2"))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(expectedChanges);
+    assertThat(queryRows("SELECT * FROM manifests ORDER BY batch"))
+        .containsExactly(
+            List.of(1L, toTimestamp(1000), 10L, 1L, 4L, 2L),
+            List.of(2L, toTimestamp(2000), 10L, 1L, 4L, 2L));
+    assertThat(queryRows("SELECT * FROM manifest_runs ORDER BY batch"))
+        .containsExactly(
+            List.of(1L, 7L, Long.MAX_VALUE, 10L, 10L), List.of(2L, 7L, Long.MAX_VALUE, 20L, 10L));
+  }
+
+  @Test
+  void keepsRejectsAndManifestsAfterTheHistoryIsDeleted() throws Exception {
+    publishEverywhere(4);
+    List<List<Object>> rejects = queryRows("SELECT * FROM rejects");
+    shards.get(1).compactStorage(new Retention(4, 4, 4, 0));
+    assertThat(queryRows("SELECT DISTINCT _batch FROM changes")).containsExactly(List.of(4L));
+    assertThat(queryRows("SELECT * FROM rejects")).containsExactlyInAnyOrderElementsOf(rejects);
+    assertThat(queryRows("SELECT * FROM manifests")).hasSize(4);
+  }
+
+  @Test
+  void failsQueriesUntilAReseededShardHasCaughtUp() throws Exception {
+    publishEverywhere(2);
+    SinkDriver reseeded = shards.get(1);
+    reseeded.discardCommits(true);
+    assertRebuilding();
+    reseeded.seedPartition(1, 3);
+    reseeded.seedPartition(3, 2);
+    reseeded.publishBatch(3);
+    assertRebuilding();
+    shards.get(0).publishBatches(1);
+    assertTotals(3);
+  }
+
+  @Test
+  void failsQueriesWhileNoPartitionIsSeeded() throws Exception {
+    for (SinkDriver shard : shards) {
+      shard.discardCommits(true);
+    }
+    assertRebuilding();
+  }
+
+  @Test
+  void keepsALongTransactionAtOneBatchWithoutBlockingTheLedger() throws Exception {
+    publishEverywhere(2);
+    connection.setAutoCommit(false);
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    assertTotals(2);
+    publishEverywhere(3);
+    for (SinkDriver shard : shards) {
+      shard.compactStorage(new Retention(5, 5, 5, 0));
+    }
+    assertTotals(2);
+    connection.commit();
+    assertTotals(5);
+  }
+
+  @Test
+  void escapesMalformedUtf8() throws Exception {
+    assertThat(
+            queryRows(
+                "SELECT decode_string(b) FROM unnest(ARRAY['\\x61ff', '\\xeda080', '\\xc080', '\\xf4908080', '\\xe282', '\\xf48fbfbf']::bytea[]) b"))
+        .flatExtracting(row -> row)
+        .containsExactly(
+            "a\\377",
+            "\\355\\240\\200",
+            "\\300\\200",
+            "\\364\\220\\200\\200",
+            "\\342\\202",
+            Character.toString(0x10FFFF));
+  }
+
+  private void publishEverywhere(int batchCount) throws IOException {
+    for (SinkDriver shard : shards) {
+      shard.publishBatches(batchCount);
+    }
+  }
+
+  private void assertRebuilding() {
+    for (String source : List.of("totals", "status", "find_totals('a', '7')")) {
+      assertThatThrownBy(() -> queryRows("SELECT count(*), min(t::text) FROM " + source + " t"))
+          .hasMessageContaining("being rebuilt");
+    }
+    assertThatThrownBy(() -> queryRows("SELECT count(*) FROM totals"))
+        .hasMessageContaining("being rebuilt");
+  }
+
+  private void assertTotals(long batch) throws SQLException {
+    assertThat(queryRows("SELECT " + FIELDS + " FROM totals"))
+        .containsExactlyInAnyOrderElementsOf(listExpectedTotals(batch));
+    assertThat(queryRows("SELECT DISTINCT _batch FROM totals")).containsExactly(List.of(batch));
+  }
+
+  private List<List<Object>> listExpectedTotals(long batch) {
+    return toSqlRows(
+        SCHEMAS.outputSchema(),
+        IntStream.range(0, 5)
+            .boxed()
+            .flatMap(
+                partition -> shards.get(partition % 2).getExpectedTotals(batch, partition).stream())
+            .toList());
+  }
+
+  private static List<List<Object>> toSqlRows(Schema schema, List<List<Object>> rows) {
+    return rows.stream()
+        .map(
+            row ->
+                IntStream.range(0, row.size())
+                    .mapToObj(index -> toSqlValue(schema.getField(index), row.get(index)))
+                    .toList())
+        .toList();
+  }
+
+  private static Object toSqlValue(Field field, Object value) {
+    return switch (field.type()) {
+      case INTEGER -> value;
+      case STRING -> value.equals("\0") ? "\\000" : value;
+      case DIGITS -> Digits.decodeDigits((Long) value);
+      case DATE -> LocalDate.ofEpochDay((Long) value);
+      case TIMESTAMP -> toTimestamp((Long) value);
+    };
+  }
+
+  private static OffsetDateTime toTimestamp(long epochMillis) {
+    return Instant.ofEpochMilli(epochMillis).atOffset(ZoneOffset.UTC);
+  }
+
+  private List<List<Object>> queryRows(String sql, Object... parameters) throws SQLException {
+    return new Session(connection)
+        .queryRows(
+            result -> {
+              List<Object> row = new ArrayList<>();
+              for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                row.add(
+                    switch (result.getMetaData().getColumnTypeName(column)) {
+                      case "date" -> result.getObject(column, LocalDate.class);
+                      case "timestamptz" -> result.getObject(column, OffsetDateTime.class);
+                      default -> result.getObject(column);
+                    });
+              }
+              return row;
+            },
+            sql,
+            parameters);
+  }
+}
