@@ -22,6 +22,12 @@
       <version>42.7.15</version>
     </dependency>
     <dependency>
+      <!-- The compiler reads the driver's annotations. -->
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+    </dependency>
+    <dependency>
       <groupId>io.tallystream</groupId>
       <artifactId>tallystream-sink-conformance</artifactId>
       <version>${project.version}</version>

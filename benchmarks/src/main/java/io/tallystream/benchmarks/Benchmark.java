@@ -21,6 +21,7 @@ import io.tallystream.cluster.Ports;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.JobConfig;
+import io.tallystream.postgresql.Database;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -118,6 +119,11 @@ public final class Benchmark {
         new LaunchOptions(
             node -> Commands.createPinningPrefix(options.nodeCpus()), node -> jvmOptions);
     Path existingCluster = options.existingCluster();
+    Database database = options.ledgerDatabase();
+    if (database != null && (existingCluster != null || needsNamespace(workload, options))) {
+      throw new ConfigurationException(
+          "--ledger cannot be combined with --cluster, or with isolate faults, whose network namespace cannot reach the database");
+    }
     if (existingCluster != null) {
       return ClusterUnderTest.openCluster(existingCluster, launchOptions);
     }
@@ -131,6 +137,7 @@ public final class Benchmark {
             .setPartitionCount(shape.partitionCount())
             .setBatchInterval(Duration.ofMillis(shape.batchIntervalMillis()))
             .setJob(new JobConfig(shape.job(), options.jobOptions(), options.jobClasspath()))
+            .setLedgerDatabase(database == null ? null : database.withNewSchema())
             .setTls(shape.tls())
             .putSettings(shape.settings());
     if (needsNamespace(workload, options)) {

@@ -1,5 +1,6 @@
 package io.tallystream.benchmarks;
 
+import io.tallystream.postgresql.Database;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param existingCluster a cluster directory or configuration file, or null to create a cluster
  * @param parentDirectory where the new cluster's directory is created
  * @param basePort the new cluster's first port, or 0 for any free range
+ * @param ledgerDatabase where the new cluster gets a temporary schema, or null for the built-in
+ *     ledger
  * @param nodeCpus a CPU list for {@code taskset}, or the empty string; likewise {@code feedCpus}
  * @param feedProcessCount the number of feed processes, or 0 to derive it from the traffic
  * @param timelineMetrics selects the node metrics of the report's timeline
@@ -21,6 +24,7 @@ public record BenchmarkOptions(
     Path parentDirectory,
     int basePort,
     boolean keepLogs,
+    @Nullable Database ledgerDatabase,
     List<Path> jobClasspath,
     Map<String, String> jobOptions,
     String nodeCpus,
@@ -38,6 +42,7 @@ public record BenchmarkOptions(
         parentDirectory,
         basePort,
         false,
+        null,
         List.of(),
         Map.of(),
         "",

@@ -43,6 +43,7 @@ final class BenchCommand implements Callable<Integer> {
 
   @Spec private CommandSpec command;
   @Mixin private RunOptions runOptions;
+  @Mixin private LedgerOptions ledgerOptions;
 
   @Parameters(paramLabel = "WORKLOAD.json", description = "See docs/benchmarking.md.")
   private Path workloadFile;
@@ -119,6 +120,7 @@ final class BenchCommand implements Callable<Integer> {
             runOptions.parentDirectory,
             runOptions.basePort,
             keepLogs,
+            ledgerOptions.getDatabase(),
             jobClasspath,
             jobOptions,
             nodeCpus,

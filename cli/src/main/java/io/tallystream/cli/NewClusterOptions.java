@@ -4,6 +4,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.JobConfig;
+import io.tallystream.postgresql.Database;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
 
@@ -66,6 +68,8 @@ final class NewClusterOptions {
       description = "Acknowledge with one synced copy, which a one-worker cluster needs.")
   private boolean singleCopy;
 
+  @Mixin private LedgerOptions ledgerOptions;
+
   ClusterTemplate createTemplate() {
     return new ClusterTemplate()
         .setWorkerCount(workerCount)
@@ -75,6 +79,7 @@ final class NewClusterOptions {
         .setBatchInterval(batchInterval)
         .setBasePort(basePort)
         .setJob(new JobConfig(jobName, jobOptions, jobClasspath))
+        .setLedgerDatabase(ledgerOptions.getDatabase())
         .putSettings(settings)
         .setSingleCopy(singleCopy);
   }
@@ -87,6 +92,15 @@ final class NewClusterOptions {
     addDifference(conflicts, given, "--ledger-shards", spec.getNodes(Role.LEDGER).size());
     addDifference(conflicts, given, "--job", existing.job().name());
     addDifference(conflicts, given, "--job-option", existing.job().options());
+    // A URL with a password is refused here, before a message could repeat it.
+    if (ledgerOptions.getDatabase() != null) {
+      Database database = existing.ledgerDatabase();
+      addDifference(
+          conflicts,
+          given,
+          "--ledger",
+          database == null ? "built-in ledger" : database.url().text());
+    }
     if (!conflicts.isEmpty()) {
       throw new ConfigurationException(
           String.join("; ", conflicts)

@@ -69,6 +69,13 @@ public final class LocalCluster {
     checkLimits(config);
     config.spec().nodes().forEach(node -> checkPorts(node, launchOptions, Duration.ZERO));
     try {
+      if (config.ledgerDatabase() != null) {
+        config.ledgerDatabase().checkUnused();
+      }
+    } catch (IOException unusable) {
+      throw new ClusterException(String.valueOf(unusable.getMessage()), unusable);
+    }
+    try {
       Files.createDirectories(directory);
       template.setJob(JobFiles.copyJars(config.job(), directory));
       Files.writeString(

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
@@ -44,7 +45,7 @@ public final class SinkDriver implements Closeable {
   private final Random random;
 
   /** By partition and batch. A seed is a commit too. */
-  private final Map<Integer, TreeMap<Long, Commit>> commits = new TreeMap<>();
+  private final Map<Integer, NavigableMap<Long, Commit>> commits = new TreeMap<>();
 
   private Sink sink;
   private WriteToken token = new WriteToken(0, 0);
@@ -129,7 +130,7 @@ public final class SinkDriver implements Closeable {
   public void commitThrough(long batch, List<Integer> partitions) throws IOException {
     List<Commit> missing = new ArrayList<>();
     for (int partition : partitions) {
-      TreeMap<Long, Commit> existing = getCommits(partition);
+      NavigableMap<Long, Commit> existing = getCommits(partition);
       for (long next = existing.isEmpty() ? 1 : existing.lastKey() + 1; next <= batch; next++) {
         missing.add(createCommit(partition, next));
       }
@@ -184,7 +185,7 @@ public final class SinkDriver implements Closeable {
       List<PackedRows> newestFirst = List.of(createRows(partition, 40), createRows(partition, 40));
       rowsByPartition.put(partition, newestFirst);
       // In the model, they are a commit before all others, whose final rows are the newer ones.
-      TreeMap<Long, Commit> existing = getCommits(partition);
+      NavigableMap<Long, Commit> existing = getCommits(partition);
       CommitSummary summary = existing.firstEntry().getValue().summary();
       existing.put(
           Math.min(0, existing.firstKey()) - 1,
@@ -278,7 +279,7 @@ public final class SinkDriver implements Closeable {
     assertThat(state.reseeding()).isEqualTo(reseeding);
     List<PartitionHead> expectedHeads = new ArrayList<>();
     for (int partition : spec.listPartitions()) {
-      TreeMap<Long, Commit> byBatch = getCommits(partition);
+      NavigableMap<Long, Commit> byBatch = getCommits(partition);
       Map.Entry<Long, Commit> base =
           reseeding ? byBatch.ceilingEntry(0L) : byBatch.floorEntry(publishedBatch);
       if (base != null || !reseeding) {
@@ -308,7 +309,7 @@ public final class SinkDriver implements Closeable {
     sink.close();
   }
 
-  private TreeMap<Long, Commit> getCommits(int partition) {
+  private NavigableMap<Long, Commit> getCommits(int partition) {
     return Objects.requireNonNull(commits.get(partition));
   }
 

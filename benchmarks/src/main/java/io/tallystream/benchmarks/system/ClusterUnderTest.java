@@ -108,6 +108,9 @@ public final class ClusterUnderTest implements AutoCloseable {
     if (local != null && ownDirectory != null && Files.exists(config.file())) {
       local.stopCluster();
       Directories.deleteTree(logsRetained ? config.dataRoot() : ownDirectory);
+      if (config.ledgerDatabase() != null) {
+        config.ledgerDatabase().dropSchema();
+      }
     }
   }
 }

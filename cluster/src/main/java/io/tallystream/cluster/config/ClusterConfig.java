@@ -1,17 +1,19 @@
 package io.tallystream.cluster.config;
 
-import java.io.IOException;
-import io.tallystream.runtime.Principal;
-import io.tallystream.runtime.security.Credential;
 import io.tallystream.cluster.security.CredentialStore;
-import org.jspecify.annotations.Nullable;
+import io.tallystream.postgresql.Database;
+import io.tallystream.postgresql.DatabaseUrl;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.security.Credential;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated configuration file. All paths are absolute.
@@ -19,12 +21,28 @@ import java.util.Map;
  * @param dataRoot the parent of the nodes' data directories
  * @param jvmOptions by role, options that follow and so override the computed ones
  * @param credentialsDirectory null for a cluster without TLS, which listens on loopback only
+ * @param ledgerDatabase null for the built-in ledger
  */
 public record ClusterConfig(
-    Path file, ClusterSpec spec, JobConfig job, Path dataRoot, Map<Role, List<String>> jvmOptions, @Nullable Path credentialsDirectory) {
+    Path file,
+    ClusterSpec spec,
+    JobConfig job,
+    Path dataRoot,
+    Map<Role, List<String>> jvmOptions,
+    @Nullable Path credentialsDirectory,
+    @Nullable Database ledgerDatabase) {
   /** Reads {@code file}, or throws {@link ConfigurationException}. */
   public static ClusterConfig readFile(Path file) {
     return ConfigParser.parseFile(file.toAbsolutePath().normalize());
+  }
+
+  /** Returns the database at {@code url}, or throws {@link ConfigurationException}. */
+  public static Database parseDatabase(String url, @Nullable Path passwordFile) {
+    try {
+      return new Database(new DatabaseUrl(url), passwordFile);
+    } catch (IllegalArgumentException invalid) {
+      throw new ConfigurationException(String.valueOf(invalid.getMessage()), invalid);
+    }
   }
 
   /** Returns the name of {@code role} in files, node names and output. */

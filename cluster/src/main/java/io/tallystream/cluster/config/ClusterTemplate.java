@@ -1,9 +1,10 @@
 package io.tallystream.cluster.config;
 
-import io.tallystream.cluster.security.CredentialStore;
 import static com.typesafe.config.ConfigUtil.quoteString;
 
 import com.typesafe.config.ConfigFactory;
+import io.tallystream.cluster.security.CredentialStore;
+import io.tallystream.postgresql.Database;
 import io.tallystream.protocol.config.Role;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates the configuration file of a new cluster. Nodes are named {@code coordinator-0}, {@code
@@ -30,6 +32,7 @@ public final class ClusterTemplate {
   private int basePort = 7400;
   private boolean singleCopy;
   private boolean tls;
+  private @Nullable Database ledgerDatabase;
   private JobConfig job = new JobConfig(JobConfig.DEFAULT_NAME, Map.of(), List.of());
   private UnaryOperator<String> hostResolver = nodeName -> "127.0.0.1";
 
@@ -71,6 +74,12 @@ public final class ClusterTemplate {
   /** Makes every port require TLS and a credential. */
   public ClusterTemplate setTls(boolean enabled) {
     tls = enabled;
+    return this;
+  }
+
+  /** Puts the ledger into PostgreSQL; null selects the built-in ledger. */
+  public ClusterTemplate setLedgerDatabase(@Nullable Database database) {
+    ledgerDatabase = database;
     return this;
   }
 
@@ -122,6 +131,13 @@ public final class ClusterTemplate {
     lines.add("single_copy = " + singleCopy);
     if (tls) {
       lines.add("credentials = " + CredentialStore.DIRECTORY_NAME);
+    }
+    if (ledgerDatabase != null) {
+      lines.add("ledger.url = " + quoteString(ledgerDatabase.url().text()));
+      if (ledgerDatabase.passwordFile() != null) {
+        lines.add(
+            "ledger.password_file = " + quoteString(ledgerDatabase.passwordFile().toString()));
+      }
     }
     lines.add(formatObject("settings", settings));
     lines.add("nodes = [");

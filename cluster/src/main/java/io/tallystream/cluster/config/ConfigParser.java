@@ -7,6 +7,7 @@ import com.typesafe.config.ConfigParseOptions;
 import com.typesafe.config.ConfigSyntax;
 import com.typesafe.config.ConfigUtil;
 import com.typesafe.config.ConfigValue;
+import io.tallystream.postgresql.Database;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -33,6 +34,7 @@ final class ConfigParser {
           "single_copy",
           "data_root",
           "credentials",
+          "ledger",
           "jvm_options",
           "settings",
           "nodes");
@@ -91,7 +93,19 @@ final class ConfigParser {
         parseJob(file, root),
         file.resolveSibling(root.getString("data_root")).normalize(),
         parseJvmOptions(root.getConfig("jvm_options")),
- root.hasPath("credentials") ? file.resolveSibling(root.getString("credentials")).normalize() : null);
+        root.hasPath("credentials")
+            ? file.resolveSibling(root.getString("credentials")).normalize()
+            : null,
+        root.hasPath("ledger") ? parseLedger(file, root.getConfig("ledger")) : null);
+  }
+
+  private static Database parseLedger(Path file, Config ledger) {
+    checkKeys(ledger, List.of("url", "password_file"));
+    return ClusterConfig.parseDatabase(
+        ledger.getString("url"),
+        ledger.hasPath("password_file")
+            ? file.resolveSibling(ledger.getString("password_file"))
+            : null);
   }
 
   private static JobConfig parseJob(Path file, Config root) {

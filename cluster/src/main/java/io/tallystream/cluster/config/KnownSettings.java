@@ -3,6 +3,7 @@ package io.tallystream.cluster.config;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.log.MetadataLogSettings;
 import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.postgresql.PostgresSettings;
 import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.worker.WorkerSettings;
@@ -19,6 +20,7 @@ public final class KnownSettings {
               LedgerSettings.ALL,
               MessengerSettings.ALL,
               MetadataLogSettings.ALL,
+              PostgresSettings.ALL,
               WorkerSettings.ALL)
           .flatMap(List::stream)
           .distinct()

@@ -1,5 +1,6 @@
 package io.tallystream.cluster.node;
 
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.job.JobRoutes;
 import io.tallystream.cluster.monitor.CoordinatorMonitor;
@@ -9,7 +10,11 @@ import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.ledger.ArchiveHost;
 import io.tallystream.ledger.LedgerShard;
 import io.tallystream.ledger.http.LedgerHttpApi;
+import io.tallystream.postgresql.Database;
+import io.tallystream.postgresql.PostgresOptions;
+import io.tallystream.postgresql.PostgresSink;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.worker.Worker;
 import java.util.Optional;
 
@@ -63,13 +68,24 @@ final class RoleAssembly {
   }
 
   private static Readiness startLedgerShard(NodeContext context) {
+    NodeEnvironment environment = context.environment();
+    ClusterSpec spec = context.config().spec();
+    String name = context.node().name();
+    JobSchemas schemas = JobLoader.loadJob(context.config().job()).getSchemas();
+    Database database = context.config().ledgerDatabase();
     LedgerShard shard =
-        LedgerShard.start(
-            context.environment(),
-            context.config().spec(),
-            context.node().name(),
-            context.messenger(),
-            JobLoader.loadJob(context.config().job()).getSchemas());
+        database == null
+            ? LedgerShard.start(environment, spec, name, context.messenger(), schemas)
+            : LedgerShard.start(
+                environment,
+                spec,
+                name,
+                context.messenger(),
+                schemas,
+                PostgresSink.createFactory(
+                    database,
+                    PostgresOptions.readSettings(spec::getSetting),
+                    environment.getMetrics()));
     LedgerHttpApi.addRoutes(context.routes(), context.environment(), shard.getReader());
     return () ->
         shard.isReadable()

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
@@ -38,6 +39,12 @@ public record Database(DatabaseUrl url, @Nullable Path passwordFile) {
         WHERE name = 'default_toast_compression' AND 'lz4' = ANY (enumvals);
       SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'
       """;
+
+  /** Returns this database with the name of a schema that does not exist yet. */
+  public Database withNewSchema() {
+    return new Database(
+        url.withSchema("tally_" + UUID.randomUUID().toString().replace("-", "")), passwordFile);
+  }
 
   /** Opens a connection in auto-commit mode whose search path is the ledger's schema. */
   public Connection openConnection() throws IOException {

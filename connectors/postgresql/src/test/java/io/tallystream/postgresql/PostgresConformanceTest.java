@@ -9,6 +9,6 @@ class PostgresConformanceTest extends SinkConformanceSuite {
 
   @Override
   protected Sink.Factory createStorage() {
-    return ServerExtension.createEagerFactory(SERVER.getServer().withNewSchema(), 0);
+    return ServerExtension.createEagerFactory(SERVER.getServer().getDatabase().withNewSchema(), 0);
   }
 }

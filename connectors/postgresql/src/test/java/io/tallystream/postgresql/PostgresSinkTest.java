@@ -31,7 +31,7 @@ class PostgresSinkTest {
 
   private static final SinkSpec SPEC = new SinkSpec("sink", 0, 1, 4, TestRows.SIMPLE_SCHEMAS);
 
-  private final Database database = SERVER.getServer().withNewSchema();
+  private final Database database = SERVER.getServer().getDatabase().withNewSchema();
 
   @Test
   void keepsAcknowledgedWritesWhenTheServerIsKilled() throws Exception {

@@ -39,7 +39,7 @@ class SqlViewsTest {
   private static final String FIELDS = "\"user\", partition, \"order\", batch, f0, \"select\"";
   private static final long NO_LIMIT = 1L << 40;
 
-  private final Database database = SERVER.getServer().withNewSchema();
+  private final Database database = SERVER.getServer().getDatabase().withNewSchema();
   private final List<SinkDriver> shards = new ArrayList<>();
   private Connection connection;
 
@@ -116,7 +116,7 @@ class SqlViewsTest {
             .get(typeName);
     JobSchemas schemas =
         new JobSchemas(Schema.of(key), Schema.of(key, Field.ofInteger("total")), 1, 1);
-    Database other = SERVER.getServer().withNewSchema();
+    Database other = SERVER.getServer().getDatabase().withNewSchema();
     try (SinkDriver driver =
         new SinkDriver(
             ServerExtension.createEagerFactory(other, 0),

@@ -85,13 +85,6 @@ public final class TemporaryServer implements Closeable {
     return database;
   }
 
-  /** Returns the database with a schema that no earlier call returned. */
-  public Database withNewSchema() {
-    return new Database(
-        database.url().withSchema("s" + UUID.randomUUID().toString().replace("-", "")),
-        database.passwordFile());
-  }
-
   /** Starts the stopped server, and returns once it accepts connections. */
   public void startServer() throws IOException {
     List<String> command =
