@@ -1,5 +1,7 @@
 package io.tallystream.postgresql;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.tallystream.api.sink.Sink;
 import io.tallystream.postgresql.testing.TemporaryServer;
 import io.tallystream.runtime.Metrics;
@@ -24,6 +26,7 @@ final class ServerExtension implements BeforeAllCallback, AfterAllCallback {
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
+    assumeTrue(TemporaryServer.isInstalled(), "the package postgresql is not installed");
     server = TemporaryServer.createServer();
   }
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +44,9 @@ public final class TemporaryServer implements Closeable {
 
   private TemporaryServer(List<String> settings) throws IOException {
     this.settings = settings;
-    programDirectory = findProgramDirectory();
+    programDirectory =
+        findProgramDirectory()
+            .orElseThrow(() -> new IOException("found no initdb; install the package postgresql"));
     port = findFreePort();
     directory =
         Files.createTempDirectory(
@@ -67,6 +70,10 @@ public final class TemporaryServer implements Closeable {
             "--encoding=UTF8",
             "--no-locale",
             "--no-sync"));
+  }
+
+  public static boolean isInstalled() throws IOException {
+    return findProgramDirectory().isPresent();
   }
 
   /** Creates and starts a server. Each of {@code settings} has the form {@code name=value}. */
@@ -207,16 +214,15 @@ public final class TemporaryServer implements Closeable {
     }
   }
 
-  private static Path findProgramDirectory() throws IOException {
+  private static Optional<Path> findProgramDirectory() throws IOException {
     if (!Files.isDirectory(INSTALLATIONS)) {
-      throw new IOException(INSTALLATIONS + " does not exist; install the package postgresql");
+      return Optional.empty();
     }
     try (Stream<Path> versions = Files.list(INSTALLATIONS)) {
       return versions
           .map(version -> version.resolve("bin"))
           .filter(programs -> Files.exists(programs.resolve("initdb")))
-          .max(Comparator.naturalOrder())
-          .orElseThrow(() -> new IOException("found no initdb; install the package postgresql"));
+          .max(Comparator.naturalOrder());
     }
   }
 
