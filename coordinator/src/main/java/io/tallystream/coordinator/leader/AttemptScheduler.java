@@ -156,6 +156,7 @@ final class AttemptScheduler {
   private void speculateOnStragglers(long nowMillis) {
     if (publisher.getWaitMillis() < timelines.getStragglerTimeoutMillis()
         || nowMillis - lastSpeculationMillis < SPECULATION_INTERVAL_MILLIS
+        || workers.isOverloaded()
         || !publisher.isLedgerCaughtUp()) {
       return;
     }

@@ -149,7 +149,7 @@ final class MapScheduler {
     }
     long elapsedMillis = context.getMonotonicMillis() - launch.launchMillis;
     long timeoutMillis =
-        Math.max(timelines.getStragglerTimeoutMillis(), 2 * workers.getPollIntervalMillis())
+        Math.max(timelines.getStragglerTimeoutMillis(), workers.getTimeoutMillis())
             << Math.min(launch.retryCount, MAX_BACKOFF_EXPONENT);
     boolean relayFailed = launch.relayed && workers.getLastFailureMillis() > launch.launchMillis;
     if (orphanedRanges.isEmpty() && elapsedMillis < timeoutMillis && !relayFailed) {

@@ -25,6 +25,7 @@ final class SiteBalancer {
   private final WorkerRegistry workers;
   private Map<WorkerView, Long> previousCounts = Map.of();
   private long previousMillis;
+  private long lastOverloadMillis = Long.MIN_VALUE;
 
   SiteBalancer(LeaderContext context, WorkerRegistry workers) {
     this.context = context;
@@ -34,6 +35,10 @@ final class SiteBalancer {
 
   void balanceIfDue() {
     long nowMillis = context.getMonotonicMillis();
+    // Under overload, rates show what receivers manage rather than what sites send.
+    if (workers.isOverloaded()) {
+      lastOverloadMillis = nowMillis;
+    }
     long elapsedMillis = nowMillis - previousMillis;
     if (elapsedMillis < INTERVAL_MILLIS) {
       return;
@@ -51,7 +56,8 @@ final class SiteBalancer {
       }
     }
     // After a failure, sites return to their own receivers by themselves.
-    if (workers.getLastChangeMillis() < previousMillis
+    if (lastOverloadMillis < previousMillis
+        && workers.getLastChangeMillis() < previousMillis
         && workers.getLastFailureMillis() < nowMillis - 4 * INTERVAL_MILLIS) {
       orderTransfers(loads);
     }

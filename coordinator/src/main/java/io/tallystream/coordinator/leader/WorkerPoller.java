@@ -102,6 +102,9 @@ final class WorkerPoller {
   }
 
   private void sendPoll(WorkerView worker) {
+    if (worker.sentPollNumber == worker.report.getPollNumber()) {
+      worker.awaitedSinceMillis = context.getMonotonicMillis();
+    }
     worker.sentPollNumber = ++pollNumber;
     WorkerPoll.Builder poll =
         worker

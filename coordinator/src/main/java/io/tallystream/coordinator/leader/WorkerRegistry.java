@@ -23,9 +23,16 @@ import org.slf4j.LoggerFactory;
 final class WorkerRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistry.class);
 
+  private static final int DELAY_MULTIPLE = 5;
+  private static final long DELAY_DECAY_MILLIS = 2_000;
+
+  /** Keeps one long pause from counting for more than a slow answer. */
+  private static final long MAX_DELAY_MILLIS = 500;
+
   private final LeaderContext context;
   private final Map<String, WorkerView> workersByName = new LinkedHashMap<>();
   private long membershipVersion = -1;
+  private long typicalDelayMillis;
   private long lastChangeMillis;
   private long lastFailureMillis = Long.MIN_VALUE;
 
@@ -97,7 +104,21 @@ final class WorkerRegistry {
         context.getSetting(CoordinatorSettings.POLL_INTERVAL), workersByName.size() / 2);
   }
 
+  /**
+   * Returns the silence after which a worker is suspected. It grows while most workers answer
+   * slowly, because recovering their partitions would add to the load that delays them; see
+   * journal/failure-detection.md.
+   */
   long getTimeoutMillis() {
+    return Math.max(getMinTimeoutMillis(), DELAY_MULTIPLE * typicalDelayMillis);
+  }
+
+  /** Returns whether most workers have recently answered slowly. */
+  boolean isOverloaded() {
+    return getTimeoutMillis() > getMinTimeoutMillis();
+  }
+
+  private long getMinTimeoutMillis() {
     return Math.max(
         context.getSetting(CoordinatorSettings.WORKER_TIMEOUT), 2 * getPollIntervalMillis());
   }
@@ -111,6 +132,15 @@ final class WorkerRegistry {
     if (report.getEpoch() != context.epoch || !isNewer) {
       return false;
     }
+    if (worker.report.getReportNumber() > 0
+        && !worker.disconnected
+        && worker.sentPollNumber > worker.report.getPollNumber()) {
+      worker.peakDelayMillis =
+          Math.max(
+              worker.peakDelayMillis,
+              Math.min(MAX_DELAY_MILLIS, context.getMonotonicMillis() - worker.awaitedSinceMillis));
+    }
+    worker.awaitedSinceMillis = context.getMonotonicMillis();
     worker.report = report;
     worker.silenceMillis = 0;
     worker.disconnected = false;
@@ -127,8 +157,12 @@ final class WorkerRegistry {
    * Adds {@code elapsedMillis} to the silence of workers that owe an answer, and suspects the late.
    */
   void detectFailures(long elapsedMillis) {
+    double[] delays =
+        getWorkers().stream().mapToDouble(worker -> worker.peakDelayMillis).sorted().toArray();
+    typicalDelayMillis = (long) delays[(delays.length - 1) / 2];
     long timeoutMillis = getTimeoutMillis();
     for (WorkerView worker : getWorkers()) {
+      worker.peakDelayMillis *= 1 - (double) elapsedMillis / DELAY_DECAY_MILLIS;
       if (worker.sentPollNumber > worker.report.getPollNumber()) {
         worker.silenceMillis += elapsedMillis;
       }

@@ -31,6 +31,12 @@ final class WorkerView implements Comparable<WorkerView> {
   /** How long a poll has been unanswered, not counting the leader's own pauses. */
   long silenceMillis;
 
+  /** The longest recent delay of an answer, decaying with time. */
+  double peakDelayMillis;
+
+  /** The later of the last report and the first poll that followed a complete answer. */
+  long awaitedSinceMillis;
+
   long sentPollNumber;
   long assignmentVersion = 1;
   long sentAssignmentVersion;
