@@ -17,9 +17,9 @@ final class AttemptScheduler {
   private static final long COLD_START_GRACE_MILLIS = 5_000;
 
   /**
-   * How long many workers must be silent before the cause is taken to be theirs, and not overload.
+   * For this long, a silent worker may be the victim of overload, so its replacement is rationed.
    */
-  private static final long MASS_FAILURE_GRACE_MILLIS = 3_000;
+  private static final long SILENCE_GRACE_MILLIS = 3_000;
 
   private static final long SPECULATION_INTERVAL_MILLIS = 5_000;
 
@@ -35,6 +35,9 @@ final class AttemptScheduler {
 
   private long lastSpeculationMillis;
   private boolean started;
+
+  /** The attempts from which a worker takes no optional one: 1.75 times an even share. */
+  private long maxAttemptCount;
 
   AttemptScheduler(
       LeaderContext context,
@@ -66,6 +69,13 @@ final class AttemptScheduler {
       return;
     }
     boolean massFailure = unreachableCount > Math.max(2, workers.getWorkers().size() / 4);
+    maxAttemptCount =
+        4
+            + (long)
+                (1.75
+                    * context.cluster.partitionCount()
+                    * (1 + standbyPercent / 100.0)
+                    / Math.max(1, workers.getWorkers().size() - unreachableCount));
     long latestReleasedBatch = context.metadata.getLatestReleasedCheckpointBatch();
     for (int partition = 0; partition < context.cluster.partitionCount(); partition++) {
       ShardView shard = shards.getShard(partition);
@@ -120,21 +130,31 @@ final class AttemptScheduler {
     }
   }
 
+  private static boolean mayResume(WorkerView worker, long nowMillis) {
+    return !worker.disconnected && nowMillis - worker.livenessChangeMillis < SILENCE_GRACE_MILLIS;
+  }
+
+  private boolean hasSpareMemory(WorkerView worker) {
+    return worker.attempts.size() < maxAttemptCount;
+  }
+
   private void addMissingAttempt(int partition, boolean massFailure, long nowMillis) {
     int runningCount = 0;
     for (Attempt attempt : attempts.getAttempts(partition)) {
       WorkerView worker = attempt.worker;
-      if (worker.live
-          || (massFailure
-              && !worker.disconnected
-              && nowMillis - worker.livenessChangeMillis < MASS_FAILURE_GRACE_MILLIS)) {
+      if (worker.live || (massFailure && mayResume(worker, nowMillis))) {
         runningCount++;
       }
     }
     if (runningCount >= getExpectedAttemptCount(partition)) {
       return;
     }
-    if (placer.startAttempt(partition, worker -> true, false)) {
+    // While an attempt may still resume, its replacement must not exhaust another worker's memory.
+    boolean optional =
+        runningCount == 0
+            && attempts.getAttempts(partition).stream()
+                .anyMatch(attempt -> mayResume(attempt.worker, nowMillis));
+    if (placer.startAttempt(partition, worker -> !optional || hasSpareMemory(worker), false)) {
       if (runningCount == 0 && context.metadata.getPlannedBatch() > 0) {
         context
             .getMetric(
@@ -174,7 +194,10 @@ final class AttemptScheduler {
     }
     for (Attempt straggler : stragglers) {
       if (straggler.isEstablished()
-          && placer.startAttempt(straggler.partition, WorkerView::isEligible, false)) {
+          && placer.startAttempt(
+              straggler.partition,
+              worker -> worker.isEligible() && hasSpareMemory(worker),
+              false)) {
         lastSpeculationMillis = nowMillis;
         timelines.recordSpeculativeAttempt(batch);
         context

@@ -138,7 +138,9 @@ final class WorkerRegistry {
       worker.peakDelayMillis =
           Math.max(
               worker.peakDelayMillis,
-              Math.min(MAX_DELAY_MILLIS, context.getMonotonicMillis() - worker.awaitedSinceMillis));
+              (double)
+                  Math.min(
+                      MAX_DELAY_MILLIS, context.getMonotonicMillis() - worker.awaitedSinceMillis));
     }
     worker.awaitedSinceMillis = context.getMonotonicMillis();
     worker.report = report;
