@@ -11,6 +11,7 @@ import io.tallystream.runtime.Endpoint;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class FeedProcesses implements AutoCloseable {
   private static final double RECORDS_PER_PROCESS_SECOND = 3_000_000;
   private static final double FRAMES_PER_PROCESS_SECOND = 12_000;
   private static final double HTTP_COST_FACTOR = 8;
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final long POLL_MILLIS = 20;
 
   private static final class Child {
@@ -74,7 +76,10 @@ public final class FeedProcesses implements AutoCloseable {
       int requestedCount,
       List<String> commandPrefix)
       throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(commandPrefix);
+    // Linux shares the CPUs equally between sessions, and each node has its own.
+    List<String> command =
+        new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
+    command.addAll(commandPrefix);
     command.addAll(
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
