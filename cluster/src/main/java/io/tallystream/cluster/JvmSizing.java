@@ -38,6 +38,7 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + heapMebibytes + "m");
     options.add("-XX:+ExitOnOutOfMemoryError");
+    options.add("-Dio.netty.leakDetection.level=disabled");
     // The shared statistics file would block safepoints while the disk is busy.
     options.add("-XX:+PerfDisableSharedMem");
     options.add("-XX:CICompilerCount=" + (isLean(role) ? 1 : 2));
@@ -56,7 +57,16 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
           List.of(
               "-XX:+UseG1GC",
               "-Xms" + Math.min(heapMebibytes, role == Role.COORDINATOR ? 256 : 512) + "m",
-              "-XX:MaxGCPauseMillis=50",
+              // A fixed young generation keeps the heap near the live data, and its pages touched
+              // once.
+              "-Xmn" + Math.min(heapMebibytes / 4, role == Role.COORDINATOR ? 96 : 256) + "m",
+              // Few old objects change, so the young pause scans dirty cards more cheaply than a
+              // thread would.
+              "-XX:G1ConcRefinementThreads=0",
+              // Less inlining halves the C2 compiler's CPU time.
+              "-XX:FreqInlineSize=150",
+              "-XX:InlineSmallCode=1000",
+              "-XX:MaxInlineLevel=9",
               "-XX:ParallelGCThreads=" + Math.min(4, machine.coreCount()),
               "-XX:ConcGCThreads=1"));
       if (System.getProperty("os.name").equals("Linux")) {
@@ -103,8 +113,8 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
 
   private static int getHeapWeight(Role role) {
     return switch (role) {
-      case WORKER -> 11;
-      case LEDGER -> 7;
+      case WORKER -> 14;
+      case LEDGER -> 4;
       case COORDINATOR -> 2;
     };
   }

@@ -3,7 +3,10 @@ package io.tallystream.cluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.NodeMain;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.process.OwnerOnlyFiles;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +16,8 @@ import java.util.stream.Collectors;
 
 /** Builds the {@code java} command line of a node. */
 public final class NodeCommand {
+  private static final String DIRECTIVES_NAME = "compiler-directives.json";
+
   private NodeCommand() {}
 
   /** Returns the command for {@code nodeName}, which shares this machine with its host's nodes. */
@@ -31,6 +36,12 @@ public final class NodeCommand {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getProcessMarker(config, node.name()));
     command.addAll(sizing.createOptions(node.role()));
+    if (!sizing.isLean(node.role())) {
+      command.addAll(
+          List.of(
+              "-XX:+UnlockDiagnosticVMOptions",
+              "-XX:CompilerDirectivesFile=" + writeCompilerDirectives(config)));
+    }
     command.addAll(listClassArchiveOptions());
     command.addAll(config.jvmOptions().getOrDefault(node.role(), List.of()));
     command.addAll(extraOptions);
@@ -42,6 +53,16 @@ public final class NodeCommand {
   /** Returns an argument that tells this node's process from one that reuses its process id. */
   static String getProcessMarker(ClusterConfig config, String nodeName) {
     return "-Dtallystream.node=" + nodeName + "@" + config.spec().clusterId();
+  }
+
+  private static Path writeCompilerDirectives(ClusterConfig config) {
+    Path file = config.dataRoot().resolve(DIRECTIVES_NAME);
+    try (InputStream directives = NodeCommand.class.getResourceAsStream(DIRECTIVES_NAME)) {
+      OwnerOnlyFiles.writeBytes(file, directives.readAllBytes());
+    } catch (IOException failure) {
+      throw new ClusterException("cannot write %s: %s".formatted(file, failure), failure);
+    }
+    return file;
   }
 
   /** A node has this JVM's classpath, so the launcher script's class data archive fits it too. */
