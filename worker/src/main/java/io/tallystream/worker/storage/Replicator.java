@@ -96,7 +96,13 @@ final class Replicator implements BlockLog {
     resendCount = context.getMetric("block_resends_total", "Blocks sent to a replacement peer.");
     timeoutCount =
         context.getMetric("block_timeouts_total", "Blocks that did not become durable in time.");
-    context.roster().addListener(() -> selector.setWorkers(context.roster().getActiveWorkers()));
+    context
+        .roster()
+        .addListener(
+            () -> {
+              selector.setWorkers(context.roster().getActiveWorkers());
+              resendPendingBlocks();
+            });
     context.messenger().addDisconnectListener(peer -> replacePeer(peer, "disconnected"));
   }
 
@@ -255,7 +261,8 @@ final class Replicator implements BlockLog {
     }
     ticksWithoutProgress = waiting ? ticksWithoutProgress + 1 : 0;
     probeSuspects();
-    if (!pendingBlocks.isEmpty() || selector.hasSuspects()) {
+    // Only a tick ends a stall, and a stalled receiver appends nothing that would schedule one.
+    if (waiting || !pendingBlocks.isEmpty() || selector.hasSuspects()) {
       scheduleTick();
     }
   }
