@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.BatchContext;
 import io.tallystream.engine.operator.OperatorChain;
 import io.tallystream.engine.operator.OperatorContext;
@@ -92,7 +93,7 @@ final class MapTask implements OperatorContext {
       sectionWriter.appendRows(partitions, reader);
     }
     if (reader.getFirstRecordIndex() != range.getRecordCount()) {
-      throw new IllegalStateException(
+      throw new MalformedDataException(
           "range=%d of batch=%d has %d records, but its plan says record_count=%d"
               .formatted(
                   range.getRangeIndex(),

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.RunList;
@@ -12,6 +13,7 @@ import java.util.List;
 
 /** Decodes the blocks of a range in chunks of whole frames that fit the CPU cache. */
 final class RangeReader {
+  private static final int MAX_RUN_LENGTH = 1 << 20;
   private static final int TARGET_CHUNK_ROWS = 1024;
 
   private final RunList runs = new RunList();
@@ -40,7 +42,7 @@ final class RangeReader {
     firstRunOfChunk = nextRun;
     while (records.getRowCount() < TARGET_CHUNK_ROWS) {
       if (nextRun < runs.getRunCount()) {
-        int count = Math.toIntExact(runs.getCount(nextRun));
+        int count = getRunLength(nextRun);
         records.readRows(frameBodies, count);
         runStarts[nextRun + 1] = runStarts[nextRun] + count;
         nextRun++;
@@ -86,6 +88,15 @@ final class RangeReader {
       rejects.copyCell(firstField + fieldIndex, rowIndex, records, fieldIndex, chunkIndex);
     }
     rejects.setString(firstField + fieldCount, rowIndex, reason);
+  }
+
+  private int getRunLength(int runIndex) {
+    long count = runs.getCount(runIndex);
+    if (count < 1 || count > MAX_RUN_LENGTH) {
+      throw new MalformedDataException(
+          "run count=%d must be between 1 and %d".formatted(count, MAX_RUN_LENGTH));
+    }
+    return (int) count;
   }
 
   private int findRun(int chunkIndex) {

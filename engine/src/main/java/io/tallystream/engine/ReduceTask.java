@@ -23,6 +23,8 @@ import java.util.TreeMap;
 
 /** The reduce stage, with buffers that are reused by all partitions. Not thread-safe. */
 final class ReduceTask {
+  private static final int MAX_ROWS_PER_RECORD = 1 << 20;
+
   /** Sections are decoded until a chunk has this many rows, whose state fits the L2 cache. */
   private static final int TARGET_CHUNK_ROWS = 1024;
 
@@ -111,7 +113,9 @@ final class ReduceTask {
     /** Appends a section, in the layout of {@link SectionWriter}, to the chunk. */
     void readSection(int rangeIndex, ByteSlice section) {
       ByteReader reader = new ByteReader(section);
-      int count = reader.readCount(Integer.MAX_VALUE);
+      // Rows of different records take at least a bit each; only one record's rows can take none.
+      long maxCount = Math.max(MAX_ROWS_PER_RECORD, 8L * section.length());
+      int count = reader.readCount((int) Math.min(Integer.MAX_VALUE, maxCount));
       if (count > 0) {
         int firstRow = input.getRowCount();
         input.getColumns().readRows(reader, count);
