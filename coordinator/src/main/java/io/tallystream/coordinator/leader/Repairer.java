@@ -20,6 +20,9 @@ import java.util.Map;
 final class Repairer {
   private static final long MIN_INTERVAL_MILLIS = 250;
 
+  /** The rounds after which every block that existed before the first one has been examined. */
+  private static final int ROUNDS_UNTIL_SETTLED = 3;
+
   private final LeaderContext context;
   private final Metadata metadata;
   private final WorkerRegistry workers;
@@ -34,6 +37,7 @@ final class Repairer {
   private Map<SegmentId, Long> settledEnds = Map.of();
   private long lastRunMillis = Long.MIN_VALUE / 2;
   private long roundNumber;
+  private long stableRoundCount;
   private int copyCount;
   private boolean complete;
 
@@ -58,12 +62,14 @@ final class Repairer {
 
   /** Returns whether eligible workers hold every copy of the data that the leader knows of. */
   boolean hasAllCopies() {
-    return complete && lastRunMillis > workers.getLastChangeMillis();
+    return complete
+        && lastRunMillis > workers.getLastChangeMillis()
+        && stableRoundCount >= ROUNDS_UNTIL_SETTLED;
   }
 
   /** Forgets that repair was complete, because a worker's inventory was replaced. */
   void invalidate() {
-    complete = false;
+    stableRoundCount = 0;
   }
 
   void repairIfDue() {
@@ -72,6 +78,7 @@ final class Repairer {
         < Math.max(MIN_INTERVAL_MILLIS, 2 * workers.getPollIntervalMillis())) {
       return;
     }
+    stableRoundCount = lastRunMillis > workers.getLastChangeMillis() ? stableRoundCount + 1 : 1;
     lastRunMillis = nowMillis;
     roundNumber++;
     copyCount = workers.getAchievableCopyCount();
