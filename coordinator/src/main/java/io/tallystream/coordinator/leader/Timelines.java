@@ -22,6 +22,9 @@ final class Timelines {
   private static final int RETAINED_COUNT = 120;
   private static final int MEDIAN_WINDOW = 9;
 
+  /** Durations include outages, and a long timeout would in turn lengthen the next durations. */
+  private static final long MAX_ADAPTIVE_TIMEOUT_MILLIS = 3_000;
+
   private static final class Timeline {
     final long cutTimeMillis;
     final long recordCount;
@@ -116,7 +119,8 @@ final class Timelines {
    */
   long getStragglerTimeoutMillis() {
     return Math.max(
-        context.getSetting(CoordinatorSettings.STRAGGLER_TIMEOUT), 2 * medianDurationMillis);
+        context.getSetting(CoordinatorSettings.STRAGGLER_TIMEOUT),
+        Math.min(MAX_ADAPTIVE_TIMEOUT_MILLIS, 2 * medianDurationMillis));
   }
 
   private static long refineStage(long polledMillis, long plannedMillis, long workerMillis) {
