@@ -7,16 +7,30 @@ import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 
 /** Prints a message on one line. Protobuf's lite runtime has no text format of its own. */
 final class MessageFormatter {
   private static final Set<String> DEFAULT_VALUES = Set.of("", "0", "false", "[]", "<0 bytes>");
 
+  private static final ClassValue<List<Field>> FIELDS_BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          Field[] fields = type.getDeclaredFields();
+          Field.setAccessible(fields, true);
+          return Stream.of(fields)
+              .filter(field -> field.getName().matches("(?!bitField).*(?<!Case)_"))
+              .filter(field -> !Modifier.isStatic(field.getModifiers()))
+              .toList();
+        }
+      };
+
   private MessageFormatter() {}
 
   static String formatValue(Object value) {
     if (value instanceof ByteString bytes) {
-      return "<%d bytes>".formatted(bytes.size());
+      return "<" + bytes.size() + " bytes>";
     }
     if (value instanceof List<?> list) {
       return list.stream().map(MessageFormatter::formatValue).toList().toString();
@@ -26,16 +40,10 @@ final class MessageFormatter {
 
   private static String formatMessage(MessageLite message) {
     StringJoiner text = new StringJoiner(" ", message.getClass().getSimpleName() + "{", "}");
-    for (Field field : message.getClass().getDeclaredFields()) {
-      String name = field.getName();
-      if (!Modifier.isStatic(field.getModifiers())
-          && name.endsWith("_")
-          && !name.endsWith("Case_")
-          && !name.startsWith("bitField")) {
-        String value = formatField(message, field);
-        if (!DEFAULT_VALUES.contains(value)) {
-          text.add(name.substring(0, name.length() - 1) + "=" + value);
-        }
+    for (Field field : FIELDS_BY_CLASS.get(message.getClass())) {
+      String value = formatField(message, field);
+      if (!DEFAULT_VALUES.contains(value)) {
+        text.add(field.getName().replace('_', '=') + value);
       }
     }
     return text.toString();
@@ -43,7 +51,6 @@ final class MessageFormatter {
 
   private static String formatField(MessageLite message, Field field) {
     try {
-      field.setAccessible(true);
       Object value = field.get(message);
       return value == null ? "" : formatValue(value);
     } catch (IllegalAccessException e) {

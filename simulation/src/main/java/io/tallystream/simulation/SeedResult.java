@@ -21,6 +21,10 @@ public record SeedResult(
     return runSeed(seed, run -> {}, null);
   }
 
+  String formatHash() {
+    return "seed=%d traceHash=%016x".formatted(seed, traceHash);
+  }
+
   /** {@code observer} may add listeners, which must not change the run. */
   static SeedResult runSeed(
       long seed, Consumer<SimulationRun> observer, @Nullable Consumer<String> traceListener) {

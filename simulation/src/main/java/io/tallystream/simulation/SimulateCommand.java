@@ -78,6 +78,10 @@ public final class SimulateCommand implements Callable<Integer> {
     return report.getFailureCount() == 0 ? 0 : 1;
   }
 
+  CoverageReport getReport() {
+    return report;
+  }
+
   private void runSeeds(AtomicLong nextSeed) {
     for (long seed = nextSeed.getAndIncrement();
         seed - firstSeed < seedCount && report.getFailureCount() < maxFailureCount;
@@ -93,7 +97,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private void printResult(SeedResult result) {
     if (printHashes) {
-      output.printf("seed=%d traceHash=%016x%n", result.seed(), result.traceHash());
+      output.println(result.formatHash());
     }
     Throwable failure = result.failure();
     if (failure != null) {
@@ -106,7 +110,7 @@ public final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  private static void traceMessages(SimulationRun run) {
+  static void traceMessages(SimulationRun run) {
     run.getCluster()
         .getMessageFaults()
         .addDeliveryListener(

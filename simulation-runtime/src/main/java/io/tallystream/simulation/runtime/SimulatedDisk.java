@@ -1,7 +1,9 @@
 package io.tallystream.simulation.runtime;
 
+import io.tallystream.api.data.ByteSlice;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,6 +82,37 @@ public final class SimulatedDisk {
     simulator.recordFault("bit_rot", hostName + " " + name + " at " + position);
     getInode(name).flipBit(position, random.nextInt(8));
     return true;
+  }
+
+  /** Deletes or mutates a random file that matches. The host's process must be stopped. */
+  public void corruptRandomFile(Predicate<String> fileNameFilter) {
+    List<String> names = listFiles().stream().filter(fileNameFilter).toList();
+    if (names.isEmpty()) {
+      return;
+    }
+    String name = names.get(simulator.getRandom().nextInt(names.size()));
+    Map<String, Inode> changed = new TreeMap<>(entries);
+    if (simulator.drawChance(0.15)) {
+      simulator.recordFault("file_deletion", hostName + " " + name);
+      changed.remove(name);
+    } else {
+      byte[] content = new byte[getSize(name)];
+      getInode(name).readBytes(0, content, 0, content.length);
+      byte[] mutated = ByteMutator.mutateBytes(content, simulator.getRandom());
+      simulator.recordFault(
+          "file_corruption",
+          "%s %s at %d, size %d to %d"
+              .formatted(
+                  hostName,
+                  name,
+                  Arrays.mismatch(content, mutated),
+                  content.length,
+                  mutated.length));
+      Inode inode = new Inode();
+      inode.writeBytes(0, ByteSlice.wrap(mutated));
+      changed.put(name, inode);
+    }
+    restoreImage(new Image(changed));
   }
 
   /** Sets the size of the file system. Writes that would grow past it fail after a part. */

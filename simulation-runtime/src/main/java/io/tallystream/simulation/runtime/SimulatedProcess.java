@@ -14,6 +14,9 @@ import java.util.random.RandomGenerator;
 final class SimulatedProcess implements NodeEnvironment {
   private static final double STRAGGLER_PROBABILITY = 0.005;
 
+  /** Keeps a task from outlasting by minutes the slowdown during which it started. */
+  private static final long MAX_TASK_MICROS = 10_000_000;
+
   private final Simulator simulator;
   private final SimulatedHost host;
   private final List<SimulatedThread> threads = new ArrayList<>();
@@ -137,6 +140,7 @@ final class SimulatedProcess implements NodeEnvironment {
 
   private long drawComputeMicros() {
     long maximumMicros = simulator.drawChance(STRAGGLER_PROBABILITY) ? 300_000 : 4_000;
-    return simulator.drawLogUniform(20, maximumMicros) * host.getSlowdownFactor();
+    return Math.min(
+        MAX_TASK_MICROS, simulator.drawLogUniform(20, maximumMicros) * host.getSlowdownFactor());
   }
 }

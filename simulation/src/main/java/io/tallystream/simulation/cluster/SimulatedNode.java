@@ -119,6 +119,11 @@ public final class SimulatedNode {
     damageCount++;
   }
 
+  /** Spares the identity file, without which a node rightly refuses a used directory. */
+  public void corruptRandomFile() {
+    host.getDisk().corruptRandomFile(name -> !name.startsWith("identity"));
+  }
+
   public boolean hasLatentDamage() {
     return hasLatentDamage;
   }

@@ -58,7 +58,7 @@ final class DiskDamage {
     }
     damagedNodes.addAll(victims);
     if (simulator.drawChance(0.1)) {
-      victims.forEach(this::flipBits);
+      victims.forEach(this::corruptFiles);
       return () -> {};
     }
     ActiveFault outage =
@@ -71,8 +71,8 @@ final class DiskDamage {
     SimulatedDisk disk = node.getHost().getDisk();
     List<SimulatedDisk.Image> images = imagesByNode.getOrDefault(node, List.of());
     node.recordDamage();
-    if (simulator.drawChance(0.2)) {
-      flipBits(node);
+    if (simulator.drawChance(0.25)) {
+      corruptFiles(node);
     } else if (images.isEmpty() || simulator.drawChance(0.4)) {
       disk.wipeDisk();
     } else {
@@ -82,11 +82,15 @@ final class DiskDamage {
     }
   }
 
-  private void flipBits(SimulatedNode node) {
+  private void corruptFiles(SimulatedNode node) {
     hasLatentDamage = true;
     node.recordLatentDamage();
     for (long count = simulator.drawLogUniform(1, 20); count > 0; count--) {
-      node.getHost().getDisk().flipRandomBit(name -> true);
+      if (node.getHost().isRunning() || simulator.drawChance(0.3)) {
+        node.getHost().getDisk().flipRandomBit(name -> true);
+      } else {
+        node.corruptRandomFile();
+      }
     }
   }
 

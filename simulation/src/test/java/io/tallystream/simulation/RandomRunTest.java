@@ -1,0 +1,98 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+/** Whole-cluster runs under random faults. {@code -Dsimulation.seeds=N} sets their number. */
+class RandomRunTest {
+  private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 600);
+
+  private static final List<String> REQUIRED_COVERAGE =
+      List.of(
+          "attempts_adopted_total",
+          "attempts_redriven_total",
+          "bit_rot",
+          "block_log_damage_total",
+          "block_log_deleted_files_total",
+          "block_repaired_bytes_total",
+          "checkpoint_repaired_bytes_total",
+          "checkpoints_loaded_total",
+          "crash_in_task",
+          "damage_repaired",
+          "disk_rollback",
+          "disk_wipe",
+          "duplicate_records_total",
+          "ingest_log_full_deferrals_total",
+          "ledger_compactions_total",
+          "ledger_duplicate_writes_total",
+          "ledger_reseeds_total",
+          "ledger_stale_epoch_writes_total",
+          "metadata_snapshots_installed_total",
+          "no_space_left",
+          "partition_moves_total",
+          "relayed_ranges_total",
+          "releases_total",
+          "replayed_batches_total",
+          "sequence_conflicts_total",
+          "speculative_attempts_total",
+          "sync_failure",
+          "unsynced_write_at_power_loss",
+          "worker_added",
+          "worker_removed");
+
+  @Test
+  void holdsEveryInvariantAndReachesEveryRecoveryPath() {
+    StringWriter output = new StringWriter();
+    SimulateCommand command = new SimulateCommand(new PrintWriter(output));
+    int exitCode = new CommandLine(command).execute("--count=" + SEED_COUNT, "--coverage");
+    System.out.println(output);
+    assertThat(output.toString().lines().filter(line -> line.startsWith("FAILED"))).isEmpty();
+    assertThat(exitCode).isZero();
+    assertThat(REQUIRED_COVERAGE).allMatch(name -> command.getReport().getSeedCount(name) > 0);
+  }
+
+  @Test
+  void repeatsTraceInAnotherJvm() throws IOException, InterruptedException {
+    int seedCount = 24;
+    List<String> expectedLines = new ArrayList<>();
+    for (int seed = 1; seed <= seedCount; seed++) {
+      expectedLines.add(SeedResult.runSeed(seed).formatHash());
+    }
+    // Sequential identity hashes change the order of every collection that depends on them.
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:hashCode=3",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SimulateCommand.class.getName(),
+                "--hashes",
+                "--threads=4",
+                "--count=" + seedCount)
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    assertThat(output.lines()).containsAll(expectedLines);
+  }
+
+  @Test
+  void tracingDoesNotChangeRun() {
+    List<String> lines = new ArrayList<>();
+    SeedResult traced = SeedResult.runSeed(1, SimulateCommand::traceMessages, lines::add);
+    assertThat(traced.traceHash())
+        .isEqualTo(SeedResult.runSeed(1).traceHash())
+        .isNotEqualTo(SeedResult.runSeed(2).traceHash());
+    assertThat(lines).anyMatch(line -> line.contains("Publish{epoch="));
+  }
+}

@@ -1,0 +1,45 @@
+package io.tallystream.worker.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.proto.Routes;
+import io.tallystream.simulation.runtime.ByteMutator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class SectionsTest {
+  @Test
+  void decodesOrRefusesMutatedBytes() {
+    ByteSlice[] sections = {
+      ByteSlice.wrap(new byte[200]), ByteSlice.EMPTY, ByteSlice.wrap(new byte[3])
+    };
+    Routes.Destination destination =
+        Routes.Destination.newBuilder().addAllPartitions(List.of(0, 1, 2)).build();
+    byte[] valid = Sections.encodeSections(300, destination, sections).toByteArray();
+    assertThat(listLengths(valid)).containsExactly(200, 0, 3);
+    SplittableRandom random = new SplittableRandom(1);
+    int refusalCount = 0;
+    for (int iteration = 0; iteration < 10_000; iteration++) {
+      byte[] mutated = ByteMutator.mutateBytes(valid, random);
+      try {
+        assertThat(listLengths(mutated)).allMatch(length -> length < mutated.length);
+      } catch (MalformedDataException expected) {
+        refusalCount++;
+      }
+    }
+    assertThat(refusalCount).isPositive();
+  }
+
+  private static List<Integer> listLengths(byte[] encoded) {
+    List<Integer> lengths = new ArrayList<>();
+    Sections.decodeSections(
+        ByteString.copyFrom(encoded),
+        (rangeIndex, partition, section) -> lengths.add(section.length()));
+    return lengths;
+  }
+}
