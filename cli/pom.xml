@@ -93,6 +93,8 @@
         <configuration>
           <systemPropertyVariables>
             <tallystream.launcher>${distribution.directory}/bin/tally</tallystream.launcher>
+            <tallystream.version>${project.version}</tallystream.version>
+            <tallystream.localRepository>${settings.localRepository}</tallystream.localRepository>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -12,6 +12,8 @@ import io.tallystream.engine.testkit.TestRange;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,12 +25,14 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Times each stage of the engine in one thread, on the keys and volumes of a workload file. A batch
- * holds one second of a phase, in one range per worker; the first phase only fills the state.
+ * Measures the CPU time of each stage of the engine in one thread, on the keys and volumes of a
+ * workload file. A batch holds one second of a phase, in one range per worker; the first phase only
+ * fills the state.
  *
  * <p>Arguments: the workload file, then JSON objects that override its fields.
  */
 public final class EngineBenchmark {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int MEASURED_BATCH_COUNT = 21;
 
   /** Recovery reruns the maps for the partitions of one worker in this many. */
@@ -98,7 +102,7 @@ public final class EngineBenchmark {
             .toList();
     long rowCount = 0;
     long outputBytes = 0;
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     for (int partition = 0; partition < states.size(); partition++) {
       if (replay) {
         states.get(partition).replayBatch(header, inputs.get(partition));
@@ -114,7 +118,7 @@ public final class EngineBenchmark {
     }
     addSample(
         replay ? "replay, ns/record" : "reduce, ns/record",
-        System.nanoTime() - startNanos,
+        THREADS.getCurrentThreadCpuTime() - startNanos,
         recordCount);
     addSample(
         "shuffle, bytes/record",
@@ -129,23 +133,26 @@ public final class EngineBenchmark {
       String sampleName, BatchHeader header, List<TestRange> ranges, int stride, int recordCount) {
     BitSet partitions = new BitSet();
     IntStream.range(0, states.size()).filter(index -> index % stride == 0).forEach(partitions::set);
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     List<ByteSlice[]> sections =
         ranges.stream()
             .map(range -> job.mapRange(header, range.plan(), range.blocks(), partitions))
             .toList();
-    addSample(sampleName, System.nanoTime() - startNanos, recordCount);
+    addSample(sampleName, THREADS.getCurrentThreadCpuTime() - startNanos, recordCount);
     return sections;
   }
 
   private void runCheckpoint(PartitionState state) {
     long keyCount = state.getKeyCount();
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     List<ByteSlice> image = state.writeCheckpoint();
-    long writtenNanos = System.nanoTime();
+    long writtenNanos = THREADS.getCurrentThreadCpuTime();
     PartitionState restored = job.readCheckpoint(image);
     addSample("checkpoint write, ns/key", writtenNanos - startNanos, keyCount);
-    addSample("checkpoint read, ns/key", System.nanoTime() - writtenNanos, restored.getKeyCount());
+    addSample(
+        "checkpoint read, ns/key",
+        THREADS.getCurrentThreadCpuTime() - writtenNanos,
+        restored.getKeyCount());
     addSample("checkpoint, bytes/key", countBytes(image), keyCount);
     addSample("memory, bytes/key", state.getRetainedBytes(), keyCount);
   }

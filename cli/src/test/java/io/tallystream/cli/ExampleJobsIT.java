@@ -1,0 +1,125 @@
+package io.tallystream.cli;
+
+import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
+import static io.tallystream.cli.Tally.runTally;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.cluster.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Builds the example project as a user would, and runs its jobs on real processes. */
+class ExampleJobsIT {
+  private static final String MESSAGE_HEADER = "site_id,stream_id,sequence,sent_at,text\n";
+
+  @TempDir static Path scratchDirectory;
+  private static ExampleProject project;
+  private static Path originalJar;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void buildExamples() throws IOException {
+    project = new ExampleProject(scratchDirectory);
+    originalJar = Files.copy(project.buildJar(true), scratchDirectory.resolve("original.jar"));
+  }
+
+  @Test
+  void wordCountKeepsItsStateThroughAnUpgradeAndARestart() throws IOException {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--job-jar", originalJar, "--job", "com.example.WordCountJob");
+      cluster.sendFile(project.directory.resolve("messages.csv")).requireSuccess();
+      waitForWordCounts(cluster, 3, 1);
+
+      project.replaceSourceText(
+          "WordCountJob", "matcher.group()", "matcher.group().replace(\"teh\", \"the\")");
+      assertThat(upgradeJob(cluster).requireSuccess()).contains("version 1");
+      cluster
+          .sendFile(writeFile(MESSAGE_HEADER + "1,1,3,2026-01-05T10:00:00Z,teh\n"))
+          .requireSuccess();
+      waitForWordCounts(cluster, 4, 1);
+
+      project.replaceSourceText("WordCountJob", "count(\"count\")", "count(\"total\")");
+      Tally.Result incompatible = upgradeJob(cluster);
+      assertThat(incompatible.exitCode()).isEqualTo(ExitCode.USAGE);
+      assertThat(incompatible.errors())
+          .contains("incompatible upgrade: the output fields", "total INTEGER");
+
+      project.replaceSourceText(
+          "WordCountJob", "message.getLong(SENT_AT)", "System.currentTimeMillis()");
+      assertThat(upgradeJob(cluster).errors())
+          .contains(
+              "nondeterministic: com.example.WordCountJob.splitWords", "System.currentTimeMillis");
+
+      // Restarted workers replay both versions, and fetch the second one's JAR from the leader.
+      cluster.runClusterCommand("stop").requireSuccess();
+      cluster.runClusterCommand("start").requireSuccess();
+      cluster
+          .sendFile(writeFile(MESSAGE_HEADER + "1,1,4,2026-01-05T10:01:00Z,teh\n"))
+          .requireSuccess();
+      waitForWordCounts(cluster, 4, 2);
+    }
+  }
+
+  @Test
+  void thresholdAlertUsesALoadedLookupTable() throws IOException {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--job-jar", originalJar, "--job", "com.example.ThresholdAlertJob");
+      Tally.Result invalid = loadLimits(cluster, "sensor,limit\nboiler,1\npump,many\n");
+      assertThat(invalid.exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
+      assertThat(invalid.errors()).contains("line 3", "limit", "many");
+      String loaded = loadLimits(cluster, "sensor,limit\nboiler,90\npump,100\n").requireSuccess();
+      assertThat(Json.parseJson(loaded).path("row_count").asLong()).isEqualTo(2);
+
+      StringBuilder readings =
+          new StringBuilder("site_id,stream_id,sequence,sensor,measured_at,reading\n");
+      for (int index = 0; index < 6; index++) {
+        readings.append(
+            "1,1,%d,%s,%d,%d\n"
+                .formatted(index, index % 2 == 0 ? "boiler" : "pump", 1000 * index, 91 + index));
+      }
+      cluster.sendFile(writeFile(readings.toString())).requireSuccess();
+
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.getPath("ledger-0", "/v1/totals").body().lines())
+                      .singleElement()
+                      .asString()
+                      .contains("\"sensor\":\"boiler\"", "1970-01-01T00:00:04", "\"reading\":95"));
+    }
+  }
+
+  private static Tally.Result upgradeJob(ClusterFixture cluster) {
+    return runTally(
+        "job", "upgrade", "-d", cluster.directory, "--job-jar", project.buildJar(false));
+  }
+
+  private Tally.Result loadLimits(ClusterFixture cluster, String csv) throws IOException {
+    return runTally("job", "load", "limits", writeFile(csv), "-d", cluster.directory, "--json");
+  }
+
+  private Path writeFile(String content) throws IOException {
+    return Files.writeString(Files.createTempFile(directory, "input", ".csv"), content);
+  }
+
+  /** Waits for the counts of "the" in the two minutes that the messages cover. */
+  private static void waitForWordCounts(ClusterFixture cluster, int firstCount, int secondCount) {
+    waitUpToTimeout()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        cluster.getPath("ledger-0", "/v1/totals?word=the").body().lines().sorted())
+                    .satisfiesExactly(
+                        first ->
+                            assertThat(first)
+                                .contains("T10:00:00", "\"count\":" + firstCount + "}"),
+                        second ->
+                            assertThat(second)
+                                .contains("T10:01:00", "\"count\":" + secondCount + "}")));
+  }
+}

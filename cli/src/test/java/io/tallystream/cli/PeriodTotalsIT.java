@@ -1,0 +1,84 @@
+package io.tallystream.cli;
+
+import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
+import static io.tallystream.cli.Tally.runTally;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cluster.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PeriodTotalsIT {
+  @TempDir Path directory;
+
+  @Test
+  void closedTotalsSurviveLateRecordsResendsAndARestart() throws IOException {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--job", "period-totals", "--job-option", "time_zone=Europe/Berlin");
+      Path cycleDays =
+          Files.writeString(directory.resolve("days.csv"), "subscriber_id,cycle_day\n02,15\n");
+      runTally("job", "load", "cycle_days", cycleDays, "-d", cluster.directory).requireSuccess();
+      cluster.postCsvRows(
+          "worker-0",
+          """
+          1,1,0,01,2025-01-31T22:59:59Z,1,0
+          1,1,1,01,2025-01-31T23:00:00Z,2,0
+          1,1,2,02,2025-02-01T12:00:00Z,4,0
+          """);
+      waitForRows(cluster, "01 2025-01-01 1", "01 2025-02-01 2", "02 2025-01-15 4");
+
+      assertThat(closePeriod(cluster, "9000-01-01").errors()).contains("--before-end");
+      assertThat(closePeriod(cluster, "2025-01-01").requireSuccess())
+          .contains("2025-01-01 are final");
+      assertThat(closePeriod(cluster, "2024-12-01").requireSuccess())
+          .contains("2025-01-01 are final");
+      assertThat(
+              runTally("job", "upgrade", "-d", cluster.directory, "--job-option", "closed_through=")
+                  .errors())
+          .contains("cannot move back");
+      String lateRows = "1,1,3,01,2025-01-20T00:00:00Z,8,0\n1,1,4,02,2025-01-20T00:00:00Z,16,0\n";
+      cluster.postCsvRows("worker-1", lateRows);
+      cluster.runClusterCommand("stop").requireSuccess();
+      cluster.runClusterCommand("start").requireSuccess();
+      cluster.postCsvRows("worker-2", lateRows + "1,1,5,01,2025-02-02T00:00:00Z,32,0\n");
+
+      waitForRows(
+          cluster,
+          "01 2025-01-01 1",
+          "01 2025-01-01 8 adjustment",
+          "01 2025-02-01 34",
+          "02 2025-01-15 20");
+    }
+  }
+
+  private static Tally.Result closePeriod(ClusterFixture cluster, String period) {
+    return runTally("period", "close", period, "-d", cluster.directory);
+  }
+
+  private static void waitForRows(ClusterFixture cluster, String... expectedRows) {
+    waitUpToTimeout()
+        .untilAsserted(() -> assertThat(readRows(cluster)).containsExactlyInAnyOrder(expectedRows));
+  }
+
+  private static List<String> readRows(ClusterFixture cluster)
+      throws IOException, InterruptedException {
+    List<String> rows = new ArrayList<>();
+    for (String line : cluster.getPath("ledger-0", "/v1/totals").body().lines().toList()) {
+      JsonNode row = Json.parseJson(line);
+      rows.add(
+          "%s %s %d%s"
+              .formatted(
+                  row.path("subscriber_id").asText(),
+                  row.path("billing_period").asText(),
+                  row.path("uplink_bytes").asLong(),
+                  row.path("adjustment_batch").asLong() > 0 ? " adjustment" : ""));
+    }
+    return rows;
+  }
+}
