@@ -38,7 +38,7 @@ final class CredentialsCommand {
       })
   void issueCredentials(
       @Mixin DirectoryOption directoryOption,
-      @ArgGroup(multiplicity = "1") HolderOptions holders,
+      @ArgGroup(exclusive = false, multiplicity = "1") HolderOptions holders,
       @Option(
               names = "--validity-days",
               paramLabel = "N",
@@ -51,7 +51,8 @@ final class CredentialsCommand {
           boolean pkcs12)
       throws IOException {
     if (validityDays < 1) {
-      throw new ConfigurationException("--validity-days %d must be positive".formatted(validityDays));
+      throw new ConfigurationException(
+          "--validity-days %d must be positive".formatted(validityDays));
     }
     ClusterConfig config = directoryOption.openCluster().getConfig();
     CredentialStore store = config.getCredentialStore();
@@ -76,7 +77,8 @@ final class CredentialsCommand {
       },
       footer = "  tally credentials revoke --directory my-cluster --site 17")
   int revokeCredentials(
-      @Mixin DirectoryOption directoryOption, @ArgGroup(multiplicity = "1") HolderOptions holders)
+      @Mixin DirectoryOption directoryOption,
+      @ArgGroup(exclusive = false, multiplicity = "1") HolderOptions holders)
       throws IOException {
     ClusterConfig config = directoryOption.openCluster().getConfig();
     RevocationPublisher.Result result =

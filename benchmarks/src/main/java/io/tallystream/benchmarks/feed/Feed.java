@@ -121,7 +121,15 @@ final class Feed {
   }
 
   private void connectFrom(int firstPosition, long deadlineMillis) {
-    int endPosition = Math.min(sitesInSendOrder.size(), firstPosition + CONNECTIONS_PER_STEP);
+    // One thread does the TLS handshakes of all these sites, so few may be in progress at once.
+    long connectingCount =
+        sitesInSendOrder.subList(0, firstPosition).stream()
+            .filter(site -> site.sender == null || !site.sender.isConnected())
+            .count();
+    boolean throttled =
+        connectingCount > CONNECTIONS_PER_STEP && eventLoop.getMonotonicMillis() < deadlineMillis;
+    int endPosition =
+        Math.min(sitesInSendOrder.size(), firstPosition + (throttled ? 0 : CONNECTIONS_PER_STEP));
     for (Site site : sitesInSendOrder.subList(firstPosition, endPosition)) {
       site.sender = senderFactory.apply(site.index);
     }

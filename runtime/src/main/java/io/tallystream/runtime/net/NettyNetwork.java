@@ -38,6 +38,7 @@ public final class NettyNetwork implements Network {
   private final SingleThreadIoEventLoop loop;
   private final ProcessEnvironment environment;
   private final SharedBuffers buffers = new SharedBuffers();
+  private final HandshakeScheduler handshakeScheduler;
   private final SitePoller sitePoller;
   private final ArrayDeque<SocketConnection> connectionsToFlush = new ArrayDeque<>();
 
@@ -55,6 +56,7 @@ public final class NettyNetwork implements Network {
     tls = environment.getTlsContext();
     limiter = new ConnectionLimiter(environment.getMetrics(), Runtime.getRuntime().maxMemory());
     tlsWarning = new ThrottledWarning(LOG, environment.getEventLoop());
+    handshakeScheduler = new HandshakeScheduler(environment.getEventLoop());
     sitePoller = new SitePoller(loop, DEFAULT_SITE_POLL_INTERVAL_MILLIS);
   }
 
@@ -171,6 +173,10 @@ public final class NettyNetwork implements Network {
     } catch (IOException failure) {
       LOG.debug("Closing a socket failed: {}", failure.toString());
     }
+  }
+
+  HandshakeScheduler getHandshakeScheduler() {
+    return handshakeScheduler;
   }
 
   SharedBuffers getBuffers() {

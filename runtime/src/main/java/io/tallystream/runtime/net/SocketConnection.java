@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * leave in one write. Between messages, the connection holds no buffer.
  */
 final class SocketConnection implements Connection, RawSocket.Listener {
-  private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  /** Long, because a storm of sites queues; clients move on earlier by their own timeouts. */
+  private static final long SITE_HANDSHAKE_TIMEOUT_MILLIS = 60_000;
+
+  private static final long NODE_HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
   private final NettyNetwork network;
   private final Audience audience;
@@ -38,6 +41,8 @@ final class SocketConnection implements Connection, RawSocket.Listener {
   private byte @Nullable [] unsentBytes;
 
   private boolean connecting;
+  private boolean handshakeStarted;
+  private boolean handshakeDeferred;
   private boolean messageReceived;
   private boolean flushRequested;
   private boolean readEnabled = true;
@@ -132,6 +137,33 @@ final class SocketConnection implements Connection, RawSocket.Listener {
 
   @Override
   public void handleReady(boolean failed) {
+    if (audience == Audience.SITES && isInHandshake() && !connecting && !failed) {
+      deferHandshakeStep();
+    } else {
+      processEvents(failed);
+    }
+  }
+
+  private boolean isInHandshake() {
+    return tls != null && !tls.isAuthenticated();
+  }
+
+  private void deferHandshakeStep() {
+    if (!handshakeDeferred) {
+      handshakeDeferred = true;
+      updateInterests();
+      network.getHandshakeScheduler().submitStep(this::runHandshakeStep, handshakeStarted);
+      handshakeStarted = true;
+    }
+  }
+
+  private void runHandshakeStep() {
+    handshakeDeferred = false;
+    updateInterests();
+    processEvents(false);
+  }
+
+  private void processEvents(boolean failed) {
     try {
       if (connecting && !closed) {
         finishConnect();
@@ -174,7 +206,12 @@ final class SocketConnection implements Connection, RawSocket.Listener {
 
   private void startSession() {
     if (tls != null) {
-      setupTimeout = network.schedule(HANDSHAKE_TIMEOUT_MILLIS, this::close);
+      setupTimeout =
+          network.schedule(
+              audience == Audience.SITES
+                  ? SITE_HANDSHAKE_TIMEOUT_MILLIS
+                  : NODE_HANDSHAKE_TIMEOUT_MILLIS,
+              this::close);
     }
     requestFlush();
   }
@@ -188,7 +225,12 @@ final class SocketConnection implements Connection, RawSocket.Listener {
       if (tls != null) {
         tls.restoreInput(input);
       }
-      if (getSocket().readBytes(input) < 0) {
+      // The second read finds a peer that gave up waiting, before its handshake costs anything.
+      if (getSocket().readBytes(input) < 0
+          || (tls != null
+              && tls.isAwaitingHello()
+              && input.hasRemaining()
+              && getSocket().readBytes(input) < 0)) {
         close();
         return;
       }
@@ -281,7 +323,9 @@ final class SocketConnection implements Connection, RawSocket.Listener {
 
   private void updateInterests() {
     if (socket != null && !closed) {
-      socket.setInterests(readEnabled && !connecting, connecting || unsentBytes != null);
+      socket.setInterests(
+          readEnabled && !connecting && !handshakeDeferred,
+          (connecting || unsentBytes != null) && !handshakeDeferred);
     }
   }
 

@@ -21,6 +21,7 @@ final class TlsCodec {
   private final TlsSession session;
   private final SharedBuffers buffers;
   private byte @Nullable [] unprocessedInput;
+  private boolean awaitingHello;
   private boolean authenticated;
 
   /** Whether the engine must send a record of its own before it can read on. */
@@ -31,6 +32,7 @@ final class TlsCodec {
     this.session = session;
     this.buffers = buffers;
     wrapRequired = engine.getUseClientMode();
+    awaitingHello = !wrapRequired;
   }
 
   /** Returns whether the handshake has completed with a peer that may use this connection. */
@@ -38,8 +40,9 @@ final class TlsCodec {
     return authenticated;
   }
 
-  boolean isWrapRequired() {
-    return wrapRequired;
+  /** Returns whether this is a server that has not yet processed a record. */
+  boolean isAwaitingHello() {
+    return awaitingHello;
   }
 
   Principal getPrincipal() {
@@ -62,6 +65,7 @@ final class TlsCodec {
    */
   boolean decryptRecords(ByteBuffer input, Consumer<ByteBuffer> consumer, Runnable flusher)
       throws SSLException {
+    awaitingHello = false;
     while (input.hasRemaining()) {
       ByteBuffer plaintext = buffers.clearPlaintext();
       SSLEngineResult result = engine.unwrap(input, plaintext);
