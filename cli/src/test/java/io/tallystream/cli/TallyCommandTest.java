@@ -57,7 +57,14 @@ class TallyCommandTest {
   void refusesToChangeImmutableOption(String option, String value) throws IOException {
     writeConfig();
     assertFails(
-        ExitCode.USAGE, "cannot change", "cluster", "start", "-d", directory, option, value);
+        ExitCode.USAGE,
+        "differs from the existing",
+        "cluster",
+        "start",
+        "-d",
+        directory,
+        option,
+        value);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one JSON object per row. A number may be quoted, and null means absent. */
@@ -27,6 +28,9 @@ final class JsonRowReader implements RowReader {
           .maxNameLength(1024)
           .maxStringLength(MAX_VALUE_LENGTH)
           .build();
+
+  /** Jackson suggests parser features, which a user cannot set. */
+  private static final Pattern PARSER_ADVICE = Pattern.compile(": (enable `|maybe a).*");
 
   private final Schema schema;
   private final FieldNames names;
@@ -126,6 +130,7 @@ final class JsonRowReader implements RowReader {
         insideRow ? lineNumber : parser.currentLocation().getLineNr(),
         "invalid JSON%s: %s"
             .formatted(
-                fieldName == null ? "" : " at field " + FieldValues.quoteText(fieldName), reason));
+                fieldName == null ? "" : " at field " + FieldValues.quoteText(fieldName),
+                PARSER_ADVICE.matcher(String.valueOf(reason)).replaceFirst("")));
   }
 }
