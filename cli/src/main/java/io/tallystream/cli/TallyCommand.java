@@ -1,6 +1,8 @@
 package io.tallystream.cli;
 
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cli.audit.AuditCommand;
+import io.tallystream.cli.audit.LedgerCommand;
 import io.tallystream.cli.send.SendCommand;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.config.ConfigurationException;
@@ -40,6 +42,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CredentialsCommand.class,
       RunNodeCommand.class,
       SendCommand.class,
+      LedgerCommand.class,
+      AuditCommand.class,
       JobCommand.class,
       PeriodCommand.class,
       BenchCommand.class,

@@ -85,6 +85,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return leader != null;
   }
 
+  /** Returns the stored records that are not yet published, if this node leads. */
+  public Optional<PendingRecords> findPendingRecords() {
+    return getLeader().map(Leader::getPendingRecords);
+  }
+
   /** Returns the applied metadata, which the caller must not modify. */
   public Metadata getMetadata() {
     return metadata;

@@ -41,6 +41,7 @@ final class RoleAssembly {
         context.environment(), context.config().spec(), context.node().name(), context.messenger());
     CoordinatorMonitor.start(context, coordinator::getStatus);
     DashboardAssets.addRoutes(context.routes());
+    PendingRoute.addRoute(context, coordinator);
     MembershipRoutes.addRoutes(context, coordinator);
     JobRoutes.addRoutes(context, coordinator);
     return () -> findLogObstacle(coordinator.getStatus().log());

@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.MembershipResult;
+import io.tallystream.coordinator.PendingRecords;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -91,6 +92,10 @@ public final class Leader {
   public void stop() {
     context.stop();
     commands.failAll();
+  }
+
+  public PendingRecords getPendingRecords() {
+    return statusReporter.getPendingRecords();
   }
 
   public LeaderStatus getStatus() {

@@ -38,6 +38,14 @@ final class RunCollector {
     return pendingRecordCount;
   }
 
+  /** Returns the encoded runs of every fetched block. */
+  List<ByteString> listPendingRuns() {
+    return pendingBySegment.values().stream()
+        .flatMap(pending -> pending.values().stream())
+        .map(PendingBlock::encodedRuns)
+        .toList();
+  }
+
   /** Returns the fetched blocks of {@code segment} from {@code start} up to {@code end}. */
   List<PendingBlock> listPending(SegmentId segment, long start, long end) {
     TreeMap<Long, PendingBlock> pending = pendingBySegment.get(segment);

@@ -1,8 +1,12 @@
 package io.tallystream.coordinator.leader;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
+import io.tallystream.coordinator.PendingRecords;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.proto.Manifest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -61,6 +65,18 @@ record StatusReporter(
         context.alarms.listMessages(),
         workerStatuses,
         timelines.listTimelines());
+  }
+
+  PendingRecords getPendingRecords() {
+    long publishedBatch =
+        Math.max(publisher.getPublishedBatch(), context.metadata.getReleasedBatch());
+    List<ByteString> encodedRuns = new ArrayList<>(runs.listPendingRuns());
+    for (long batch = publishedBatch + 1; batch <= context.metadata.getPlannedBatch(); batch++) {
+      Manifest manifest = context.metadata.getPlan(batch).getManifest();
+      encodedRuns.add(manifest.getAcceptedRuns());
+      encodedRuns.add(manifest.getExcludedRuns());
+    }
+    return new PendingRecords(publishedBatch, encodedRuns);
   }
 
   private boolean hasAllPartitions() {

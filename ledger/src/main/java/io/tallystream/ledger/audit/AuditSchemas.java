@@ -1,5 +1,6 @@
 package io.tallystream.ledger.audit;
 
+
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import java.util.stream.Stream;
@@ -12,13 +13,24 @@ public final class AuditSchemas {
   public static final Schema PARTITIONS =
       createSchema("partition", "epoch", "attempt", "row_count");
 
-  /** Cumulative; the first three counters are the same on every shard, and the others add up. */
+  /**
+   * Cumulative. The fields up to {@code excluded} are the same on every shard, and the others add
+   * up. The three after {@code site_id} describe the site's latest run, corrections aside.
+   */
   public static final Schema SITE_COUNTERS =
       createSchema(
-          "site_id", "last_cut_time", "accepted", "excluded", "filtered", "rejected", "conflicts");
+          "site_id",
+          "last_cut_time",
+          "last_stream_id",
+          "next_sequence",
+          "accepted",
+          "excluded",
+          "filtered",
+          "rejected",
+          "conflicts");
 
   /** One batch's increments of the last four fields of {@link #SITE_COUNTERS}. */
-  static final Schema SITE_COUNTS =
+  public static final Schema SITE_COUNTS =
       createSchema("site_id", "excluded", "filtered", "rejected", "conflicts");
 
   private AuditSchemas() {}

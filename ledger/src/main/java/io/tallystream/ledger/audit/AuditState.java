@@ -33,7 +33,9 @@ final class AuditState {
   private static final int HAS_INDEX_DISTANCE = 1;
   private static final int HAS_FIRST_SEQUENCE = 2;
   private static final int LAST_CUT_TIME_FIELD = 1;
-  private static final int ACCEPTED_FIELD = 2;
+  private static final int LAST_STREAM_FIELD = 2;
+  private static final int NEXT_SEQUENCE_FIELD = 3;
+  private static final int ACCEPTED_FIELD = 4;
   private static final Schema INTERVALS =
       AuditSchemas.createSchema("stream_index", "first_sequence", "count");
   private static final Schema STREAMS =
@@ -53,11 +55,13 @@ final class AuditState {
   private final Columns sites = new Columns(AuditSchemas.SITE_COUNTERS, 0);
   private final Map<Long, Integer> siteRows = new HashMap<>();
   private long batch;
+  private long processedCount;
 
   static AuditState decodeCheckpoint(long batch, ByteSlice encoded) {
     AuditState state = new AuditState();
     state.batch = batch;
     ByteReader input = new ByteReader(encoded);
+    state.processedCount = input.readVarLong();
     Columns streamRows = new Columns(STREAMS, 0);
     Columns intervals = new Columns(INTERVALS, 0);
     for (Columns table : List.of(state.sites, streamRows, intervals)) {
@@ -92,11 +96,17 @@ final class AuditState {
       }
     }
     ByteWriter output = new ByteWriter(64 + 40 * streams.size());
+    output.writeVarLong(processedCount);
     for (Columns table : List.of(sites, streamRows, intervals)) {
       output.writeVarLong(table.getRowCount());
       table.writeRows(0, table.getRowCount(), output);
     }
     return output.asSlice();
+  }
+
+  /** Returns the records that this shard's commits report as processed, in all batches so far. */
+  long getProcessedCount() {
+    return processedCount;
   }
 
   long getBatch() {
@@ -165,7 +175,11 @@ final class AuditState {
       long count = header >>> 2;
       stream.addRun(firstSequence, count);
       sites.getColumn(ACCEPTED_FIELD)[stream.siteRow] += count;
-      sites.setLong(LAST_CUT_TIME_FIELD, stream.siteRow, summary.getCutTimeMillis());
+      if (!CorrectionIds.isCorrectionStream(stream.streamId)) {
+        sites.setLong(LAST_CUT_TIME_FIELD, stream.siteRow, summary.getCutTimeMillis());
+        sites.setLong(LAST_STREAM_FIELD, stream.siteRow, stream.streamId);
+        sites.setLong(NEXT_SEQUENCE_FIELD, stream.siteRow, stream.getNextSequence());
+      }
       appendValues(runs, stream.siteId, stream.streamId, firstSequence, count);
     }
     Columns counts = EncodedRowsCodec.decodeRows(summary.getSiteCounts(), AuditSchemas.SITE_COUNTS);
@@ -175,6 +189,7 @@ final class AuditState {
         sites.getColumn(ACCEPTED_FIELD + field)[siteRow] += counts.getLong(field, row);
       }
     }
+    processedCount += summary.getTotals().getProcessed();
     batch++;
   }
 
@@ -192,6 +207,9 @@ final class AuditState {
   Columns listGaps() {
     Columns gaps = new Columns(AuditSchemas.RUNS, 0);
     for (StreamCoverage stream : streams) {
+      if (CorrectionIds.isCorrectionStream(stream.streamId)) {
+        continue;
+      }
       List<IntervalSet.Interval> intervals = stream.listIntervals();
       for (int index = 1; index < intervals.size(); index++) {
         long start = intervals.get(index - 1).end();
@@ -219,7 +237,7 @@ final class AuditState {
     return siteRows.computeIfAbsent(
         siteId,
         key -> {
-          appendValues(sites, siteId, 0, 0, 0, 0, 0, 0);
+          appendValues(sites, siteId, 0, 0, 0, 0, 0, 0, 0, 0);
           return sites.getRowCount() - 1;
         });
   }

@@ -10,12 +10,14 @@ import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.AuditPosition;
 import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.PartitionRowsPage;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -105,31 +107,49 @@ public final class AuditTrail {
     }
     result.setOutcome(ShardResult.Outcome.FOUND);
     switch (query.getKind()) {
-      case REJECTS ->
-          store.readItems(
-              batch,
-              AuditItem.Kind.REJECTS,
-              page ->
-                  ByteStrings.parseMessage(PartitionRowsPage.parser(), page)
-                      .getEntriesList()
-                      .forEach(entry -> result.addRows(entry.getRows())));
+      case REJECTS -> result.addAllRows(readRejects(batch));
       case BATCH_DETAILS -> {
         result.setSummary(readSummary(batch).toBuilder().clearCompactedRuns().clearSiteCounts());
         if (query.getIncludeRuns()) {
           result.addRows(readRuns(batch));
         }
       }
-      case SITE_COUNTERS -> result.addRows(RowCodec.encodeRows(getState(batch).getSiteCounters()));
+      case SITE_COUNTERS -> {
+        AuditState state = getState(batch);
+        result
+            .addRows(RowCodec.encodeRows(state.getSiteCounters()))
+            .setBatch(store.getFirstBatch() + 1)
+            .setSummary(
+                BatchSummary.newBuilder()
+                    .setTotals(ControlTotals.newBuilder().setProcessed(state.getProcessedCount())));
+      }
       case SEQUENCE_GAPS -> result.addRows(RowCodec.encodeRows(getState(batch).listGaps()));
       case RECORD_BATCH -> {
-        result.setBatch(findRecordBatch(batch, query.getRecordIdList()));
-        if (result.getBatch() > 0 && result.getBatch() == store.getFirstBatch()) {
+        long recordBatch = findRecordBatch(batch, query.getRecordIdList());
+        result.setBatch(recordBatch);
+        if (recordBatch > store.getFirstBatch()) {
+          result
+              .setSummary(readSummary(recordBatch).toBuilder().clearCompactedRuns())
+              .addAllRows(readRejects(recordBatch));
+        } else if (recordBatch > 0) {
           result.setOutcome(ShardResult.Outcome.GONE);
         }
       }
       default -> result.setOutcome(ShardResult.Outcome.UNAVAILABLE);
     }
     return result.build();
+  }
+
+  private List<EncodedRows> readRejects(long batch) throws IOException {
+    List<EncodedRows> rejects = new ArrayList<>();
+    store.readItems(
+        batch,
+        AuditItem.Kind.REJECTS,
+        page ->
+            ByteStrings.parseMessage(PartitionRowsPage.parser(), page)
+                .getEntriesList()
+                .forEach(entry -> rejects.add(entry.getRows())));
+    return rejects;
   }
 
   private EncodedRows readRuns(long batch) throws IOException {

@@ -30,7 +30,6 @@ import java.util.TreeMap;
 /** Copies what the audit trail keeps of one published batch from the sink to the audit store. */
 final class BatchRecorder {
   private static final int PARTITIONS_PER_READ = 32;
-  private static final String CONFLICT_REASON = "sequence_conflict";
 
   /** In the order of {@link AuditSchemas#SITE_COUNTS}. */
   private enum Counter {
@@ -153,9 +152,8 @@ final class BatchRecorder {
   private void countRejects(PackedRows packed) {
     Columns rejects = new Columns(spec.schemas().getRejectSchema(), 0);
     packed.decodeInto(rejects);
-    int reasonField = rejects.getSchema().getFieldCount() - 1;
     for (int row = 0; row < rejects.getRowCount(); row++) {
-      boolean conflict = rejects.getString(reasonField, row).equals(CONFLICT_REASON);
+      boolean conflict = CorrectionIds.isConflict(rejects, row);
       addCount(rejects.getLong(0, row), conflict ? Counter.CONFLICTS : Counter.REJECTED, 1);
     }
   }

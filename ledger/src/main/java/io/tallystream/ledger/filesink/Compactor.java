@@ -59,14 +59,14 @@ final class Compactor {
         context.metrics().getMetric("ledger_history_bytes", "Size of the ledger's row history.");
   }
 
-  /** Returns whether a partition was merged. */
+  /** Returns whether a partition was merged or verified. */
   boolean runStep(Retention retention) throws IOException {
     trimHistory(retention);
     boolean merged = mergeNextPartition(retention);
     if (stepCount++ % STEPS_PER_CLEANUP == 0) {
       deleteUnreferencedFiles();
     }
-    return merged;
+    return files.verifyNextPartition() || merged;
   }
 
   private void trimHistory(Retention retention) throws IOException {

@@ -13,13 +13,14 @@ import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryEntry;
-import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.SinkChange;
 import io.tallystream.protocol.proto.SinkImage;
 import io.tallystream.protocol.proto.StoredCommit;
 import io.tallystream.protocol.proto.StoredSnapshot;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SinkFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkFiles.class);
-  private static final int RECYCLED_FILE_COUNT = 4;
+  private static final int RECYCLED_FILE_COUNT = 8;
+  private static final long VERIFIED_BYTES = 256 << 20;
 
   final DataLog commitLog;
   final DataLog snapshotLog;
@@ -40,6 +42,10 @@ final class SinkFiles {
   private final SinkSpec spec;
   private final StoreContext context;
   private final IndexLog indexLog;
+
+  /** Used by the compaction thread only. */
+  private final Deque<Integer> unverifiedPartitions = new ArrayDeque<>();
+
   private boolean failed;
 
   /** Recovers the files, or starts empty if any record that the totals need is damaged. */
@@ -87,7 +93,9 @@ final class SinkFiles {
     StoredSnapshot.Builder snapshot =
         StoredSnapshot.newBuilder().setPartition(partition).setBatch(batch);
     for (PackedRows chunk : chunks) {
-      snapshot.addChunks(snapshotLog.appendRows(chunk));
+      if (chunk.rowCount() > 0) {
+        snapshot.addChunks(snapshotLog.appendRows(chunk));
+      }
     }
     snapshotLog.sync();
     return snapshot.build();
@@ -126,6 +134,29 @@ final class SinkFiles {
     return merger.encodeChunks();
   }
 
+  /** Reads one of the partitions that recovery skipped, and returns whether there was one. */
+  boolean verifyNextPartition() throws IOException {
+    Integer partition = unverifiedPartitions.poll();
+    PartitionIndex.Version version;
+    synchronized (index) {
+      if (partition == null || index.isReseeding()) {
+        return false;
+      }
+      version = index.getPartition(partition).getVersion(Long.MAX_VALUE);
+    }
+    verifyVersion(version);
+    return true;
+  }
+
+  private void verifyVersion(PartitionIndex.Version version) throws IOException {
+    for (Layer chunk : version.chunks()) {
+      snapshotLog.readBytes(chunk.rows);
+    }
+    for (Layer delta : version.deltas()) {
+      commitLog.readBytes(delta.rows);
+    }
+  }
+
   private SinkIndex recoverIndex() throws IOException {
     try {
       List<ByteSlice> records = indexLog.takeRecoveredRecords();
@@ -145,15 +176,20 @@ final class SinkFiles {
   }
 
   /**
-   * Reads every record that the totals or the next batches need. Older history is checked on use.
+   * Reads the unpublished commits and a bounded share of the totals, so that a restart is quick.
    */
   private void verifyRecords(SinkIndex recovered) throws IOException {
+    long byteCount = 0;
     for (PartitionIndex partition : recovered.listPartitions()) {
-      for (RecordReference chunk : partition.listSnapshotChunks()) {
-        snapshotLog.readBytes(chunk);
-      }
-      for (Layer delta : partition.deltas) {
-        commitLog.readBytes(delta.rows);
+      if (partition.isSeeded()) {
+        PartitionIndex.Version version = partition.getVersion(Long.MAX_VALUE);
+        byteCount += partition.getSnapshotBytes() + partition.getDeltaBytes();
+        if (byteCount <= VERIFIED_BYTES) {
+          verifyVersion(version);
+        } else {
+          snapshotLog.checkFilesExist(version.chunks().stream().map(chunk -> chunk.rows).toList());
+          unverifiedPartitions.add(version.partition());
+        }
       }
       for (StoredCommit commit : partition.unpublished) {
         commitLog.readBytes(commit.getRows());

@@ -5,6 +5,7 @@ import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.formats.FieldValues;
+import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
@@ -16,16 +17,15 @@ import io.tallystream.runtime.http.HttpRoutes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The routes of a ledger shard. Parameters are parsed on the HTTP thread, and reads run on the main
  * loop.
  */
 public final class LedgerHttpApi {
-  /** Names the batch as of which a response's rows were read. */
-  public static final String BATCH_HEADER = "Tally-Batch";
-
   private static final long DEFAULT_POLL_TIMEOUT_MILLIS = 10_000;
   private static final long MAX_POLL_TIMEOUT_MILLIS = 60_000;
 
@@ -49,6 +49,20 @@ public final class LedgerHttpApi {
     LedgerHttpApi api = new LedgerHttpApi(routes, environment, reader);
     api.addRoute("/v1/status", api::prepareStatus);
     api.addRoute("/v1/totals", api::prepareTotals);
+    AuditReader audit = new AuditReader(reader);
+    api.addAuditRoute("/v1/audit/totals", parameters -> audit::readTotals);
+    api.addAuditRoute("/v1/audit/sites", parameters -> audit::readSites);
+    api.addAuditRoute("/v1/audit/gaps", parameters -> audit::readGaps);
+    api.addAuditRoute(
+        "/v1/audit/records/{site_id}/{stream_id}/{sequence}",
+        parameters -> {
+          List<Long> recordId =
+              JobSchemas.RECORD_ID_FIELDS.stream()
+                  .map(field -> parameters.getPathInteger(field.name()))
+                  .toList();
+          return (batch, onSuccess, onFailure) ->
+              audit.readRecord(recordId, batch, onSuccess, onFailure);
+        });
     api.addRoute("/v1/batches/{batch}", api::prepareBatch);
     api.addRoute(
         "/v1/batches/{batch}/rows",
@@ -74,6 +88,31 @@ public final class LedgerHttpApi {
           Runnable read = route.prepareRead(parameters, responder);
           parameters.refuseUnknownNames();
           environment.getEventLoop().execute(read);
+        });
+  }
+
+  private void addAuditRoute(
+      String pattern, Function<QueryParameters, AuditReader.Report> reportFactory) {
+    addRoute(
+        pattern,
+        (parameters, responder) -> {
+          AuditReader.Report report = reportFactory.apply(parameters);
+          OptionalLong batch =
+              parameters
+                  .findInteger("batch", Long.MAX_VALUE)
+                  .map(OptionalLong::of)
+                  .orElse(OptionalLong.empty());
+          RowFormat format = parameters.getFormat();
+          return () ->
+              report.readReport(
+                  batch,
+                  table ->
+                      environment
+                          .getComputeExecutor()
+                          .submitTask(
+                              () -> format.createResponse(table.batch(), table.rows()),
+                              responder::sendResponse),
+                  createFailureSender(responder));
         });
   }
 

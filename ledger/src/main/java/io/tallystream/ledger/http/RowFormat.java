@@ -9,6 +9,7 @@ import io.tallystream.api.sink.PackedRows;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.protocol.BinaryRows;
+import io.tallystream.runtime.http.HttpResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,13 +48,21 @@ enum RowFormat {
                     "format=\"%s\" must be json, csv or binary".formatted(name)));
   }
 
-  String getContentType() {
-    return contentType;
+  /** Returns the start of a streamed response, which precedes the first page. */
+  HttpResponse createHead(long batch, Schema schema) {
+    return createResponse(batch, new Columns(schema, 0));
   }
 
-  /** Returns what precedes the first page. */
-  ByteSlice encodeHeader(Schema schema) {
-    return this == CSV ? encodeText(schema, List.of(), true) : ByteSlice.EMPTY;
+  HttpResponse createResponse(long batch, Columns rows) {
+    Schema schema = rows.getSchema();
+    List<PackedRows> chunks =
+        rows.getRowCount() == 0 ? List.of() : List.of(PackedRows.encodeRows(rows));
+    return HttpResponse.createBytes(
+            200,
+            contentType,
+            this == BINARY ? encodePage(schema, chunks) : encodeText(schema, chunks, true))
+        .withHeader(BinaryRows.BATCH_HEADER, Long.toString(batch))
+        .withHeader(BinaryRows.SCHEMA_HEADER, BinaryRows.formatSchema(schema));
   }
 
   ByteSlice encodePage(Schema schema, List<PackedRows> chunks) {

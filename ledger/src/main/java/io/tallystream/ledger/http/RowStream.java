@@ -5,7 +5,6 @@ import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowScan;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.http.HttpResponder;
-import io.tallystream.runtime.http.HttpResponse;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -46,10 +45,7 @@ final class RowStream {
   private void sendPage(Optional<ByteSlice> page) {
     if (!started) {
       started = true;
-      responder.startStream(
-          HttpResponse.createBytes(
-                  200, format.getContentType(), format.encodeHeader(scan.getSchema()))
-              .withHeader(LedgerHttpApi.BATCH_HEADER, Long.toString(scan.getBatch())));
+      responder.startStream(format.createHead(scan.getBatch(), scan.getSchema()));
     }
     if (page.isEmpty()) {
       responder.finishStream();

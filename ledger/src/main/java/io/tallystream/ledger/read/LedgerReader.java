@@ -92,6 +92,7 @@ public final class LedgerReader {
         ShardQuery.newBuilder().setKind(ShardQuery.Kind.BATCH_DETAILS).setBatch(batch).build();
     resolveBatch(
         OptionalLong.of(batch),
+        1,
         unused ->
             queryAllShards(
                 shardIndex ->
@@ -109,6 +110,7 @@ public final class LedgerReader {
       Consumer<ReadFailure> onFailure) {
     resolveBatch(
         query.batch(),
+        query.template().getKind() == ShardQuery.Kind.TOTALS ? 0 : 1,
         batch -> {
           if (scanCount >= MAX_SCAN_COUNT) {
             onFailure.accept(
@@ -139,11 +141,14 @@ public final class LedgerReader {
 
   /** Delivers {@code requested} if it is visible, or the visible batch if it is empty. */
   void resolveBatch(
-      OptionalLong requested, LongConsumer onSuccess, Consumer<ReadFailure> onFailure) {
+      OptionalLong requested,
+      long minBatch,
+      LongConsumer onSuccess,
+      Consumer<ReadFailure> onFailure) {
     readStatus(
         status -> {
           long batch = requested.orElse(status.visibleBatch());
-          if (requested.isPresent() && (batch < 1 || batch > status.visibleBatch())) {
+          if (requested.isPresent() && (batch < minBatch || batch > status.visibleBatch())) {
             onFailure.accept(
                 new ReadFailure(
                     ReadFailure.Kind.NOT_VISIBLE,

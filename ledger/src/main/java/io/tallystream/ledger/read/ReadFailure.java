@@ -8,7 +8,7 @@ public record ReadFailure(Kind kind, String message) {
   public enum Kind {
     /** A shard is down, catching up or overloaded. */
     UNAVAILABLE,
-    /** The batch is later than the visible one. */
+    /** No visible batch has this number or holds this record. */
     NOT_VISIBLE,
     /** The data is past its retention, or was lost with a disk. */
     GONE

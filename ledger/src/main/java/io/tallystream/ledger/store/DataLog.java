@@ -9,6 +9,7 @@ import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -60,6 +61,17 @@ public final class DataLog implements Closeable {
 
   public PackedRows readRows(RecordReference reference) throws IOException {
     return new PackedRows(reference.getRowCount(), readBytes(reference));
+  }
+
+  /** Call it before the first append, since the id of a lost last file is used again. */
+  public void checkFilesExist(List<RecordReference> references) throws CorruptDataException {
+    List<Long> fileIds = listFileIds();
+    for (RecordReference reference : references) {
+      if (Collections.binarySearch(fileIds, reference.getFileId()) < 0
+          || reference.getFileId() == getActiveFileId()) {
+        throw new CorruptDataException("fileId=%d is missing".formatted(reference.getFileId()));
+      }
+    }
   }
 
   public long getActiveFileId() {

@@ -49,8 +49,13 @@ interface KeySet {
    * probe touches one cache line.
    */
   final class LongKeys implements KeySet {
+    private final long[] hashes = new long[256];
     private long[] slots;
     private int count;
+
+    /** Keeps the compiler from removing the loads that only warm the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
 
     /** The hash 0 marks an empty slot, so its key is tracked here. */
     private boolean hasZeroHash;
@@ -65,12 +70,33 @@ interface KeySet {
       while (slots.length < 2L * (count + rowCount)) {
         growTable();
       }
-      long[] keys = source.getColumn(0);
-      long[] table = slots;
       int newCount = 0;
-      for (int row = 0; row < rowCount; row++) {
-        long hash = KeyHash.combineHash(0, keys[row]);
-        newRows[newCount] = row;
+      for (int start = 0; start < rowCount; start += hashes.length) {
+        int groupSize = Math.min(hashes.length, rowCount - start);
+        KeyHash.hashRows(source, 1, start, groupSize, 0, hashes);
+        prefetchSlots(groupSize);
+        newCount = insertHashes(start, groupSize, newRows, newCount);
+      }
+      count += newCount;
+      return newCount;
+    }
+
+    /** No branch depends on these loads, so their cache misses overlap. */
+    private void prefetchSlots(int groupSize) {
+      long[] table = slots;
+      long sum = 0;
+      for (int index = 0; index < groupSize; index++) {
+        sum += table[(int) hashes[index] & (table.length - 1)];
+      }
+      prefetchSum += sum;
+    }
+
+    private int insertHashes(int firstRow, int groupSize, int[] newRows, int previousNewCount) {
+      long[] table = slots;
+      int newCount = previousNewCount;
+      for (int index = 0; index < groupSize; index++) {
+        long hash = hashes[index];
+        newRows[newCount] = firstRow + index;
         if (hash == 0) {
           newCount += hasZeroHash ? 0 : 1;
           hasZeroHash = true;
@@ -81,7 +107,6 @@ interface KeySet {
         newCount += (int) (~getNonZeroSign(table[slot]) >>> 63);
         table[slot] = hash;
       }
-      count += newCount;
       return newCount;
     }
 

@@ -1,0 +1,99 @@
+package io.tallystream.cli.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.cli.ExitCode;
+import io.tallystream.ledger.read.AuditReader;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.config.Role;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code tally audit reconcile}. */
+@Command(
+    name = "reconcile",
+    description =
+        "Check that received = billed + filtered + duplicate + rejected + pending. Exits with 1 if not.",
+    footer = {
+      "  tally audit reconcile -d my-cluster",
+      "  tally audit reconcile -d my-cluster --by-site --format csv"
+    })
+final class AuditReconcileCommand extends ReadCommand {
+  private static final List<String> COUNTERS =
+      Stream.concat(AuditReader.COUNTERS.stream(), Stream.of("pending")).toList();
+  private static final int RECEIVED = 0;
+  private static final int PENDING = COUNTERS.size() - 1;
+
+  @Option(names = "--by-site", description = "Print one row per site instead of the sum.")
+  private boolean bySite;
+
+  AuditReconcileCommand() {
+    super(RowPrinter.Format.TABLE);
+  }
+
+  @Override
+  int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
+    // The ledger is read as of the leader's batch, so every record is in exactly one of the two.
+    JsonNode pending = ledger.readJson(Role.COORDINATOR, "/v1/pending");
+    long batch = pending.path("published_batch").asLong();
+    long[] totals = readCounters(ledger.readTable("/v1/audit/totals?batch=" + batch), 0);
+    SortedMap<Long, long[]> countersBySite = new TreeMap<>();
+    LedgerConnection.Table sites = ledger.readTable("/v1/audit/sites?batch=" + batch);
+    for (int row = 0; row < sites.rows().getRowCount(); row++) {
+      countersBySite.put(sites.getLong("site_id", row), readCounters(sites, row));
+    }
+    for (Map.Entry<String, JsonNode> site : pending.path("sites").properties()) {
+      long[] siteCounters =
+          countersBySite.computeIfAbsent(
+              Long.parseLong(site.getKey()), key -> new long[COUNTERS.size()]);
+      for (long[] counters : List.of(totals, siteCounters)) {
+        counters[RECEIVED] += site.getValue().asLong();
+        counters[PENDING] += site.getValue().asLong();
+      }
+    }
+
+    Stream<String> names =
+        Stream.concat(bySite ? Stream.of("site_id") : Stream.empty(), COUNTERS.stream());
+    Columns rows = new Columns(new Schema(names.map(Field::ofInteger).toList()), 0);
+    if (bySite) {
+      countersBySite.forEach(
+          (siteId, counters) ->
+              EncodedRowsCodec.appendValues(
+                  rows,
+                  LongStream.concat(LongStream.of(siteId), LongStream.of(counters)).toArray()));
+    } else {
+      EncodedRowsCodec.appendValues(rows, totals);
+    }
+    printTable(batch, rows);
+
+    long difference = totals[RECEIVED] - LongStream.of(totals).skip(1).sum();
+    long negativeSiteCount =
+        countersBySite.values().stream()
+            .filter(counters -> LongStream.of(counters).anyMatch(count -> count < 0))
+            .count();
+    if (difference != 0 || negativeSiteCount > 0) {
+      printNote(
+          "NOT BALANCED as of batch %d: %d records are unaccounted for, and %d sites have a negative count."
+              .formatted(batch, difference, negativeSiteCount));
+      return ExitCode.FAILURE;
+    }
+    printNote("Balanced as of batch " + batch + ".");
+    return ExitCode.SUCCESS;
+  }
+
+  private static long[] readCounters(LedgerConnection.Table table, int row) {
+    return Arrays.copyOf(
+        AuditReader.COUNTERS.stream().mapToLong(name -> table.getLong(name, row)).toArray(),
+        COUNTERS.size());
+  }
+}

@@ -1,0 +1,171 @@
+package io.tallystream.cli.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.cluster.ClusterException;
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.NodeHttpClient;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.BinaryRows;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Principal;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Reads from a cluster over HTTP, and tries other nodes of the role while one is unavailable. */
+final class LedgerConnection {
+  private static final int READ_TIMEOUT_MILLIS = 30_000;
+  private static final long RETRY_DELAY_MILLIS = 200;
+
+  /** All rows of a response, as of {@code batch}. */
+  record Table(long batch, Columns rows) {
+    long getLong(String fieldName, int row) {
+      return rows.getLong(rows.getSchema().findFieldIndex(fieldName), row);
+    }
+  }
+
+  /** A response in the binary form, read page by page. */
+  record RowSource(long batch, Schema schema, InputStream body) implements Closeable {
+    /** Appends the next page to {@code target}, and returns whether there was one. */
+    boolean readPage(Columns target) throws IOException {
+      try {
+        Optional<PackedRows> frame = BinaryRows.readFrame(body);
+        frame.ifPresent(rows -> rows.appendTo(target));
+        return frame.isPresent();
+      } catch (IOException | MalformedDataException failure) {
+        throw new IOException(
+            "the ledger's response ended early (%s); run the command again"
+                .formatted(failure.getMessage()),
+            failure);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      body.close();
+    }
+  }
+
+  private interface ResponseReader<T> {
+    T readResponse(HttpURLConnection response) throws IOException;
+  }
+
+  private final ClusterConfig config;
+  private final NodeHttpClient client;
+  private final Duration timeout;
+  private int nodeIndex;
+
+  LedgerConnection(ClusterConfig config, Duration timeout) {
+    this.config = config;
+    this.timeout = timeout;
+    client = new NodeHttpClient(config, Principal.Kind.READER);
+  }
+
+  ClusterConfig getConfig() {
+    return config;
+  }
+
+  RowSource openRows(String path) throws InterruptedException {
+    return sendRequest(Role.LEDGER, selectBinaryFormat(path), LedgerConnection::createSource);
+  }
+
+  /** Reads a whole response, again from its start if it is cut off. */
+  Table readTable(String path) throws InterruptedException {
+    return sendRequest(
+        Role.LEDGER,
+        selectBinaryFormat(path),
+        response -> {
+          try (RowSource source = createSource(response)) {
+            Columns rows = new Columns(source.schema(), 0);
+            while (source.readPage(rows)) {}
+            return new Table(source.batch(), rows);
+          }
+        });
+  }
+
+  JsonNode readJson(Role role, String path) throws InterruptedException {
+    return sendRequest(role, path, response -> parseBody(response.getInputStream()));
+  }
+
+  /** Returns the visible batch, after waiting a few seconds at most for {@code batch}. */
+  long waitForBatch(long batch) throws InterruptedException {
+    return readJson(Role.LEDGER, "/v1/status?wait_for_batch=" + batch)
+        .path("visible_batch")
+        .asLong();
+  }
+
+  private <T> T sendRequest(Role role, String path, ResponseReader<T> reader)
+      throws InterruptedException {
+    List<NodeSpec> nodes = config.spec().getNodes(role);
+    long startNanos = System.nanoTime();
+    for (int attemptCount = 1; ; attemptCount++, nodeIndex++) {
+      NodeSpec node = nodes.get(nodeIndex % nodes.size());
+      String problem;
+      try {
+        HttpURLConnection response = client.openRequest(node, path);
+        // A coordinator answers at once unless it is paused, so it keeps the client's short
+        // timeout.
+        if (role == Role.LEDGER) {
+          response.setReadTimeout(READ_TIMEOUT_MILLIS);
+        }
+        if (response.getResponseCode() == HttpURLConnection.HTTP_OK) {
+          return reader.readResponse(response);
+        }
+        problem =
+            parseBody(
+                    Objects.requireNonNullElse(
+                        response.getErrorStream(), InputStream.nullInputStream()))
+                .path("error")
+                .asText();
+        if (response.getResponseCode() == HttpURLConnection.HTTP_BAD_REQUEST) {
+          throw new MalformedDataException(problem);
+        }
+        if (response.getResponseCode() != HttpURLConnection.HTTP_UNAVAILABLE) {
+          throw new ClusterException(problem);
+        }
+      } catch (IOException failure) {
+        problem = String.valueOf(failure.getMessage());
+      }
+      if (attemptCount % nodes.size() == 0) {
+        if (System.nanoTime() - startNanos > timeout.toNanos()) {
+          throw new ClusterException(
+              "no %s answered within --timeout=%ds (%s: %s); see 'tally cluster status'"
+                  .formatted(
+                      role == Role.LEDGER ? "ledger shard" : "leader",
+                      timeout.toSeconds(),
+                      node.name(),
+                      problem));
+        }
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  private static String selectBinaryFormat(String path) {
+    return path + (path.contains("?") ? "&" : "?") + "format=binary";
+  }
+
+  private static RowSource createSource(HttpURLConnection response) throws IOException {
+    return new RowSource(
+        Long.parseLong(response.getHeaderField(BinaryRows.BATCH_HEADER)),
+        BinaryRows.parseSchema(response.getHeaderField(BinaryRows.SCHEMA_HEADER)),
+        response.getInputStream());
+  }
+
+  private static JsonNode parseBody(InputStream body) throws IOException {
+    try (body) {
+      return Json.parseJson(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.tallystream.cluster.node;
+
+import io.tallystream.cluster.Json;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpResponder;
+import io.tallystream.runtime.http.HttpResponse;
+import java.util.Map;
+
+/**
+ * {@code GET /v1/pending} on the leader: the records per site that are stored and not yet visible.
+ */
+final class PendingRoute {
+  record Body(long publishedBatch, Map<Long, Long> sites) {}
+
+  private PendingRoute() {}
+
+  static void addRoute(NodeContext context, Coordinator coordinator) {
+    NodeEnvironment environment = context.environment();
+    context
+        .routes()
+        .addRoute(
+            "GET",
+            "/v1/pending",
+            Access.READ,
+            (request, responder) ->
+                environment
+                    .getEventLoop()
+                    .execute(() -> answerRequest(environment, coordinator, responder)));
+  }
+
+  private static void answerRequest(
+      NodeEnvironment environment, Coordinator coordinator, HttpResponder responder) {
+    coordinator
+        .findPendingRecords()
+        .ifPresentOrElse(
+            pending ->
+                environment
+                    .getComputeExecutor()
+                    .submitTask(
+                        () ->
+                            Json.formatJson(
+                                new Body(pending.publishedBatch(), pending.countBySite())),
+                        json -> responder.sendResponse(HttpResponse.createJson(200, json))),
+            () ->
+                responder.sendResponse(
+                    HttpResponse.createUnavailable(
+                        "this coordinator is not a leader that knows the ledger's state")));
+  }
+}

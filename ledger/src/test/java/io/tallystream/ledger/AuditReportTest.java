@@ -1,0 +1,105 @@
+package io.tallystream.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.ledger.read.AuditReader;
+import io.tallystream.ledger.read.LedgerReader;
+import io.tallystream.ledger.read.ReadFailure;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AuditReportTest {
+  private static final int BATCH_COUNT = 30;
+
+  @Test
+  void findsTheBatchAndOutcomeOfEveryRun() {
+    LedgerFixture ledger = new LedgerFixture(1, 2, Map.of());
+    ledger.publishThrough(BATCH_COUNT);
+    for (long batch = 1; batch <= BATCH_COUNT; batch++) {
+      for (String text : ledger.job.getRuns(batch)) {
+        List<Long> run = parseValues(text);
+        Columns row = readRecord(ledger, run.subList(0, 3)).value().orElseThrow().rows();
+        assertThat(row.getLong(3, 0)).isEqualTo(batch);
+        assertThat(row.getString(5, 0))
+            .isEqualTo(
+                run.get(0) == 0 ? "rejected" : run.get(0) == 2 ? "billed_or_filtered" : "billed");
+      }
+    }
+    List<String> gaps =
+        JobModel.formatRows(
+            readReport(ledger, audit -> audit::readGaps).value().orElseThrow().rows());
+    assertThat(gaps).isNotEmpty();
+    for (String gap : gaps) {
+      assertThat(readRecord(ledger, parseValues(gap).subList(0, 3)).failure().orElseThrow().kind())
+          .isEqualTo(ReadFailure.Kind.NOT_VISIBLE);
+    }
+  }
+
+  @Test
+  void countersOutliveTheRetentionAndALostDisk() {
+    LedgerFixture ledger =
+        new LedgerFixture(2, 2, Map.of(LedgerSettings.AUDIT_BYTES.name(), 2000L));
+    ledger.publishThrough(BATCH_COUNT);
+    ledger.awaitStatus(1, status -> status.getFullyArchivedBatch() == BATCH_COUNT);
+    ledger.getHost("ledger-1").killProcess();
+    ledger.getHost("ledger-1").getDisk().wipeDisk();
+    ledger.getHost("ledger-1").restartProcess();
+    ledger.simulator.runFor(10_000);
+    ledger.publishThrough(BATCH_COUNT + 1);
+
+    long batchCount = BATCH_COUNT + 1;
+    long accepted =
+        LongStream.rangeClosed(1, batchCount)
+            .map(batch -> ledger.job.getManifest(batch).getRecordCount())
+            .sum();
+    List<Long> totals =
+        parseValues(
+            JobModel.formatRows(
+                    readReport(ledger, audit -> audit::readTotals).value().orElseThrow().rows())
+                .get(0));
+    assertThat(totals)
+        .startsWith(
+            accepted + batchCount, accepted - 2 * batchCount, batchCount, batchCount, batchCount);
+    assertThat(totals.get(5)).as("first retained batch").isGreaterThan(1);
+    Columns sites = readReport(ledger, audit -> audit::readSites).value().orElseThrow().rows();
+    assertThat(sites.getColumn(3)).as("filtered").containsExactly(0, 0, batchCount, 0, 0);
+    assertThat(sites.getColumn(4)).as("duplicate").containsExactly(0, batchCount, 0, 0, 0);
+    assertThat(sites.getColumn(5)).as("rejected").containsExactly(batchCount, 0, 0, 0, 0);
+    assertThat(
+            readRecord(ledger, parseValues(ledger.job.getRuns(1).get(0)).subList(0, 3))
+                .failure()
+                .orElseThrow()
+                .kind())
+        .isEqualTo(ReadFailure.Kind.GONE);
+  }
+
+  private static LedgerFixture.Answer<LedgerReader.Table> readRecord(
+      LedgerFixture ledger, List<Long> recordId) {
+    return readReport(
+        ledger,
+        audit ->
+            (batch, onSuccess, onFailure) ->
+                audit.readRecord(recordId, batch, onSuccess, onFailure));
+  }
+
+  private static LedgerFixture.Answer<LedgerReader.Table> readReport(
+      LedgerFixture ledger, Function<AuditReader, AuditReader.Report> report) {
+    return ledger.runRead(
+        0,
+        reader ->
+            (onSuccess, onFailure) ->
+                report
+                    .apply(new AuditReader(reader))
+                    .readReport(OptionalLong.empty(), onSuccess, onFailure));
+  }
+
+  private static List<Long> parseValues(String text) {
+    return Stream.of(text.split(",", -1)).map(Long::valueOf).toList();
+  }
+}
