@@ -37,3 +37,13 @@ three copies. It can therefore be short (200 to 300 ms), provided that a false s
 A block that is not durable after 5 s is dropped from memory and its senders are told to resend. Keeping it until the peers return
 would leave HTTP requests without an answer, and saves nothing, since sites have long resent elsewhere. The local copy stays in the
 log; the leader copies and plans it, and the sequence index removes the duplicate.
+
+## Mistakes
+
+- **Resending too much.** At first, a timeout sent every pending block to the late peer's successor, durable ones too, to keep three
+  copies. In an overloaded run at 10 million records/s that was 230 resends a second beside 255 new blocks, and the late peers, which
+  were only collecting garbage, stored theirs as well. Durable blocks are now left to the leader's repair after a timeout.
+- **A stall that never ended.** Only a timer tick cleared the stalled state, and the timer ran only while blocks were pending or peers
+  suspected. When the last block expired with no suspect, the receiver refused input for ever. The cluster simulation found it.
+- **A block interval above the client's timeout.** The rule for crowded hosts gave 500 ms at 1,000 workers, and clients leave after
+  400 ms. It is capped at 250 ms.

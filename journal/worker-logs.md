@@ -2,7 +2,7 @@
 
 One small layer of deletable records over the write-ahead log serves both kinds of data, and one paged fetch serves new checkpoints, repair and single-copy tails.
 
-These choices were made by reasoning from the hardware study; measured figures are in [group-commit.md](group-commit.md).
+Except where figures are given, these choices were made by reasoning from the hardware study; see also [group-commit.md](group-commit.md).
 
 ## Checkpoints: a file each, or a log?
 
@@ -50,3 +50,16 @@ whatever was acknowledged. So the limit sits in the receiver and is approximate.
 
 The limit protects against a broken site, such as one that opens a stream per record. It is not a hard bound against a hostile one
 that holds a valid credential.
+
+## Restart: summaries instead of a scan
+
+The first version verified every record at start-up. A restart of all nodes must produce a batch within 10 s, and a worker may hold
+2.5 GB. Opening a log of that size (44,000 records of 60 kB) took 3.6, 5.4 and 5.3 s straight after writing it, and 4.7, 23 and 46 s after
+evicting it from the page cache, on a machine whose cores and disk were overloaded by other work. Eight workers would do that at once.
+
+Reading only the record headers would not help, since read-ahead fetches the data between them. Each finished file therefore gets a
+summary of its live records, 30 to 35 bytes each, and recovery reads only the summaries and the last file: at most 32 MB per log.
+The restart was not timed again after this change.
+
+The price is that damage in a finished file is no longer found at start-up. Reads verify the checksum and the key, and the first scrub
+pass starts after 5 s at eight times the normal rate.

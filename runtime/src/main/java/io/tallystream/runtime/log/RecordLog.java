@@ -49,6 +49,11 @@ public final class RecordLog implements Closeable {
 
     /** Reports lost records. The scan continues with the next intact one. */
     void handleDamage(Damage damage) throws IOException;
+
+    /** Returns true to leave a file unread whose records the visitor knows. Not for the last. */
+    default boolean skipFile(long fileId) throws IOException {
+      return false;
+    }
   }
 
   private final Disk disk;
@@ -250,7 +255,11 @@ public final class RecordLog implements Closeable {
     }
     List<Long> emptyFileIds = new ArrayList<>();
     for (LogFile file : filesById.values()) {
-      LogFileScanner scanner = new LogFileScanner(file, file.id() != getActiveFileId(), visitor);
+      boolean sealed = file.id() != getActiveFileId();
+      if (sealed && visitor.skipFile(file.id())) {
+        continue;
+      }
+      LogFileScanner scanner = new LogFileScanner(file, sealed, visitor);
       scanner.scanFile();
       if (scanner.isEmpty()) {
         emptyFileIds.add(file.id());

@@ -16,6 +16,7 @@ final class FileIndex {
     final Set<StoredRecord> liveRecords = new LinkedHashSet<>();
     long liveBytes;
     long writtenBytes;
+    boolean summarized;
   }
 
   private final NavigableMap<Long, FileUsage> filesById = new TreeMap<>();
@@ -75,6 +76,26 @@ final class FileIndex {
     return List.copyOf(sparsest);
   }
 
+  void markSummarized(long fileId, long writtenBytes) {
+    FileUsage file = filesById.computeIfAbsent(fileId, id -> new FileUsage());
+    file.writtenBytes = writtenBytes;
+    file.summarized = true;
+  }
+
+  /** Returns, by file id, the summaries of the finished files that were not summarized before. */
+  Map<Long, FileSummary> takeNewSummaries() {
+    Map<Long, FileSummary> summaries = new TreeMap<>();
+    getSealedFiles()
+        .forEach(
+            (fileId, file) -> {
+              if (!file.summarized && !file.liveRecords.isEmpty()) {
+                file.summarized = true;
+                summaries.put(fileId, summarizeFile(file));
+              }
+            });
+    return summaries;
+  }
+
   List<Long> listFileIds() {
     return List.copyOf(filesById.keySet());
   }
@@ -82,6 +103,16 @@ final class FileIndex {
   List<StoredRecord> listRecords(long fileId) {
     FileUsage file = filesById.get(fileId);
     return file == null ? List.of() : List.copyOf(file.liveRecords);
+  }
+
+  private static FileSummary summarizeFile(FileUsage file) {
+    return new FileSummary(
+        file.writtenBytes,
+        file.liveRecords.stream()
+            .map(
+                record ->
+                    new FileSummary.Entry(record.key, Objects.requireNonNull(record.location)))
+            .toList());
   }
 
   private Map<Long, FileUsage> getSealedFiles() {

@@ -22,6 +22,10 @@ final class LogMaintainer {
   /** Compaction starts when pinned bytes exceed the live bytes plus this many files. */
   private static final int TOLERATED_FILE_COUNT = 2;
 
+  // Recovery does not read summarized files, so the first pass covers them early and fast.
+  private static final long FIRST_SCRUB_DELAY_MILLIS = 5_000;
+  private static final int FIRST_SCRUB_SPEED_FACTOR = 8;
+
   private final WorkerContext context;
   private final RecordStore store;
   private final long toleratedPinnedBytes;
@@ -31,6 +35,7 @@ final class LogMaintainer {
   private final Metric scrubbedBytes;
   private final Deque<Long> scrubFileIds = new ArrayDeque<>();
   private final Deque<StoredRecord> scrubRecords = new ArrayDeque<>();
+  private int scrubSpeedFactor = FIRST_SCRUB_SPEED_FACTOR;
   private long scrubCreditBytes;
   private long nextScrubMillis;
   private boolean compacting;
@@ -45,7 +50,9 @@ final class LogMaintainer {
     scrubBytesPerStep =
         context.getScaledSetting(StorageSettings.SCRUB_BYTES_PER_SECOND) * STEP_MILLIS / 1_000;
     scrubIntervalMillis = context.getSetting(StorageSettings.SCRUB_INTERVAL_MILLIS);
-    nextScrubMillis = context.getMonotonicMillis() + scrubIntervalMillis;
+    nextScrubMillis =
+        context.getMonotonicMillis() + Math.min(scrubIntervalMillis, FIRST_SCRUB_DELAY_MILLIS);
+    scrubFileIds.addAll(store.getFiles().listFileIds());
     compactionCount =
         context.getMetric(
             store.getName() + "_log_compactions_total", "Files whose live records were moved.");
@@ -56,6 +63,9 @@ final class LogMaintainer {
   /** Does a bounded amount of work, and frees all that it can if {@code diskSpace} is short. */
   void runStep(DiskSpace diskSpace) {
     store.deleteEmptyFiles();
+    if (diskSpace.canWriteCheckpoint(0)) {
+      store.writeSummaries();
+    }
     if (diskSpace.isNearReserve() && !deletingRecycledFiles) {
       deletingRecycledFiles = true;
       store.deleteRecycledFiles(() -> deletingRecycledFiles = false);
@@ -95,7 +105,7 @@ final class LogMaintainer {
       scrubFileIds.addAll(store.getFiles().listFileIds());
     }
     List<StoredRecord> records = new ArrayList<>();
-    scrubCreditBytes = Math.min(scrubCreditBytes, 0) + scrubBytesPerStep;
+    scrubCreditBytes = Math.min(scrubCreditBytes, 0) + scrubSpeedFactor * scrubBytesPerStep;
     while (scrubCreditBytes > 0 && !(scrubRecords.isEmpty() && scrubFileIds.isEmpty())) {
       StoredRecord record = scrubRecords.poll();
       if (record == null) {
@@ -108,6 +118,7 @@ final class LogMaintainer {
     }
     if (scrubRecords.isEmpty() && scrubFileIds.isEmpty()) {
       nextScrubMillis = context.getMonotonicMillis() + scrubIntervalMillis;
+      scrubSpeedFactor = 1;
     }
     if (!records.isEmpty()) {
       scrubbing = true;

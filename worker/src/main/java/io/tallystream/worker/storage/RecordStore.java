@@ -1,15 +1,19 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.log.AtomicFiles;
+import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +63,7 @@ final class RecordStore {
   private final String name;
   private final long syncDelayMillis;
   private final Owner owner;
+  private final Disk disk;
   private final RecordLog log;
   private final TaskExecutor writeExecutor;
   private final FileIndex files = new FileIndex();
@@ -88,35 +93,27 @@ final class RecordStore {
     writtenBytes = context.getMetric(name + "_log_written_bytes_total", "Bytes appended.");
     deletedFileCount = context.getMetric(name + "_log_deleted_files_total", "Log files deleted.");
     NodeEnvironment environment = context.environment();
+    disk = environment.getDisk();
     writeExecutor = environment.createSerialExecutor(name + "-log");
     long fileBytes = context.getScaledSetting(StorageSettings.LOG_FILE_BYTES);
+    LogRecovery recovery = new LogRecovery(context, name, keyBytes, files, damageCount);
     log =
         RecordLog.openLog(
-            environment.getDisk(),
+            disk,
             new RecordLog.Options(name, fileBytes, MAX_RECYCLED_FILES),
             environment.getRandom().nextLong(),
-            new RecordLog.Visitor() {
-              @Override
-              public void visitRecord(RecordLocation location, ByteSlice content) {
-                ByteSlice key = ByteSlice.wrap(content.slice(0, keyBytes).toByteArray());
-                StoredRecord record = new StoredRecord(key, content.length() - keyBytes);
-                liveBytes += record.getStoredBytes();
-                files.addCopy(record, location);
-              }
-
-              @Override
-              public void handleDamage(RecordLog.Damage damage) {
-                damageCount.increment();
-                LOGGER.warn("The {} log lost {}; repair will restore it", name, damage);
-              }
-            });
+            recovery);
+    recovery.deleteUnusedSummaries();
     log.listFileIds().forEach(files::addFile);
   }
 
   /** Passes the recovered records to the owner. Called once, before any other method. */
   void replayRecords() {
     for (long fileId : files.listFileIds()) {
-      files.listRecords(fileId).forEach(owner::recoverRecord);
+      for (StoredRecord record : files.listRecords(fileId)) {
+        liveBytes += record.getStoredBytes();
+        owner.recoverRecord(record);
+      }
     }
   }
 
@@ -195,7 +192,11 @@ final class RecordStore {
       throw new IOException("A record of the %s log is deleted or unsynced".formatted(name));
     }
     try {
-      return log.readRecord(location).slice(record.key.length(), record.payloadLength);
+      ByteSlice content = log.readRecord(location);
+      if (!content.slice(0, record.key.length()).asByteBuffer().equals(record.key.asByteBuffer())) {
+        throw new CorruptDataException("%s holds another key than its summary".formatted(location));
+      }
+      return content.slice(record.key.length(), record.payloadLength);
     } catch (IOException failure) {
       if (!location.equals(record.location)) {
         return readPayload(record); // It was moved or deleted during the read.
@@ -214,6 +215,7 @@ final class RecordStore {
     deletingFile = true;
     writeExecutor.submitTask(
         () -> {
+          disk.deleteFile(FileSummary.getNamePrefix(name) + fileId.getAsLong());
           log.deleteFile(fileId.getAsLong());
           return fileId;
         },
@@ -228,6 +230,19 @@ final class RecordStore {
                     deleteEmptyFiles();
                   });
         });
+  }
+
+  /** Starts to write a {@link FileSummary} for each finished file that has none. */
+  void writeSummaries() {
+    for (Map.Entry<Long, FileSummary> summary : files.takeNewSummaries().entrySet()) {
+      String fileName = FileSummary.getNamePrefix(name) + summary.getKey();
+      writeExecutor.submitTask(
+          () -> {
+            AtomicFiles.writeFile(disk, fileName, summary.getValue().encodeSummary());
+            return fileName;
+          },
+          written -> {});
+    }
   }
 
   /** Returns the space of the recycled files to the file system, then runs {@code callback}. */

@@ -37,7 +37,9 @@ class BlockStorageTest {
     List<Long> firstSequences = new ArrayList<>();
     for (int pollIndex = 0; pollIndex < 20; pollIndex++) {
       for (RunPage page :
-          holder.applyOrders(StorageOrders.newBuilder().addRunRequests(request)).getRunPagesList()) {
+          holder
+              .applyOrders(StorageOrders.newBuilder().addRunRequests(request))
+              .getRunPagesList()) {
         assertThat(page.getBlockRunsCount()).isLessThan(5);
         assertThat(page.getBlocks().getStart()).isEqualTo(request.getStart());
         page.getBlockRunsList().stream()
@@ -51,6 +53,31 @@ class BlockStorageTest {
     assertThat(firstSequences)
         .isEqualTo(LongStream.range(0, 10).map(index -> 5 * index).boxed().toList());
     assertThat(holder.getMetric("run_page_loads_total") > 0).isEqualTo(restarted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"summary", "block"})
+  void recoversFromSummariesAndSurvivesDamageTo(String filePrefix) {
+    TestWorkers cluster = new TestWorkers(1, "a", Map.of(StorageSettings.LOG_FILE_BYTES, 40_000));
+    TestSite site = cluster.connectSite(0);
+    site.sendAcknowledgedFrames(20, 2_000);
+    cluster.simulator.runFor(1_000);
+    TestWorker worker = cluster.getWorker(0);
+    worker.host.cutPower();
+    List<String> names =
+        worker.host.getDisk().listFiles().stream()
+            .filter(name -> name.startsWith(filePrefix))
+            .toList();
+    worker.host.getDisk().flipRandomBit(names.get(0)::equals);
+    worker.restartProcess();
+    assertThat(worker.getMetric("block_log_summaries_loaded_total")).isGreaterThan(5);
+    assertThat(worker.getInventory().getBlocksList()).extracting("end").containsExactly(20L);
+
+    cluster.simulator.runFor(7_000);
+    assertThat(worker.readAllBlocks()).hasSize(filePrefix.equals("summary") ? 20 : 19);
+    worker.releaseAllBlocks();
+    cluster.simulator.runFor(2_000);
+    assertThat(worker.host.getDisk().listFiles()).noneMatch(name -> name.startsWith("summary"));
   }
 
   @Test
