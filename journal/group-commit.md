@@ -19,12 +19,12 @@ repeatable, CPU varies by about 15%, and the latency outliers coincide with othe
 |---|---|---|---|---|
 | 20 ms interval, unrelated phases, sync at once | 1,205 | 0.51, 0.48, 0.42 | 0.83, 0.82, 0.70 | 33, 34, 32 |
 | ring neighbours in phase | 920 | 0.35, 0.36, 0.34 | 0.73, 0.72, 0.63 | 33, 32, 32 |
-| wait 2 ms before a sync | 510 | 0.24, 0.29, 0.22 | 0.69, 0.71, 0.63 | 42, 45, 43 (sockets read every 10 ms only; the rows above also read them before a commit) |
-| read the sockets just before a commit | 503 | 0.23, 0.25, 0.26 | 0.71, 0.66, 0.64 | 35, 32, 93 |
+| wait 2 ms before a sync | 503 | 0.23, 0.25, 0.26 | 0.71, 0.66, 0.64 | 35, 32, 93 |
 | the same, in a second series with a feed that reads its answers sooner | 512 | 0.21, 0.21, 0.22 | 0.63, 0.66, 0.61 | 29, 35, 35 |
-| read them *only* before a commit | 515 | 0.21, 0.22, 0.24 | 0.60, 0.58, 0.56 | 31, 35, 56 |
+| read the sockets *only* before a commit | 515 | 0.21, 0.22, 0.24 | 0.60, 0.58, 0.56 | 31, 35, 56 |
 | **sync at the third block, or after 5 ms** | 409 | 0.19, 0.20 | 0.53, 0.58 | 30, 25 |
 
+All rows read the sites' sockets just before a commit. With only the regular 10 ms poll, the third row had the same CPU cost and a p99 of 42, 45 and 43 ms.
 The third run of the last row is left out: it coincided with a multi-gigabyte test of the same disk, got 72 syncs a second, and had a p99 of 12 s.
 
 The workers make 400 blocks a second, so the last row is one sync per worker and interval instead of three. Phases come from the wall
@@ -37,9 +37,9 @@ acknowledgement would then depend on two particular disks instead of any two of 
 
 | interval | variant | syncs/s | log + main thread, cores | acknowledgement p99, ms |
 |---|---|---|---|---|
-| 10 ms | fourth row | 966 | 1.36, 1.19, 1.14 | 35, 32, 41 |
-| 20 ms | fourth row | 503 | 0.94, 0.91, 0.90 | 35, 32, 93 |
-| 30 ms | fourth row | 339 | 0.71, 0.73, 0.73 | 134, 42, 50 |
+| 10 ms | third row | 966 | 1.36, 1.19, 1.14 | 35, 32, 41 |
+| 20 ms | third row | 503 | 0.94, 0.91, 0.90 | 35, 32, 93 |
+| 30 ms | third row | 339 | 0.71, 0.73, 0.73 | 134, 42, 50 |
 | **20 ms** | last row | 409 | 0.72, 0.79 | 30, 25 |
 | 30 ms | last row | 279 | 0.57, 0.62, 0.61 | 41, 41, 49 |
 
@@ -70,11 +70,14 @@ One run each, on the loaded machine, 12 s after the start and before the last tw
 | traffic | main thread, cores | log thread | acknowledgement p99 |
 |---|---|---|---|
 | 36 sites, 2 million records/s | 0.68 | 0.28 | 30 ms |
-| 40,000 sites, 100,000 one-record frames/s | 3.08 | 0.28 | 1.5 s, still recovering from the cold start |
+| 40,000 sites, 100,000 one-record frames/s | 3.08 | 0.28 | 1.5 s; cause not investigated |
 | HTTP JSON Lines, 500,000 records/s | 0.62, plus 0.45 for HTTP and 0.59 for parsing | 0.25 | 57 ms |
 
 A frame costs about 25 µs however small it is, most of it in the kernel's TCP code for the acknowledgement. Parsing text takes 0.4 to
 0.55 µs per CSV record and 0.75 to 1.2 µs per JSON record on one thread, which is the limit of one worker's HTTP ingest.
+
+A backlog of 60 million records at 40,000 reconnecting sites was exact but missed its 5 s target in both runs, at load averages of 40 to 100.
+Acknowledging it took about 12 and 20 s. It was visible after 13 s in the first run, and after 117 s in the second, in which batches stalled after ingest had ended.
 
 The first fairness rule stopped reading any connection above an equal share of half the memory, even while the memory was nearly
 empty. With 1,000-record frames at 10 million records/s that was 1,400 suspensions a second. The share now applies only once that half is in use.

@@ -41,8 +41,8 @@ log; the leader copies and plans it, and the sequence index removes the duplicat
 ## Mistakes
 
 - **Resending too much.** At first, a timeout sent every pending block to the late peer's successor, durable ones too, to keep three
-  copies. In an overloaded run at 10 million records/s that was 230 resends a second beside 255 new blocks, and the late peers, which
-  were only collecting garbage, stored theirs as well. Durable blocks are now left to the leader's repair after a timeout.
+  copies. In an overloaded run at 10 million records/s that was 230 resends a second beside 255 new blocks, although no peer
+  had failed. Durable blocks are now left to the leader's repair after a timeout.
 - **A stall that never ended.** Only a timer tick cleared the stalled state, and the timer ran only while blocks were pending or peers
   suspected. When the last block expired with no suspect, the receiver refused input for ever. The cluster simulation found it.
 - **A block interval above the client's timeout.** The rule for crowded hosts gave 500 ms at 1,000 workers, and clients leave after

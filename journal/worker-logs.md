@@ -59,7 +59,7 @@ evicting it from the page cache, on a machine whose cores and disk were overload
 
 Reading only the record headers would not help, since read-ahead fetches the data between them. Each finished file therefore gets a
 summary of its live records, 30 to 35 bytes each, and recovery reads only the summaries and the last file: at most 32 MB per log.
-The restart was not timed again after this change.
+A small real cluster (4 workers, 2 MB files, 250,000 records/s) whose nodes were all killed stalled for 3.2 s and stayed exact; the full size was not timed.
 
 The price is that damage in a finished file is no longer found at start-up. Reads verify the checksum and the key, and the first scrub
 pass starts after 5 s at eight times the normal rate.
