@@ -46,7 +46,7 @@ public final class SimulationRun {
     simulator.writeTrace(() -> shape + " " + profile + " " + model.getClass().getSimpleName());
     this.simulator = simulator;
     cluster = new SimulatedCluster(simulator, shape.createSpec(), model);
-    workload = new Workload(simulator, profile, cluster.listReceivers());
+    workload = new Workload(cluster, profile);
     history = new BatchHistory(workload.getHistory(), model);
     checker = new InvariantChecker(cluster, history);
     reader = new LedgerReader(cluster, checker::checkLedgerRead);
@@ -119,6 +119,11 @@ public final class SimulationRun {
   public void waitForBatches(int count) {
     long expectedBatch = getPublishedBatch() + count;
     waitUntil("publishedBatch=" + expectedBatch, () -> getPublishedBatch() >= expectedBatch);
+  }
+
+  /** Checks now what the workers' disks would hold after a power loss. */
+  public void auditDurableState() {
+    checker.auditDurableState();
   }
 
   public long getPublishedBatch() {

@@ -27,6 +27,10 @@ public final class ClusterShape {
     ClusterShape shape = new ClusterShape();
     shape.workerCount = simulator.drawChance(0.05) ? random.nextInt(6, 11) : random.nextInt(2, 6);
     shape.coordinatorCount = simulator.drawChance(0.2) ? 5 : 3;
+    if (simulator.drawChance(0.04)) {
+      shape.coordinatorCount = 1;
+      shape.workerCount = random.nextInt(1, 4);
+    }
     shape.shardCount = random.nextInt(1, 4);
     shape.domainCount = simulator.drawChance(0.5) ? random.nextInt(2, 6) : Integer.MAX_VALUE;
     shape.partitionCount = (int) simulator.drawLogUniform(shape.shardCount, 12);
@@ -71,7 +75,7 @@ public final class ClusterShape {
       nodes.add(createNode(Role.WORKER, index, "domain-" + nodes.size() % domainCount));
     }
     return new ClusterSpec(
-        "simulation", partitionCount, batchIntervalMillis, false, nodes, settings);
+        "simulation", partitionCount, batchIntervalMillis, workerCount == 1, nodes, settings);
   }
 
   @Override

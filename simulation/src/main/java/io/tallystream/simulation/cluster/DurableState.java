@@ -17,23 +17,31 @@ import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.storage.StorageService;
 import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.storage.WorkerStorage;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * What the workers would hold if every host lost power now and no unsynced write survived. It is
  * found by recovering copies of their disks, so it does not depend on what any node reports.
  */
 public final class DurableState {
-  private record Holder(String domain, StorageService storage, StorageInventory inventory) {}
+  private record BlockKey(SegmentId segment, long index) {}
 
-  private final List<Holder> holders = new ArrayList<>();
+  private record BlockCopy(String domain, ByteSlice content) {}
+
+  private record CheckpointCopy(String domain, CheckpointRef checkpoint) {}
+
+  private final Map<BlockKey, List<BlockCopy>> copiesByBlock = new HashMap<>();
+  private final List<CheckpointCopy> checkpointCopies = new ArrayList<>();
   private final Set<String> damagedDomains;
   private final int durableDomainCount;
 
@@ -53,8 +61,7 @@ public final class DurableState {
                   worker.getConfiguration(),
                   copy.getName(),
                   NetworkMessenger.startClient(environment, cluster.getSpec())));
-      StorageInventory inventory = storage.applyOrders(StorageOrders.getDefaultInstance());
-      holders.add(new Holder(worker.getSpec().domain(), storage, inventory));
+      addReadableCopies(worker.getSpec().domain(), storage);
     }
   }
 
@@ -65,56 +72,61 @@ public final class DurableState {
         >= durableDomainCount;
   }
 
-  public Set<String> findBlockDomains(BlockInterval range, long blockIndex) {
-    Set<String> domains = new HashSet<>();
-    for (Holder holder : holders) {
-      for (BlockInterval held : holder.inventory.getBlocksList()) {
-        if (held.getStart() <= blockIndex
-            && blockIndex < held.getEnd()
-            && held.getSegment().equals(range.getSegment())) {
-          domains.add(holder.domain);
-        }
-      }
-    }
-    return domains;
+  public Set<String> findBlockDomains(SegmentId segment, long blockIndex) {
+    return copiesByBlock.getOrDefault(new BlockKey(segment, blockIndex), List.of()).stream()
+        .map(BlockCopy::domain)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns the domains with a checkpoint of {@code partition} at or after {@code minBatch}. */
   public Set<String> findCheckpointDomains(int partition, long minBatch) {
-    Set<String> domains = new HashSet<>();
-    for (Holder holder : holders) {
-      for (CheckpointRef checkpoint : holder.inventory.getCheckpointsList()) {
-        if (checkpoint.getPartition() == partition && checkpoint.getBatch() >= minBatch) {
-          domains.add(holder.domain);
-        }
-      }
-    }
-    return domains;
+    return checkpointCopies.stream()
+        .filter(copy -> copy.checkpoint.getPartition() == partition)
+        .filter(copy -> copy.checkpoint.getBatch() >= minBatch)
+        .map(CheckpointCopy::domain)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Passes the domain and the runs of every copy of a block that is not in {@code skipped}. */
   public void visitBlockRuns(
       Function<SegmentId, IntervalSet> skipped, BiConsumer<String, RunList> visitor) {
-    for (Holder holder : holders) {
-      for (BlockInterval held : holder.inventory.getBlocksList()) {
-        SegmentId segment = SegmentId.fromProto(held.getSegment());
-        RunList runs = new RunList();
-        for (IntervalSet.Interval interval :
-            skipped.apply(segment).listAbsent(held.getStart(), held.getEnd())) {
-          for (ByteSlice block : readBlocks(holder, interval.toBlockInterval(segment))) {
-            runs.readRuns(new ByteReader(Block.decodeBlock(block).encodedRuns()));
+    copiesByBlock.forEach(
+        (key, copies) -> {
+          if (!skipped.apply(key.segment).containsInterval(key.index, key.index + 1)) {
+            for (BlockCopy copy : copies) {
+              RunList runs = new RunList();
+              runs.readRuns(new ByteReader(Block.decodeBlock(copy.content).encodedRuns()));
+              visitor.accept(copy.domain, runs);
+            }
           }
+        });
+  }
+
+  private void addReadableCopies(String domain, WorkerStorage storage) {
+    StorageInventory inventory = storage.applyOrders(StorageOrders.getDefaultInstance());
+    for (BlockInterval held : inventory.getBlocksList()) {
+      SegmentId segment = SegmentId.fromProto(held.getSegment());
+      for (long index = held.getStart(); index < held.getEnd(); index++) {
+        BlockInterval block = held.toBuilder().setStart(index).setEnd(index + 1).build();
+        for (ByteSlice content : readIfIntact(storage.createBlockReader(block))) {
+          copiesByBlock
+              .computeIfAbsent(new BlockKey(segment, index), key -> new ArrayList<>())
+              .add(new BlockCopy(domain, content));
         }
-        visitor.accept(holder.domain, runs);
+      }
+    }
+    for (CheckpointRef checkpoint : inventory.getCheckpointsList()) {
+      if (!readIfIntact(storage.createCheckpointReader(checkpoint)).isEmpty()) {
+        checkpointCopies.add(new CheckpointCopy(domain, checkpoint));
       }
     }
   }
 
-  private static List<ByteSlice> readBlocks(Holder holder, BlockInterval blocks) {
+  private static List<ByteSlice> readIfIntact(WorkerStorage.Reader reader) {
     try {
-      return holder.storage.createBlockReader(blocks).readAll();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return reader.readAll();
+    } catch (IOException damaged) {
+      return List.of();
     }
   }
 }

@@ -8,13 +8,14 @@ import io.tallystream.runtime.http.HttpRequest;
 import io.tallystream.runtime.http.HttpResponder;
 import io.tallystream.runtime.http.HttpResponse;
 import io.tallystream.runtime.http.HttpRoutes;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a node's HTTP handler without a socket, and collects the response. */
-final class HttpExchange implements HttpResponder {
+public final class HttpExchange implements HttpResponder {
   private final SimulatedNode node;
   private final EventLoop httpLoop;
   private final Consumer<HttpResponse> onResponse;
@@ -32,21 +33,36 @@ final class HttpExchange implements HttpResponder {
   }
 
   /** Sends a GET request. {@code onResponse} does not run unless a complete response arrives. */
-  static void sendRequest(SimulatedNode node, String path, Consumer<HttpResponse> onResponse) {
+  static void getResource(SimulatedNode node, String path, Consumer<HttpResponse> onResponse) {
+    sendRequest(node, "GET", path, "", onResponse);
+  }
+
+  /** Like {@link #getResource}, for a POST request. */
+  public static void postCsv(
+      SimulatedNode node, String path, String body, Consumer<HttpResponse> onResponse) {
+    sendRequest(node, "POST", path, body, onResponse);
+  }
+
+  private static void sendRequest(
+      SimulatedNode node,
+      String method,
+      String path,
+      String csvBody,
+      Consumer<HttpResponse> onResponse) {
     if (node.getHost().isRunning()) {
       HttpRoutes.Match route =
           node.getRoutes().findMatches(path).stream()
-              .filter(match -> match.method().equals("GET"))
+              .filter(match -> match.method().equals(method))
               .findFirst()
               .orElseThrow();
       HttpRequest request =
           new HttpRequest(
-              "GET",
+              method,
               path,
               route.pathParameters(),
               Map.of(),
-              Map.of(),
-              ByteSlice.EMPTY,
+              Map.of("content-type", "text/csv"),
+              ByteSlice.wrap(csvBody.getBytes(StandardCharsets.UTF_8)),
               Principal.LOCAL);
       HttpExchange exchange = new HttpExchange(node, onResponse);
       exchange.httpLoop.execute(() -> route.handler().handleRequest(request, exchange));

@@ -81,7 +81,7 @@ public final class LedgerReader {
     String path =
         query.kind == Kind.TOTALS ? "/v1/totals" : "/v1/batches/" + query.batch + "/" + resource;
     long previouslyVisibleBatch = visibleBatch;
-    HttpExchange.sendRequest(
+    HttpExchange.getResource(
         query.shard, path, response -> handleResponse(query, previouslyVisibleBatch, response));
   }
 

@@ -175,7 +175,9 @@ public final class SimulatedNode {
             .getMessageFaults()
             .wrapMessenger(host, NetworkMessenger.start(environment, clusterSpec, name));
     switch (spec.role()) {
-      case WORKER -> Worker.start(environment, clusterSpec, name, messenger, cluster.compileJob());
+      case WORKER ->
+          Worker.start(environment, clusterSpec, name, messenger, cluster.compileJob())
+              .addRoutes(routes);
       case COORDINATOR -> {
         coordinator = Coordinator.start(environment, clusterSpec, name, messenger);
         ArchiveHost.start(environment, clusterSpec, name, messenger);

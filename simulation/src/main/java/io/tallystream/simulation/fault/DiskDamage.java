@@ -1,5 +1,6 @@
 package io.tallystream.simulation.fault;
 
+import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
@@ -41,6 +42,10 @@ final class DiskDamage {
 
   /** Damages {@code preferred} if the fault model allows it, and otherwise the damaged domain. */
   ActiveFault damageDisks(SimulatedNode preferred) {
+    if (cluster.listNodes(Role.COORDINATOR).size() == 1) {
+      // The metadata has a single copy, so such a cluster tolerates no damage.
+      return faults.cutPower(List.of(preferred));
+    }
     Set<String> damagedDomains = cluster.getDamagedDomains();
     if (damagedDomains.isEmpty()) {
       damagedDomains.add(preferred.getSpec().domain());

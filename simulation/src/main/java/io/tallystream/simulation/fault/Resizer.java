@@ -46,10 +46,10 @@ public final class Resizer {
 
   /** Adds or removes a worker. The first one stays, so that the sites know a receiver. */
   void resizeRandomly() {
-    if (resizing) {
+    List<SimulatedNode> workers = cluster.listNodes(Role.WORKER);
+    if (resizing || workers.size() == 1) {
       return;
     }
-    List<SimulatedNode> workers = cluster.listNodes(Role.WORKER);
     SimulatedNode worker = workers.get(simulator.getRandom().nextInt(1, workers.size()));
     long otherDomainCount =
         workers.stream()

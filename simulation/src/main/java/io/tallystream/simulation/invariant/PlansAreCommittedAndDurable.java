@@ -41,12 +41,13 @@ record PlansAreCommittedAndDurable(BatchHistory history) implements Invariant {
     for (long batch = history.getReleasedBatch() + 1; batch <= history.getPlannedBatch(); batch++) {
       for (PlanRange range : history.getPlan(batch).getRangesList()) {
         BlockInterval blocks = range.getBlocks();
+        SegmentId segment = SegmentId.fromProto(blocks.getSegment());
         for (long index = blocks.getStart(); index < blocks.getEnd(); index++) {
-          Set<String> domains = state.findBlockDomains(blocks, index);
+          Set<String> domains = state.findBlockDomains(segment, index);
           if (!state.isDurable(domains)) {
             throw createViolation(
                 "block=%d of segment=%s in unreleased batch=%d is synced only in domains=%s"
-                    .formatted(index, SegmentId.fromProto(blocks.getSegment()), batch, domains));
+                    .formatted(index, segment, batch, domains));
           }
         }
       }

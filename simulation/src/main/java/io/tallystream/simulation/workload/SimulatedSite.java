@@ -7,6 +7,7 @@ import io.tallystream.client.FrameListener;
 import io.tallystream.client.SendException;
 import io.tallystream.client.SiteClient;
 import io.tallystream.metering.UsageRecord;
+import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.ArrayList;
@@ -14,8 +15,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * A cell site with two production clients, so that a resend can take another receiver. Its records
- * survive its process, as a spool would, and are resent in differently cut frames after a restart.
+ * A cell site with two production clients, so that a resend can take another receiver; some sites
+ * also use HTTP. Its records survive its process, as a spool would, and are resent in differently
+ * cut frames after a restart.
  */
 final class SimulatedSite {
   /** The records of one stream, in sequence order. */
@@ -25,14 +27,19 @@ final class SimulatedSite {
   private final RandomGenerator random;
   private final RecordHistory history;
   private final SimulatedHost host;
+  private final HttpSender httpSender;
+  private final double httpProbability;
   private final long siteId;
   private final List<SiteClient> clients = new ArrayList<>();
   private final List<Stream> streams = new ArrayList<>();
   private final List<Stream> reusableStreams = new ArrayList<>();
   private Stream currentStream;
 
-  SimulatedSite(Simulator simulator, RecordHistory history, ClientOptions options, int siteIndex) {
-    this.simulator = simulator;
+  SimulatedSite(
+      SimulatedCluster cluster, RecordHistory history, ClientOptions options, int siteIndex) {
+    this.simulator = cluster.getSimulator();
+    this.httpSender = new HttpSender(cluster, history);
+    this.httpProbability = simulator.drawChance(0.3) ? simulator.getRandom().nextDouble(0.5) : 0;
     this.random = simulator.getRandom();
     this.history = history;
     this.host = simulator.createHost("site-" + siteIndex);
@@ -143,11 +150,14 @@ final class SimulatedSite {
     if (records.isEmpty() || !host.isRunning()) {
       return;
     }
-    Columns columns = new Columns(UsageRecord.SCHEMA, records.size());
-    for (SentRecord record : records) {
-      record.appendTo(columns);
-      record.markSent();
+    records.forEach(SentRecord::markSent);
+    if (simulator.drawChance(httpProbability)) {
+      simulator.countOccurrence("site_http_request");
+      httpSender.postRecords(records);
+      return;
     }
+    Columns columns = new Columns(UsageRecord.SCHEMA, records.size());
+    records.forEach(record -> record.appendTo(columns));
     SentRecord.Id id = records.get(0).getId();
     Frame frame = Frame.encodeFrames(siteId, id.streamId(), id.sequence(), columns).get(0);
     SiteClient client = clients.get(clientIndex);

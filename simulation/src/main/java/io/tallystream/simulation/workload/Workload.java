@@ -3,7 +3,7 @@ package io.tallystream.simulation.workload;
 import io.tallystream.api.data.Digits;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.metering.UsageRecord;
-import io.tallystream.runtime.Endpoint;
+import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.ArrayList;
@@ -29,17 +29,17 @@ public final class Workload {
   private int remainingOverflowFrameCount;
   private boolean producing = true;
 
-  public Workload(Simulator simulator, TrafficProfile profile, List<Endpoint> receivers) {
-    this.simulator = simulator;
+  public Workload(SimulatedCluster cluster, TrafficProfile profile) {
+    this.simulator = cluster.getSimulator();
     this.random = simulator.getRandom();
     this.profile = profile;
     this.remainingOverflowFrameCount = profile.overflowing() ? OVERFLOW_FRAME_COUNT : 0;
     ClientOptions options =
-        ClientOptions.forReceivers(receivers)
+        ClientOptions.forReceivers(cluster.listReceivers())
             .withSchema(UsageRecord.SCHEMA)
             .withRebalanceIntervalMillis(simulator.drawLogUniform(1_000, 20_000));
     for (int siteIndex = 0; siteIndex < profile.siteCount(); siteIndex++) {
-      SimulatedSite site = new SimulatedSite(simulator, history, options, siteIndex);
+      SimulatedSite site = new SimulatedSite(cluster, history, options, siteIndex);
       sites.add(site);
       scheduleNextFrame(site);
     }

@@ -1,0 +1,70 @@
+package io.tallystream.simulation.workload;
+
+import io.tallystream.api.data.Digits;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.cluster.HttpExchange;
+import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.runtime.Simulator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+
+/** Posts records as CSV to random workers until one of them answers 200. */
+final class HttpSender {
+  private static final long RETRY_INTERVAL_MILLIS = 2_000;
+  private static final String HEADER =
+      "site_id,stream_id,sequence,subscriber_id,event_time,rating_group,uplink_bytes,downlink_bytes\n";
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final RecordHistory history;
+
+  HttpSender(SimulatedCluster cluster, RecordHistory history) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.history = history;
+  }
+
+  /** Sends the rows in a random order. */
+  void postRecords(List<SentRecord> records) {
+    List<SentRecord> shuffled = new ArrayList<>(records);
+    Collections.shuffle(shuffled, new Random(simulator.getRandom().nextLong()));
+    List<SimulatedNode> workers = cluster.listNodes(Role.WORKER);
+    HttpExchange.postCsv(
+        workers.get(simulator.getRandom().nextInt(workers.size())),
+        "/v1/records",
+        shuffled.stream().map(HttpSender::formatRow).collect(Collectors.joining("\n", HEADER, "")),
+        response -> {
+          if (response.status() == 200) {
+            history.acknowledgeRecords(records);
+          } else if (response.status() != 503) {
+            throw new AssertionError("Valid records got status=" + response.status());
+          }
+        });
+    simulator.schedule(
+        RETRY_INTERVAL_MILLIS,
+        () -> {
+          if (!records.stream().allMatch(SentRecord::isAcknowledged)) {
+            postRecords(records);
+          }
+        });
+  }
+
+  private static String formatRow(SentRecord record) {
+    SentRecord.Id id = record.getId();
+    SentRecord.Usage usage = record.getUsage();
+    return "%s,%s,%s,%s,%s,%s,%s,%s"
+        .formatted(
+            id.siteId(),
+            id.streamId(),
+            id.sequence(),
+            Digits.decodeDigits(usage.subscriberId()),
+            usage.eventTime(),
+            usage.ratingGroup(),
+            usage.uplinkBytes(),
+            usage.downlinkBytes());
+  }
+}

@@ -1,0 +1,106 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.runtime.SimulatedDisk;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Nodes that come back on an old or empty disk, or never, need no manual repair. */
+class RepairTest extends ScenarioTestBase {
+  /** The time for the leader to see that a connection has closed. */
+  private static final long DISCONNECT_MILLIS = 100;
+
+  @SeededTest
+  void survivesNextDiskLossAsSoonAsFullyReplicated(long seed) {
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> oldImages = new HashMap<>();
+    List<SimulatedNode> nodes = cluster.listNodes();
+    nodes.forEach(node -> oldImages.put(node, node.getHost().getDisk().copyImage()));
+    for (int round = 0; round < 40; round++) {
+      run.getWorkload().setProducing(simulator.drawChance(0.6));
+      SimulatedNode node = nodes.get(simulator.getRandom().nextInt(nodes.size()));
+      SimulatedDisk disk = node.getHost().getDisk();
+      ActiveFault outage = faults.killNodes(List.of(node));
+      SimulatedDisk.Image oldImage = oldImages.put(node, disk.copyImage());
+      recordDamage(node);
+      if (simulator.drawChance(0.5)) {
+        disk.wipeDisk();
+      } else {
+        disk.restoreImage(oldImage);
+      }
+      simulator.runFor(DISCONNECT_MILLIS);
+      outage.endFault();
+      simulator.runFor(1);
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+      cluster.getDamagedDomains().clear();
+      run.auditDurableState();
+    }
+    run.finishRun();
+  }
+
+  @SeededTest
+  void replacesWorkersThatNeverReturn(long seed) {
+    startCluster(seed);
+    for (int round = 0; round < 4; round++) {
+      SimulatedNode lost = getWorker(1);
+      faults.cutPower(List.of(lost));
+      recordDamage(lost);
+      lost.getHost().getDisk().wipeDisk();
+      run.waitForBatches(5);
+      faults.getResizer().addWorker("replacement-" + round);
+      waitForResize();
+      faults.getResizer().removeWorker(lost);
+      waitForResize();
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+      cluster.getDamagedDomains().clear();
+      run.auditDurableState();
+    }
+    run.finishRun();
+  }
+
+  @SeededTest
+  void releasesWholeLogOnceInputStops(long seed) {
+    startCluster(seed);
+    faults.killNodes(List.of(getWorker(0), getLeader())).endFault();
+    run.waitForBatches(100);
+    run.finishRun();
+    run.waitUntil(
+        "a full release", () -> run.getHistory().getReleasedBatch() == run.getPublishedBatch());
+    simulator.runFor(2_000);
+    assertThat(cluster.listNodes(Role.WORKER))
+        .allMatch(
+            worker ->
+                worker.getHost().getDisk().listFiles().stream()
+                        .filter(name -> name.startsWith("block") && name.endsWith(".log"))
+                        .count()
+                    == 1);
+  }
+
+  @SeededTest
+  void recoversRelaysOfLargeCluster(long seed) {
+    shape
+        .setWorkerCount(50)
+        .setPartitionCount(100)
+        .putSetting(CoordinatorSettings.RELAY_WORKER_COUNT, 4);
+    startCluster(seed);
+    for (int round = 0; round < 4; round++) {
+      String relay = waitForMessage(message -> message.envelope().hasRelaySlice()).recipient();
+      List<SimulatedNode> victim = List.of(cluster.getNode(relay));
+      ActiveFault outage = round % 2 == 0 ? faults.killNodes(victim) : faults.cutPower(victim);
+      run.waitForBatches(6);
+      outage.endFault();
+    }
+    run.finishRun();
+    assertThat(getCount("map_retries_total")).isPositive();
+  }
+
+  private void waitForResize() {
+    run.waitUntil("the end of the resize", () -> !faults.getResizer().isResizing());
+  }
+}
