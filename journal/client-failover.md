@@ -1,0 +1,54 @@
+# When a site leaves its receiver
+
+A site tries another receiver after 400 ms of silence but keeps the first connection and accepts its late answers, because closing it made 40,000 sites collapse a cluster that was only briefly slow.
+
+## Problem
+
+A paused or cut-off worker sends no reset, so only a timeout finds it. For a visible p99 of 2 s while workers are being
+paused, the timeout must be under about 700 ms (one batch interval and 200 ms of processing take the rest). But a
+client cannot tell one paused receiver from a slow cluster, and in a slow cluster each timeout adds a connection and a
+resend.
+
+## First design: close and resend (commit `b4aa53a`)
+
+The timeout was 400 ms at least, three times the smoothed latency, and grew by half per consecutive timeout. On a
+timeout the client closed the connection. A unit test with one client and receivers that answer after 1.5 s converged, so
+I believed that it was stable under overload.
+
+That guess was wrong, because in the test a reconnect cost nothing. With 40,000 sites and cold JVMs on a busy machine:
+
+| run | timeouts | duplicate records (0.33 million were intended) | acknowledgement p99 | feed lag p99 |
+|---|---|---|---|---|
+| `354cbf2`, load average 50 | 183,378 | 12.2 million | 16.2 s | 5.6 s |
+| `8e090c3`, load average 47 | 148,006 | 11.5 million | 12.4 s | 11.3 s |
+
+The sign was that *visible* ran ahead of *acknowledged*: the cluster stored frames and the sites hung up before the
+answers. Each site needed four or five rounds to reach a timeout above the latency, the rounds raised the latency, and two
+or three fast answers brought the timeout back to 400 ms.
+
+## Second design: hedge (commit `2f08c72`)
+
+- The silent connection stays open as a fallback. Frames are resent only once the new receiver has welcomed the client.
+  Whichever acknowledges first is kept, so no stored frame loses its acknowledgement to a spurious timeout.
+- The timeout follows the *peak* latency, which decays by 30% per answer, and triples on a timeout.
+- It starts at 3 s, like TCP's conservative initial timeout, and reaches 400 ms after six fast answers.
+
+The three were not measured one by one. Together with the fixes below, at load average 43, the full run had 23,083
+timeouts, of which 19,209 ended with the first connection answering first; duplicates exceeded the intended ones by 334
+records, and the acknowledgement p99 was 37 ms.
+
+The costs: a second descriptor during a failover, and up to 3 s on a paused receiver in a client's first seconds.
+
+## Two other causes of the same collapse
+
+- The hedge alone did not rescue an 8-core machine: the leader's fixed worker timeout had its own feedback loop, which
+  ended in `OutOfMemoryError` on the workers. The worker timeout now adapts too.
+- The feed fell behind far more than the nodes did. Linux's autogroup scheduler shares the CPUs equally between
+  sessions. Each node has its own session, while all feed processes shared the shell's, so under saturation the whole feed
+  got as much as one node. Each feed process now starts its own session.
+
+## Returning home
+
+Without it, every failure moves sites away from a worker for good. Reconnecting blindly would cost each returning site a
+timeout while its home is still paused: with 8 workers and a try every 10 s, 1.25% of frames, which is above the 99th
+percentile. So the client probes with a second connection, and moves only when that is welcomed and no frame is in flight.
