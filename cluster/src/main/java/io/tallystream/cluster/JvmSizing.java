@@ -49,6 +49,9 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
               "-XX:TieredStopAtLevel=1",
               "-XX:ActiveProcessorCount=1",
               "-XX:-UsePerfData",
+              // A relocated class data archive is a private copy in every process.
+              "-XX:+UnlockDiagnosticVMOptions",
+              "-XX:ArchiveRelocationMode=0",
               "-Xms32m",
               "-Xmn16m",
               "-XX:ReservedCodeCacheSize=32m"));

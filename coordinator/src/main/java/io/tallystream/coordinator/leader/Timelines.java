@@ -42,6 +42,14 @@ final class Timelines {
       duplicateCount = manifest.getDuplicateCount();
       this.startMillis = startMillis;
     }
+
+    /** Work that ended after the batch was committed belongs to a recovery. */
+    @SuppressWarnings("EnumOrdinal")
+    boolean isReplay(StageTimes times) {
+      long committedMillis = stageMillis[Stage.COMMITTED.ordinal()];
+      return committedMillis >= 0
+          && Math.max(times.getMappedMillis(), times.getReducedMillis()) > committedMillis;
+    }
   }
 
   private final LeaderContext context;
@@ -91,7 +99,7 @@ final class Timelines {
   /** Keeps the slowest worker's times, which are more precise than what polls reveal. */
   void recordWorkerTimes(StageTimes times) {
     Timeline timeline = timelines.get(times.getBatch());
-    if (timeline != null) {
+    if (timeline != null && !timeline.isReplay(times)) {
       timeline.workerMappedMillis = Math.max(timeline.workerMappedMillis, times.getMappedMillis());
       timeline.workerReducedMillis =
           Math.max(timeline.workerReducedMillis, times.getReducedMillis());
