@@ -7,7 +7,7 @@ import java.math.BigInteger;
  * A seeded, invertible shuffle of the integers from 0 up to {@code size}: rounds of multiplication
  * and xor-shift on the enclosing power of two, repeated until the result is in range.
  */
-final class Permutation {
+public final class Permutation {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final long INVERSE_MULTIPLIER =
       BigInteger.valueOf(MULTIPLIER).modInverse(BigInteger.ONE.shiftLeft(Long.SIZE)).longValue();
@@ -18,7 +18,7 @@ final class Permutation {
   private final int shift;
   private final long key;
 
-  Permutation(long size, long seed) {
+  public Permutation(long size, long seed) {
     this.size = size;
     int bitCount = Math.max(1, Long.SIZE - Long.numberOfLeadingZeros(size - 1));
     mask = -1L >>> (Long.SIZE - bitCount);
@@ -27,7 +27,7 @@ final class Permutation {
     key = HashCommon.murmurHash3(seed + MULTIPLIER);
   }
 
-  long mapForward(long index) {
+  public long mapForward(long index) {
     long value = index;
     do {
       for (int round = 0; round < ROUND_COUNT; round++) {

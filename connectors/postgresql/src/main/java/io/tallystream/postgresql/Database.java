@@ -35,8 +35,6 @@ public record Database(DatabaseUrl url, @Nullable Path passwordFile) {
       SET statement_timeout = 0;
       SET enable_seqscan = off;
       SET jit = off;
-      SELECT set_config(name, 'lz4', false) FROM pg_settings
-        WHERE name = 'default_toast_compression' AND 'lz4' = ANY (enumvals);
       SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'
       """;
 

@@ -15,7 +15,7 @@ public final class PostgresSettings {
   public static final Setting MERGE_CONNECTIONS =
       new Setting(
           "postgresql_merge_connections",
-          3,
+          4,
           1,
           64,
           "Partitions that a shard merges at the same time.");

@@ -78,6 +78,23 @@ CREATE TABLE audit_log (
   PRIMARY KEY (shard, batch)
 );
 
+-- ANALYZE would hash every element of the arrays for statistics that no plan uses. The default
+-- compression, pglz, costs ten times as much as the rest of a write.
+DO $$
+DECLARE
+  has_lz4 boolean := EXISTS (SELECT FROM pg_settings WHERE name = 'default_toast_compression' AND 'lz4' = ANY (enumvals));
+  statement text;
+BEGIN
+  FOR statement IN
+    SELECT format('ALTER TABLE %s ALTER %2$I SET STATISTICS 0, ALTER %2$I SET %s', attrelid::regclass, attname,
+      CASE WHEN has_lz4 THEN 'COMPRESSION lz4' ELSE 'STORAGE EXTERNAL' END)
+    FROM pg_attribute
+    WHERE attrelid = ANY ('{total_chunks,reject_chunks,history_log,audit_log}'::regclass[]) AND attstorage = 'x'
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+END $$;
+
 CREATE FUNCTION decode_timestamp(millis bigint) RETURNS timestamptz
 LANGUAGE sql STABLE PARALLEL SAFE
 RETURN to_timestamp(millis / 1000) + millis % 1000 * interval '1 millisecond';
