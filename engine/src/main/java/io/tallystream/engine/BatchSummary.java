@@ -19,6 +19,8 @@ final class BatchSummary {
 
   private final Schema rejectSchema;
   private final SortedMap<Long, long[]> filteredCountBySite = new TreeMap<>();
+  private long lastSiteId = -1;
+  private long[] lastSiteCount = new long[1];
   private long filteredCount;
   private long rejectedCount;
   private @Nullable Columns rejects;
@@ -85,6 +87,10 @@ final class BatchSummary {
 
   private void addFilteredCount(long siteId, long count) {
     filteredCount += count;
-    filteredCountBySite.computeIfAbsent(siteId, key -> new long[1])[0] += count;
+    if (siteId != lastSiteId) { // A frame's records have one site.
+      lastSiteId = siteId;
+      lastSiteCount = filteredCountBySite.computeIfAbsent(siteId, key -> new long[1]);
+    }
+    lastSiteCount[0] += count;
   }
 }

@@ -1,11 +1,13 @@
 package io.tallystream.engine.operator;
 
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.MutableRow;
 import io.tallystream.api.job.RecordRejectedException;
 import io.tallystream.api.job.Row;
 import io.tallystream.api.job.RowEmitter;
 import io.tallystream.api.job.Transform;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
@@ -111,7 +113,35 @@ final class FunctionOperators {
     }
   }
 
-  /** Also runs {@code map}, as a function that emits one row. */
+  static final class MapRow extends Operator {
+    private final BiConsumer<Row, MutableRow> function;
+
+    MapRow(String stepName, RowBatch input, Transform.MapRow transform) {
+      super(stepName, input, new RowBatch(transform.schema()));
+      function = transform.function();
+    }
+
+    @Override
+    void processRows(int rowCount, int[] origins, OperatorContext context, Rejections rejections) {
+      Columns target = output.getColumns();
+      int fieldCount = target.getSchema().getFieldCount();
+      target.clear();
+      target.addRows(rowCount);
+      for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
+        Arrays.fill(target.getColumn(fieldIndex), 0, rowCount, 0);
+      }
+      System.arraycopy(origins, 0, output.getOrigins(), 0, rowCount);
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        try {
+          function.accept(inputRow.moveTo(rowIndex), outputRow.moveTo(rowIndex));
+          outputRow.checkRequiredFields(0, fieldCount);
+        } catch (Exception exception) {
+          rejections.rejectOrigin(origins[rowIndex], stepName, exception);
+        }
+      }
+    }
+  }
+
   static final class FlatMap extends Operator implements RowEmitter {
     private static final int MAX_ROWS_PER_CALL = 65_536;
 

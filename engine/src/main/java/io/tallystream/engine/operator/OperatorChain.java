@@ -23,9 +23,9 @@ public final class OperatorChain {
   private final RowBatch output;
   private final List<Step> steps = new ArrayList<>();
   private final Rejections probeRejections = new Rejections();
-  private final BitSet missingOrigins = new BitSet();
   private final BitSet rejectedOrigins = new BitSet();
   private final boolean dropsRows;
+  private int[] inputOrigins = new int[0];
 
   /**
    * Creates the chain.
@@ -80,9 +80,10 @@ public final class OperatorChain {
    * @param filteredOrigins receives each origin that was not rejected and has no output row
    */
   public void run(OperatorContext context, Rejections rejections, IntConsumer filteredOrigins) {
+    int inputCount = input.getRowCount();
     if (dropsRows) {
-      missingOrigins.clear();
-      markOrigins(input, true);
+      inputOrigins = RowBatch.ensureLength(inputOrigins, inputCount);
+      System.arraycopy(input.getOrigins(), 0, inputOrigins, 0, inputCount);
     }
     for (Step step : steps) {
       Operator operator = step.operator();
@@ -100,9 +101,7 @@ public final class OperatorChain {
       }
     }
     if (dropsRows) {
-      markOrigins(output, false);
-      rejections.getReasons().keySet().forEach(missingOrigins::clear);
-      missingOrigins.stream().forEach(filteredOrigins);
+      reportFilteredOrigins(inputCount, rejections, filteredOrigins);
     }
   }
 
@@ -122,10 +121,24 @@ public final class OperatorChain {
     batch.retainRows(rowIndex -> !rejectedOrigins.get(origins[rowIndex]));
   }
 
-  private void markOrigins(RowBatch batch, boolean missing) {
-    int[] origins = batch.getOrigins();
-    for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
-      missingOrigins.set(origins[rowIndex], missing);
+  /** Merges the origins of the input and the output, which both ascend. */
+  private void reportFilteredOrigins(int inputCount, Rejections rejections, IntConsumer consumer) {
+    int[] outputOrigins = output.getOrigins();
+    int outputCount = output.getRowCount();
+    int position = 0;
+    int previous = -1;
+    for (int index = 0; index < inputCount; index++) {
+      int origin = inputOrigins[index];
+      int firstPosition = position;
+      while (position < outputCount && outputOrigins[position] == origin) {
+        position++;
+      }
+      if (position == firstPosition
+          && origin != previous
+          && !rejections.getReasons().containsKey(origin)) {
+        consumer.accept(origin);
+      }
+      previous = origin;
     }
   }
 
@@ -141,11 +154,7 @@ public final class OperatorChain {
     } else if (transform instanceof Transform.WithString withString) {
       return new FunctionOperators.WithString(prefix + "(withString)", input, schema, withString);
     } else if (transform instanceof Transform.MapRow map) {
-      return new FunctionOperators.FlatMap(
-          prefix + "(map)",
-          input,
-          schema,
-          (row, emitter) -> map.function().accept(row, emitter.addRow()));
+      return new FunctionOperators.MapRow(prefix + "(map)", input, map);
     } else if (transform instanceof Transform.FlatMap flatMap) {
       return new FunctionOperators.FlatMap(prefix + "(flatMap)", input, schema, flatMap.function());
     } else if (transform instanceof Transform.WithRecordId) {

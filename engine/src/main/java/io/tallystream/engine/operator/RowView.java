@@ -9,26 +9,20 @@ import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.MutableRow;
 import io.tallystream.api.job.RecordRejectedException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Resolves the fields that a job's function names, and validates the values that it writes. */
 public abstract class RowView implements MutableRow {
   private final Field[] fields;
-  private final @Nullable String[] longNames;
-  private final @Nullable String[] stringNames;
+  private final FieldIndex longFields;
+  private final FieldIndex stringFields;
   private final int[] requiredFields;
   private BatchContext context = new BatchContext(0, 0, Long.MIN_VALUE);
 
   protected RowView(Schema schema) {
     fields = schema.fields().toArray(new Field[0]);
-    longNames = new String[fields.length];
-    stringNames = new String[fields.length];
-    for (int index = 0; index < fields.length; index++) {
-      boolean isString = fields[index].type() == FieldType.STRING;
-      (isString ? stringNames : longNames)[index] = fields[index].name();
-    }
+    longFields = new FieldIndex(schema, false);
+    stringFields = new FieldIndex(schema, true);
     requiredFields =
         IntStream.range(0, fields.length).filter(index -> !fields[index].accepts(0)).toArray();
   }
@@ -55,7 +49,7 @@ public abstract class RowView implements MutableRow {
     if (field.type() == FieldType.DIGITS) {
       return Digits.decodeDigits(getLong(field));
     }
-    ByteSlice text = getUtf8(resolveName(stringNames, field));
+    ByteSlice text = getUtf8(stringFields.resolveField(field));
     return new String(text.array(), text.offset(), text.length(), StandardCharsets.UTF_8);
   }
 
@@ -64,7 +58,7 @@ public abstract class RowView implements MutableRow {
     if (field.type() == FieldType.DIGITS) {
       return setLong(field, Digits.encodeDigits(value));
     }
-    int fieldIndex = resolveName(stringNames, field);
+    int fieldIndex = stringFields.resolveField(field);
     byte[] text = value.getBytes(StandardCharsets.UTF_8);
     setUtf8(checkValue(fieldIndex, text.length), ByteSlice.wrap(text));
     return this;
@@ -80,7 +74,7 @@ public abstract class RowView implements MutableRow {
   }
 
   protected final int resolveLong(Field field) {
-    return resolveName(longNames, field);
+    return longFields.resolveField(field);
   }
 
   /** Returns {@code fieldIndex} if that field accepts {@code value}, else rejects the record. */
@@ -89,25 +83,5 @@ public abstract class RowView implements MutableRow {
       throw new RecordRejectedException("invalid_value: " + fields[fieldIndex].name());
     }
     return fieldIndex;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A job usually passes the instance that it declared.
-  private static int resolveName(@Nullable String[] names, Field field) {
-    String name = field.name();
-    for (int index = 0; index < names.length; index++) {
-      if (names[index] == name) {
-        return index;
-      }
-    }
-    return resolveEqualName(names, name);
-  }
-
-  private static int resolveEqualName(@Nullable String[] names, String name) {
-    int index = Arrays.asList(names).indexOf(name);
-    if (index < 0) {
-      throw new RecordRejectedException(
-          "job_error: the row has no field \"%s\" of the requested type".formatted(name));
-    }
-    return index;
   }
 }
