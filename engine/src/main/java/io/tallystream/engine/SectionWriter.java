@@ -86,7 +86,7 @@ final class SectionWriter {
       int start = output.getLength();
       writeRows(firstRow, count);
       summary.shuffleChecksum +=
-          computeChecksum(partition, output.asSlice().slice(start, output.getLength() - start));
+          computeChecksum(partition, output.asSlice(start, output.getLength() - start));
       if (partition == homePartition) {
         summary.emittedRowCount = rows.getRowCount();
         output.writeBytes(ByteSlice.wrap(summary.toBuilder().build().toByteArray()));

@@ -13,8 +13,6 @@ final class StateRow extends RowView implements KeyedState {
   private final StateLayout layout;
   private final int outputFieldCount;
   private RowStore rows;
-  private long[] page = new long[0];
-  private int offset;
   private int rowIndex;
   private boolean outputSet;
   private boolean cleared;
@@ -30,10 +28,9 @@ final class StateRow extends RowView implements KeyedState {
     this.rows = rows;
   }
 
+  /** Does not cache the row's page, because storing a reference costs a GC write barrier. */
   StateRow moveTo(int rowIndex) {
     this.rowIndex = rowIndex;
-    page = rows.getPage(rowIndex);
-    offset = rows.getOffset(rowIndex);
     outputSet = false;
     cleared = false;
     return this;
@@ -78,13 +75,13 @@ final class StateRow extends RowView implements KeyedState {
 
   @Override
   protected long getCell(int fieldIndex) {
-    return page[offset + fieldIndex];
+    return rows.getLong(fieldIndex, rowIndex);
   }
 
   @Override
   protected void setCell(int fieldIndex, long value) {
     recordWrite(fieldIndex);
-    page[offset + fieldIndex] = value;
+    rows.setLong(fieldIndex, rowIndex, value);
   }
 
   @Override

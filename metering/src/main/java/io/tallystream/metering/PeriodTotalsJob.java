@@ -49,19 +49,25 @@ public final class PeriodTotalsJob implements Job {
     parameters.checkNames(TIME_ZONE, MAX_RECORD_AGE, MAX_FUTURE_TIME, CLOSED_THROUGH);
     BillingCalendar calendar = new BillingCalendar(getTimeZone(parameters));
     long lastClosedDay = getLastClosedDay(parameters);
-    return rejectOutsideLimits(UsageRecord.readBillableRecords(), parameters)
-        .join(CYCLE_DAYS)
-        .withLong(
-            BILLING_PERIOD,
-            row ->
-                calendar.getPeriodStart(
-                    row.getLong(EVENT_TIME), (int) Math.max(1, row.getLong(CYCLE_DAY))))
-        .withLong(
-            ADJUSTMENT_BATCH,
-            row -> row.getLong(BILLING_PERIOD) <= lastClosedDay ? row.getBatchContext().batch() : 0)
-        .keyBy(SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, ADJUSTMENT_BATCH)
-        .aggregate(UsageRecord.createTotals())
-        .finalizeWhen(row -> row.getLong(BILLING_PERIOD) <= lastClosedDay);
+    Pipeline totals =
+        rejectOutsideLimits(UsageRecord.readBillableRecords(), parameters)
+            .join(CYCLE_DAYS)
+            .withLong(
+                BILLING_PERIOD,
+                row ->
+                    calendar.getPeriodStart(
+                        row.getLong(EVENT_TIME), (int) Math.max(1, row.getLong(CYCLE_DAY))))
+            .withLong(
+                ADJUSTMENT_BATCH,
+                row ->
+                    row.getLong(BILLING_PERIOD) <= lastClosedDay
+                        ? row.getBatchContext().batch()
+                        : 0)
+            .keyBy(SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, ADJUSTMENT_BATCH)
+            .aggregate(UsageRecord.createTotals());
+    return lastClosedDay == Long.MIN_VALUE
+        ? totals
+        : totals.finalizeWhen(row -> row.getLong(BILLING_PERIOD) <= lastClosedDay);
   }
 
   @Override

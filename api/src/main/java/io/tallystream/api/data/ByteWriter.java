@@ -77,6 +77,11 @@ public final class ByteWriter {
     return new ByteSlice(array, 0, length);
   }
 
+  /** Returns {@code count} written bytes from index {@code start}, without copying. */
+  public ByteSlice asSlice(int start, int count) {
+    return new ByteSlice(array, start, count);
+  }
+
   /** Returns the backing array, with at least {@code count} bytes after the written ones. */
   byte[] ensureSpace(int count) {
     if (array.length - length < count) {

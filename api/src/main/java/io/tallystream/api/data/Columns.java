@@ -73,7 +73,7 @@ public final class Columns {
 
   public ByteSlice getUtf8(int fieldIndex, int rowIndex) {
     long cell = values[fieldIndex][rowIndex];
-    return stringHeap.asSlice().slice((int) (cell >>> 32), (int) cell);
+    return stringHeap.asSlice((int) (cell >>> 32), (int) cell);
   }
 
   public void setUtf8(int fieldIndex, int rowIndex, ByteSlice text) {
@@ -126,11 +126,12 @@ public final class Columns {
       long[] column = values[fieldIndex];
       BitPacking.readColumn(input, column, firstRow, count);
       if (stringFields[fieldIndex]) {
+        int start = input.skip(0);
+        long heapShift = (long) stringHeap.getLength() - start;
         for (int rowIndex = firstRow; rowIndex < rowCount; rowIndex++) {
-          long length = column[rowIndex];
-          int offset = input.skip(length);
-          setUtf8(fieldIndex, rowIndex, new ByteSlice(input.getArray(), offset, (int) length));
+          column[rowIndex] |= (input.skip(column[rowIndex]) + heapShift) << 32;
         }
+        stringHeap.writeBytes(input.getArray(), start, input.skip(0) - start);
       }
     }
   }

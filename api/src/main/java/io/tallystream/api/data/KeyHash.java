@@ -29,8 +29,14 @@ public final class KeyHash {
       result = combineHash(result, (long) ByteWriter.LONG_VIEW.get(array, position));
     }
     long tail = 0;
-    for (; position < end; position++) {
-      tail = tail << 8 | (array[position] & 0xFF);
+    if (position < end && end >= Long.BYTES) {
+      // One load that ends at the last byte; the mask drops what precedes the tail.
+      long word = Long.reverseBytes((long) ByteWriter.LONG_VIEW.get(array, end - Long.BYTES));
+      tail = word & (-1L >>> (Long.SIZE - Byte.SIZE * (end - position)));
+    } else {
+      for (; position < end; position++) {
+        tail = tail << 8 | (array[position] & 0xFF);
+      }
     }
     return combineHash(result, tail);
   }

@@ -62,7 +62,7 @@ public final class RowStore {
 
   public ByteSlice getUtf8(int fieldIndex, int rowIndex) {
     long cell = getLong(fieldIndex, rowIndex);
-    return stringHeap.asSlice().slice((int) (cell >>> 32), (int) cell);
+    return stringHeap.asSlice((int) (cell >>> 32), (int) cell);
   }
 
   /** Sets a field that is not part of the key. The old text stays until {@link #compactStrings}. */
@@ -230,7 +230,10 @@ public final class RowStore {
           lastCellSum += page[offset + fieldCount - 1];
         }
       }
-      difference |= stringFields[fieldIndex] ? 1 : 0;
+      if (stringFields[fieldIndex]) {
+        prefetchStrings(fieldIndex, rowIndexes, start, end);
+        difference = 1;
+      }
     }
     prefetchSum += lastCellSum;
     return difference == 0;
@@ -261,6 +264,17 @@ public final class RowStore {
       int pageRowCount = capacity - (pageIndex << PAGE_SHIFT);
       pages[pageIndex] = Arrays.copyOf(pages[pageIndex], pageRowCount * fieldCount);
     }
+  }
+
+  private void prefetchStrings(int fieldIndex, int[] rowIndexes, int start, int end) {
+    byte[] heap = stringHeap.asSlice().array();
+    long sum = 0;
+    for (int index = start; index < end; index++) {
+      long cell = rowIndexes[index] < 0 ? 0 : getLong(fieldIndex, rowIndexes[index]);
+      int offset = (int) (cell >>> 32);
+      sum += (int) cell == 0 ? 0 : heap[offset] + heap[offset + (int) cell - 1];
+    }
+    prefetchSum += sum;
   }
 
   /** Copies cells without a loop over fields; if fewer than four remain, the last one repeats. */
