@@ -39,13 +39,17 @@ records, and the acknowledgement p99 was 37 ms.
 
 The costs: a second descriptor during a failover, and up to 3 s on a paused receiver in a client's first seconds.
 
-## Two other causes of the same collapse
+## Three other causes of the same collapse
 
 - The hedge alone did not rescue an 8-core machine: the leader's fixed worker timeout had its own feedback loop, which
   ended in `OutOfMemoryError` on the workers. The worker timeout now adapts too.
 - The feed fell behind far more than the nodes did. Linux's autogroup scheduler shares the CPUs equally between
   sessions. Each node has its own session, while all feed processes shared the shell's, so under saturation the whole feed
   got as much as one node. Each feed process now starts its own session.
+- On separate machines the feed collapsed again, with each process at 100% CPU and 76% of it in the kernel's search for
+  a free source port (`__inet_hash_connect` and its callees). The machine had 16,384 ephemeral ports and 48,533 sockets in
+  `TIME_WAIT`, so each `connect` took about 2 ms, which delayed reads, which caused more timeouts. Loopback hides this,
+  since Linux reuses such ports there. A site's connection now closes with a reset.
 
 ## Returning home
 

@@ -136,6 +136,11 @@ public final class NettyNetwork implements Network {
       return;
     }
     configureChannel(channel, audience);
+    if (audience == Audience.SITES) {
+      // A site resends whatever is unanswered, so it closes with a reset. That leaves no TIME_WAIT
+      // entry, of which a host with many sites would collect enough to exhaust its ports.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
     Side side = audience == Audience.NODES ? Side.NODE_CLIENT : Side.SITE_CLIENT;
     TlsCodec codec =
         tls == null
