@@ -38,7 +38,7 @@ public final class LedgerShard {
   private final Function<StoreContext, Sink.Factory> sinkFactories;
   private final QueryRouter router;
   private final LedgerReader reader;
-  private @Nullable ShardSession session;
+  private volatile @Nullable ShardSession session;
 
   private LedgerShard(
       NodeEnvironment environment,
@@ -145,10 +145,11 @@ public final class LedgerShard {
   }
 
   private void executeQuery(ShardQuery query, Consumer<ShardResult> onResult) {
-    if (session == null || session.hasFailed()) {
+    ShardSession current = session;
+    if (current == null || current.hasFailed()) {
       onResult.accept(QueryExecutor.UNAVAILABLE);
     } else {
-      session.executeQuery(query, onResult);
+      current.executeQuery(query, onResult);
     }
   }
 

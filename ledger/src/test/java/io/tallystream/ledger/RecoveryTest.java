@@ -10,9 +10,11 @@ import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.runtime.Disk;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.runtime.SimulatedHost;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -178,6 +180,28 @@ class RecoveryTest {
     ledger.publishThrough(30);
     assertThat(ledger.getMetric("ledger-0", "ledger_storage_failures_total")).isPositive();
     ledger.checkLedger(1, 30);
+  }
+
+  @Test
+  void losingEveryCopyOfTheAuditTrailRaisesAnAlarm() throws IOException {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of(LedgerSettings.HISTORY_BYTES.name(), 0L));
+    ledger.publishThrough(10);
+    ledger.simulator.runFor(10_000);
+    assertThat(ledger.getMetric("ledger-0", "ledger_audit_missing_batch")).isZero();
+    SimulatedHost shard = ledger.getHost("ledger-0");
+    Disk disk = shard.getEnvironment().getDisk();
+    for (String name : disk.listFiles()) {
+      if (name.startsWith("audit")) {
+        disk.deleteFile(name);
+      }
+    }
+    shard.killProcess();
+    List.of("coordinator-0", "coordinator-1", "coordinator-2")
+        .forEach(name -> replaceDisk(ledger.getHost(name)));
+    shard.restartProcess();
+    ledger.simulator.runFor(10_000);
+    assertThat(ledger.getMetric("ledger-0", "ledger_audit_missing_batch")).isEqualTo(1);
+    assertThat(ledger.fenceShard(0).getArchivedBatch()).isZero();
   }
 
   private static void replaceDisk(SimulatedHost host) {

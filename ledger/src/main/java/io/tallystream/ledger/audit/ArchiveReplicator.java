@@ -17,6 +17,8 @@ import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the copies of a shard's audit trail equal, on the main event loop: it records published
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * ahead.
  */
 public final class ArchiveReplicator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveReplicator.class);
   private static final long REQUEST_TIMEOUT_MILLIS = 1500;
   private static final long PROBE_INTERVAL_MILLIS = 500;
 
@@ -51,6 +54,7 @@ public final class ArchiveReplicator {
   private final List<Host> hosts;
   private final List<Host> otherDomainHosts;
   private final Metrics.Metric restoredPages;
+  private final Metrics.Metric missingBatch;
   private AuditPosition localPosition;
   private long publishedBatch;
   private boolean recording;
@@ -70,6 +74,12 @@ public final class ArchiveReplicator {
     otherDomainHosts =
         hosts.stream().filter(host -> !host.node.domain().equals(shard.domain())).toList();
     localPosition = local.store().getPosition();
+    missingBatch =
+        environment
+            .getMetrics()
+            .getMetric(
+                "ledger_audit_missing_batch",
+                "A batch whose audit trail has no copy left, or 0; an alarm.");
     restoredPages =
         environment
             .getMetrics()
@@ -92,8 +102,12 @@ public final class ArchiveReplicator {
             .orElse(majorityBatch));
   }
 
+  /** Returns the last batch that every coordinator holds; 0 while one of them does not answer. */
   public long getFullyArchivedBatch() {
-    return hosts.stream().mapToLong(host -> host.position.getBatch()).min().orElse(0);
+    return hosts.stream()
+        .mapToLong(host -> host.responsive ? host.position.getBatch() : 0)
+        .min()
+        .orElse(0);
   }
 
   /** Starts whatever work is due. It is called periodically and after every publish. */
@@ -107,7 +121,7 @@ public final class ArchiveReplicator {
               () -> local.trail().recordBatches(currentPublishedBatch),
               position -> {
                 recording = false;
-                updateLocalPosition(position);
+                updateLocalPosition(position, currentPublishedBatch);
               });
     }
     long nowMillis = eventLoop.getMonotonicMillis();
@@ -196,11 +210,21 @@ public final class ArchiveReplicator {
             });
   }
 
-  private void updateLocalPosition(AuditPosition position) {
+  private void updateLocalPosition(AuditPosition position, long requestedBatch) {
     boolean advanced = position.getBatch() > localPosition.getBatch();
     localPosition = position;
     if (advanced) {
       advanceCopies(publishedBatch);
     }
+    boolean lost =
+        !advanced
+            && position.getBatch() < requestedBatch
+            && hosts.stream().allMatch(host -> host.responsive && !canFetchFrom(host));
+    if (lost && missingBatch.value().get() == 0) {
+      LOGGER.error(
+          "The audit trail of batch {} is missing from this shard and from every coordinator; workers cannot release their logs",
+          position.getBatch() + 1);
+    }
+    missingBatch.set(lost ? position.getBatch() + 1 : 0);
   }
 }

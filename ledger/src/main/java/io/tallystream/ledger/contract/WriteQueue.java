@@ -58,7 +58,7 @@ public final class WriteQueue {
   private final List<Request> controlRequests = new ArrayList<>();
   private final Map<String, Long> requestNumbersBySender = new HashMap<>();
   private final List<NodeSpec> coordinators;
-  private ShardView view;
+  private volatile ShardView view;
   private long lastFenceMillis;
   private long queuedBytes;
   private long statusNumber;

@@ -26,7 +26,9 @@ final class Compactor {
   /** Bounds the index when batches are tiny. */
   private static final int MAX_HISTORY_BATCHES = 250_000;
 
-  /** History is deleted before the disk's free space falls below this many data files. */
+  /**
+   * History is deleted while the free space is below both its own size and this many data files.
+   */
   private static final int RESERVED_FILE_COUNT = 64;
 
   /** A cleanup visits every partition, which costs about as much as a merge. */
@@ -70,11 +72,14 @@ final class Compactor {
   }
 
   private void trimHistory(Retention retention) throws IOException {
-    long spareBytes = context.disk().getUsableBytes() - RESERVED_FILE_COUNT * context.fileBytes();
+    long usableBytes = context.disk().getUsableBytes();
     long lastExpendableBatch = Math.min(retention.archivedBatch(), retention.floorBatch() - 1);
     synchronized (files) {
       historyBytes.set(index.getHistoryBytes());
-      long excessBytes = Math.max(index.getHistoryBytes() - retention.historyBytes(), -spareBytes);
+      long reservedBytes =
+          Math.min(index.getHistoryBytes(), RESERVED_FILE_COUNT * context.fileBytes());
+      long excessBytes =
+          Math.max(index.getHistoryBytes() - retention.historyBytes(), reservedBytes - usableBytes);
       long firstBatch = index.getFirstHistoryBatch();
       for (Map.Entry<Long, HistoryEntry> entry :
           index.history.headMap(lastExpendableBatch, true).entrySet()) {

@@ -7,10 +7,12 @@ import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.formats.FieldValues;
 import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.read.LedgerReader;
+import io.tallystream.ledger.read.LedgerStatus;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpRequest;
 import io.tallystream.runtime.http.HttpResponder;
 import io.tallystream.runtime.http.HttpResponse;
 import io.tallystream.runtime.http.HttpRoutes;
@@ -47,7 +49,7 @@ public final class LedgerHttpApi {
   public static void addRoutes(
       HttpRoutes routes, NodeEnvironment environment, LedgerReader reader) {
     LedgerHttpApi api = new LedgerHttpApi(routes, environment, reader);
-    api.addRoute("/v1/status", api::prepareStatus);
+    routes.addRoute("GET", "/v1/status", Access.READ, api::handleStatus);
     api.addRoute("/v1/totals", api::prepareTotals);
     AuditReader audit = new AuditReader(reader);
     api.addAuditRoute("/v1/audit/totals", parameters -> audit::readTotals);
@@ -80,15 +82,23 @@ public final class LedgerHttpApi {
 
   private void addRoute(String pattern, Route route) {
     routes.addRoute(
-        "GET",
-        pattern,
-        pattern.equals("/v1/status") ? Access.MONITOR : Access.READ,
-        (request, responder) -> {
-          QueryParameters parameters = new QueryParameters(request);
-          Runnable read = route.prepareRead(parameters, responder);
-          parameters.refuseUnknownNames();
-          environment.getEventLoop().execute(read);
-        });
+        "GET", pattern, Access.READ, (request, responder) -> startRead(route, request, responder));
+  }
+
+  private void startRead(Route route, HttpRequest request, HttpResponder responder) {
+    QueryParameters parameters = new QueryParameters(request);
+    Runnable read = route.prepareRead(parameters, responder);
+    parameters.refuseUnknownNames();
+    environment.getEventLoop().execute(read);
+  }
+
+  /** Clients poll the status often, and waking the main loop costs more than answering. */
+  private void handleStatus(HttpRequest request, HttpResponder responder) {
+    if (request.queryParameters().isEmpty() && reader.getSpec().shardCount() == 1) {
+      reader.readStatus(createStatusSender(responder), createFailureSender(responder));
+    } else {
+      startRead(this::prepareStatus, request, responder);
+    }
   }
 
   private void addAuditRoute(
@@ -124,10 +134,7 @@ public final class LedgerHttpApi {
             .orElse(DEFAULT_POLL_TIMEOUT_MILLIS);
     return () ->
         reader.waitForBatch(
-            batch,
-            timeoutMillis,
-            status -> responder.sendResponse(JsonDocuments.createStatus(status)),
-            createFailureSender(responder));
+            batch, timeoutMillis, createStatusSender(responder), createFailureSender(responder));
   }
 
   private Runnable prepareBatch(QueryParameters parameters, HttpResponder responder) {
@@ -192,6 +199,10 @@ public final class LedgerHttpApi {
       }
     }
     return new KeyFilter(fieldIndexes, values);
+  }
+
+  private static Consumer<LedgerStatus> createStatusSender(HttpResponder responder) {
+    return status -> responder.sendResponse(JsonDocuments.createStatus(status));
   }
 
   private static Consumer<ReadFailure> createFailureSender(HttpResponder responder) {

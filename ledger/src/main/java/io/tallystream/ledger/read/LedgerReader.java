@@ -55,6 +55,7 @@ public final class LedgerReader {
     return spec;
   }
 
+  /** With a single shard this only reads volatile state, so any thread may call it. */
   public void readStatus(Consumer<LedgerStatus> onSuccess, Consumer<ReadFailure> onFailure) {
     queryAllShards(
         shardIndex -> ShardQuery.getDefaultInstance(),

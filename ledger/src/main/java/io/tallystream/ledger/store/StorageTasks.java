@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class StorageTasks {
   private final Consumer<IOException> onDrained;
   private int runningCount;
-  private @Nullable IOException failure;
+  private volatile @Nullable IOException failure;
 
   public StorageTasks(Consumer<IOException> onDrained) {
     this.onDrained = onDrained;

@@ -1,0 +1,65 @@
+# The ledger keeps no key in memory
+
+Commits go to a log and are merged lazily into one snapshot per partition; lookups skip records with Bloom filters that are built on first use.
+
+## The problem
+
+The ledger gets 2 million changed rows a second over 90 million keys, and its CPU counts in the system's budget: about 100 ns a row.
+It must also serve every read as of one batch, restart in seconds, and keep 8 GB of row history.
+
+The hardware study puts an eager in-memory table at 66 to 101 ns a row before any disk write, with 3.6 GB to snapshot and to load again at every start.
+It would also need undo records for reads as of an older batch. That design was not built.
+The row history already holds every update, so the totals are only an index over it. A snapshot plus the commits up to batch *b* is the version at *b*,
+and a slow scan only has to hold back the merge.
+
+Bulk records go to logs that are never scanned; a small index log refers to them. That costs a second sync per group of commits and makes a start independent of the history's size.
+
+## Merging
+
+`FileSinkBenchmark 20 900 RATIO`: partitions of 90,000 keys with 2,000 changed per batch. A partition is merged when its deltas reach RATIO percent of its snapshot.
+Figures are thread CPU time, the range of three alternating runs, on a machine with a load average of 38 to 46, so they are pessimistic. Writing cost 26 to 33 ns a row throughout.
+
+| merge | ratio | ns per changed row | full scan, ns per key | lookup, µs |
+|---|---|---|---|---|
+| The engine's `KeyedTable`, whole rows (7e3ee44) | 200 | 106-124 | 96-146 | 650-990 |
+| The same | 400 | 88-92 | 147-210 | 940-1,270 |
+| A set of keys only, with Bloom filters (673cb41) | 200 | 82-90 | 81-167 | 69-95 |
+| The same | 400 | 55-69 | 95-149 | 41-61 |
+| The same, with slots prefetched 256 at a time | 200 | 59 | 59-69 | 56-67 |
+| **The same** | **400** | **42-46** | 83-104 | 54-65 |
+
+The first guess was 40 ns a row for the first line, on the theory that one partition's table fits in the cache. It does not fit in L2, and in a cluster it was worse:
+a profile of the 2 million/s run showed 0.60 cores in merging, partly page faults from a fresh 4 MB table per merge.
+
+- Rows are offered newest first, so a merge only needs to know whether it has seen a key. Winners go straight to the output chunk.
+- For a key of one long, the hash is a bijection, so the set stores hashes and never compares a key. Composite and string keys still use `KeyedTable`, for the keys alone.
+  Two independent 64-bit hashes would avoid that, but a bill should not rest on the absence of a collision.
+- Removing the branch on "new or seen" was not enough: the probe loop's own branch still serialized the cache misses, and was a third of the profile. A separate pass that only loads the slots fixed it.
+- A ratio above 400 gains nothing at the reference rate, because the 8 GB history forces a merge about every 260 batches anyway.
+
+Thresholds are spread over 0.7 to 1.3 times the ratio, since partitions grow in step and would all fall due together.
+
+## Lookups
+
+Without an in-memory table, a lookup read the whole partition: about 1 ms, or a core at 1,000 lookups a second. A Bloom filter per record cuts that to about two records.
+Building filters at commit time would charge every row even when nobody reads, so the first lookup that reads a record builds its filter.
+They take 1.6 bytes per unmerged row, at most about 8 bytes a key. The cost is that the first lookup in a partition after a merge or a restart still reads all of it.
+
+## Restart
+
+The first version verified every live record at the start, at 44 to 82 ns a key: 4 to 7 s for 90 million keys, of the 10 s allowed for a whole cluster.
+It now verifies the unpublished commits and 256 MB, and the rest in the background; `kill -9` to the first answer took 1.5 s. Every read and merge checks what it uses, so late discovery costs only a reseed.
+
+## Damage and failures
+
+No attempt is made to salvage a damaged store: it erases its index and comes back empty, a case that the leader must handle anyway.
+Nothing restarts a node in a local cluster, so the shard does this in process, with a new start nonce. The same path serves a failed sync and a lost database connection.
+It is safe after a failed sync because each opening writes the index to a new file, and the index refers only to records whose sync succeeded.
+
+With two shards and 50,000 records a second, a wiped, rolled-back or corrupted shard stalled the ledger for 4.3 to 5.3 s, the second of downtime and the JVM start included.
+
+## In a cluster
+
+The Tuvara workload, with other jobs on the machine: 1.18 cores with the first merge (60 s after warm-up, under a profiler), 0.29 with the last (100 s after warm-up).
+In a 40 s profile with few merges due, writing took 0.05 cores, the audit trail 0.014, and the HTTP and main threads 0.08, mostly for a reader that polls the status every 10 ms.
+With one shard, that request is now answered on the HTTP thread.
