@@ -113,7 +113,9 @@ public final class ArchiveReplicator {
   /** Starts whatever work is due. It is called periodically and after every publish. */
   public void advanceCopies(long currentPublishedBatch) {
     publishedBatch = currentPublishedBatch;
-    if (!recording && localPosition.getBatch() < publishedBatch) {
+    // Recording drops the pages of a partly fetched batch, and fails if the sink's copy is damaged.
+    boolean fetching = hosts.stream().anyMatch(this::canFetchFrom);
+    if (!recording && !fetching && localPosition.getBatch() < publishedBatch) {
       recording = true;
       local
           .tasks()
