@@ -25,6 +25,9 @@ final class CheckpointScheduler {
 
   private static final int PRESSURE_FACTOR = 8;
 
+  /** A full log refuses input, so nothing is more urgent than the next release. */
+  private static final int FULL_LOG_FACTOR = 32;
+
   private final LeaderContext context;
   private final Metadata metadata;
   private final WorkerRegistry workers;
@@ -106,24 +109,31 @@ final class CheckpointScheduler {
     double recordShare =
         (double) metadata.countRecords(creditedBatch, publisher.getPublishedBatch())
             / context.getSetting(CoordinatorSettings.CHECKPOINT_RECORDS);
-    boolean pressure =
-        workers.getWorkers().stream()
-            .anyMatch(
-                worker ->
-                    worker.live
-                        && worker.report.getStorage().getLogUsagePercent() >= PRESSURE_PERCENT);
+
     // Time is credited continuously and records once per batch, so a batch adds only its excess.
     double batchTimeShare =
         (double) (publisher.getPublishedBatch() - creditedBatch)
             * context.cluster.batchIntervalMillis()
             / context.getSetting(CoordinatorSettings.CHECKPOINT_INTERVAL);
-    double share =
-        timeShare * (pressure ? PRESSURE_FACTOR : 1) + Math.max(0, recordShare - batchTimeShare);
+    double share = timeShare * getPressureFactor() + Math.max(0, recordShare - batchTimeShare);
     creditedBatch = publisher.getPublishedBatch();
     credit =
         Math.min(
             credit + share * orderMillis.length,
             Math.max(1, Math.max(share, 0.125) * orderMillis.length));
+  }
+
+  private int getPressureFactor() {
+    int usagePercent =
+        workers.getWorkers().stream()
+            .filter(worker -> worker.live)
+            .mapToInt(worker -> worker.report.getStorage().getLogUsagePercent())
+            .max()
+            .orElse(0);
+    if (usagePercent >= 100) {
+      return FULL_LOG_FACTOR;
+    }
+    return usagePercent >= PRESSURE_PERCENT ? PRESSURE_FACTOR : 1;
   }
 
   private void orderCheckpoints(int copyCount, long nowMillis) {
