@@ -136,7 +136,7 @@ public final class SimulatedDisk {
 
   /**
    * Makes calls fail at random. A failed write stores a prefix. A failed sync loses a part of the
-   * unsynced writes, which shows when the next process starts.
+   * unsynced writes, which the page cache may hide from later processes until a power loss.
    */
   public void setFailureProbabilities(double writeProbability, double syncProbability) {
     writeFailureProbability = writeProbability;

@@ -44,7 +44,9 @@ public final class SimulatedHost {
     simulator.writeTrace(() -> "start " + name);
     mainFunction = newMainFunction;
     poweredOn = true;
-    disk.evictUnwrittenPages();
+    if (simulator.drawChance(0.5)) {
+      disk.evictUnwrittenPages();
+    }
     SimulatedProcess started = new SimulatedProcess(simulator, this);
     process = started;
     started.getEventLoop().runAction(() -> newMainFunction.accept(started));

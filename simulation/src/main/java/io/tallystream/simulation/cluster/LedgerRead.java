@@ -13,6 +13,8 @@ public record LedgerRead(
   /** What was read. */
   public enum Kind {
     TOTALS,
+    /** The ids of a batch's records, one per row. */
+    MANIFEST,
     ROWS,
     REJECTS
   }

@@ -1,9 +1,12 @@
 package io.tallystream.simulation.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.TextFormat;
+import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.http.HttpResponse;
 import io.tallystream.simulation.cluster.LedgerRead.Kind;
@@ -13,9 +16,9 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -23,8 +26,10 @@ import java.util.stream.LongStream;
 
 /** An outside reader, which queries the HTTP API of random shards throughout a run. */
 public final class LedgerReader {
+  private static final ObjectMapper JSON = new ObjectMapper();
   private static final long MAX_READ_INTERVAL_MILLIS = 600;
   private static final int FINAL_READS_PER_ROUND = 4;
+  private static final List<Kind> BATCH_KINDS = List.of(Kind.MANIFEST, Kind.ROWS, Kind.REJECTS);
 
   /** For totals, {@code batch} is the least batch that makes a final read count. */
   private record Query(Kind kind, SimulatedNode shard, long batch) {}
@@ -69,17 +74,21 @@ public final class LedgerReader {
       sendQuery(new Query(Kind.TOTALS, drawShard(), 0));
     } else {
       long batch = visibleBatch + 1 - simulator.drawLogUniform(1, visibleBatch);
-      sendQuery(
-          new Query(simulator.drawChance(0.7) ? Kind.ROWS : Kind.REJECTS, drawShard(), batch));
+      Kind kind = BATCH_KINDS.get(simulator.getRandom().nextInt(BATCH_KINDS.size()));
+      sendQuery(new Query(kind, drawShard(), batch));
     }
     simulator.schedule(
         simulator.getRandom().nextLong(MAX_READ_INTERVAL_MILLIS), this::sendRandomQuery);
   }
 
   private void sendQuery(Query query) {
-    String resource = query.kind.name().toLowerCase(Locale.ROOT);
     String path =
-        query.kind == Kind.TOTALS ? "/v1/totals" : "/v1/batches/" + query.batch + "/" + resource;
+        switch (query.kind) {
+          case TOTALS -> "/v1/totals";
+          case MANIFEST -> "/v1/batches/" + query.batch;
+          case ROWS -> "/v1/batches/" + query.batch + "/rows";
+          case REJECTS -> "/v1/batches/" + query.batch + "/rejects";
+        };
     long previouslyVisibleBatch = visibleBatch;
     HttpExchange.getResource(
         query.shard, path, response -> handleResponse(query, previouslyVisibleBatch, response));
@@ -101,9 +110,9 @@ public final class LedgerReader {
       if (batch >= query.batch) {
         pendingFinalQueries.remove(query);
       }
-    } else if (!(status == 503
-        || (status == 410 && query.kind == Kind.ROWS)
-        || (status == 404 && query.batch > previouslyVisibleBatch))) {
+    } else if (status == 410 && mayExpire(query.kind)) {
+      pendingFinalQueries.remove(query);
+    } else if (status != 503 && !(status == 404 && query.batch > previouslyVisibleBatch)) {
       simulator.reportFailure(
           new AssertionError(
               "LedgerReader: %s got status=%d after batch=%d was visible: %s"
@@ -115,6 +124,27 @@ public final class LedgerReader {
     }
   }
 
+  /** A shard may lose the rows of past batches, but manifests and rejects only expire. */
+  private boolean mayExpire(Kind kind) {
+    boolean hasShortRetention =
+        cluster.getSpec().settings().containsKey(LedgerSettings.AUDIT_BYTES.name());
+    return kind == Kind.ROWS || (kind != Kind.TOTALS && hasShortRetention);
+  }
+
+  private static List<List<Object>> parseManifest(ByteSlice body) throws IOException {
+    List<List<Object>> ids = new ArrayList<>();
+    for (JsonNode run : JSON.readTree(body.toByteArray()).required("runs")) {
+      for (long offset = 0; offset < run.get("count").asLong(); offset++) {
+        ids.add(
+            List.of(
+                run.get("site_id").asLong(),
+                run.get("stream_id").asLong(),
+                run.get("first_sequence").asLong() + offset));
+      }
+    }
+    return ids;
+  }
+
   private List<List<Object>> parseRows(Kind kind, ByteSlice body) {
     Schema schema =
         kind == Kind.REJECTS
@@ -122,6 +152,9 @@ public final class LedgerReader {
             : cluster.getSchemas().outputSchema();
     Columns columns = new Columns(schema, 16);
     try {
+      if (kind == Kind.MANIFEST) {
+        return parseManifest(body);
+      }
       TextFormat.JSON_LINES
           .openReader(new ByteArrayInputStream(body.array(), body.offset(), body.length()), schema)
           .readRows(columns, Integer.MAX_VALUE);

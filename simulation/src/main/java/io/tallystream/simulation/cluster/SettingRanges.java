@@ -53,6 +53,7 @@ final class SettingRanges {
           new Range(StorageSettings.COPY_PAGE_BYTES, 0.5, 1, 4_000),
           new Range(StorageSettings.REPAIR_BYTES_PER_SECOND, 0.2, 20_000, 200_000),
           new Range(LedgerSettings.HISTORY_BYTES, 0.5, 1, 20_000),
+          new Range(LedgerSettings.AUDIT_BYTES, 0.15, 1, 10_000),
           new Range(LedgerSettings.AUDIT_CHECKPOINT_BATCHES, 0.6, 1, 40),
           new Range(LedgerSettings.FILE_BYTES, 0.9, 1_024, 32_768),
           new Range(LedgerSettings.PAGE_BYTES, 0.4, 200, 4_000),

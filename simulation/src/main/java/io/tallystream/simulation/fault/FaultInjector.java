@@ -17,17 +17,22 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Starts overlapping faults at random. Each run enables its own subset of the kinds, so that rare
  * combinations are frequent in some runs. Half of the faults wait for a message of a random type
- * and hit its sender or recipient, which aims them at the middle of a protocol exchange.
+ * and hit its sender or recipient, which aims them at the middle of a protocol exchange. In half of
+ * the runs, further faults interrupt elections, repairs and reseeds.
  */
 public final class FaultInjector {
   private static final ActiveFault INSTANTANEOUS = () -> {};
   private static final long TRIGGER_TIMEOUT_MILLIS = 1_000;
+
+  /** Each interruption causes more recovery steps, so their number needs a bound. */
+  private static final int MAX_FAULT_COUNT_FOR_INTERRUPTION = 60;
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
@@ -37,9 +42,11 @@ public final class FaultInjector {
   private final List<FaultKind> weightedKinds = new ArrayList<>();
   private final Map<Integer, ActiveFault> activeFaultsById = new TreeMap<>();
   private final Set<Envelope.BodyCase> seenTypes = EnumSet.of(Envelope.BodyCase.RAFT);
+  private final double interruptionProbability;
   private final long maxGapMillis;
   private final long maxDurationMillis;
   private Envelope.@Nullable BodyCase triggerType;
+  private int triggerCount;
   private int faultCount;
   private boolean stopped;
 
@@ -57,6 +64,7 @@ public final class FaultInjector {
         }
       }
     }
+    interruptionProbability = random.nextBoolean() ? 0 : random.nextDouble(0.3);
     maxGapMillis = simulator.drawLogUniform(600, 5_000);
     maxDurationMillis = simulator.drawLogUniform(500, 10_000);
     cluster.getMessageFaults().addSendListener(this::handleSentMessage);
@@ -83,17 +91,17 @@ public final class FaultInjector {
 
   private void armFault() {
     if (random.nextBoolean()) {
-      startFault(drawTarget());
+      startRegularFault(drawTarget());
       return;
     }
     triggerType = drawElement(List.copyOf(seenTypes));
-    int armedFaultCount = faultCount;
+    int triggerNumber = ++triggerCount;
     simulator.schedule(
         TRIGGER_TIMEOUT_MILLIS,
         () -> {
-          if (triggerType != null && faultCount == armedFaultCount) {
+          if (triggerType != null && triggerCount == triggerNumber) {
             triggerType = null;
-            startFault(drawTarget());
+            startRegularFault(drawTarget());
           }
         });
   }
@@ -103,18 +111,40 @@ public final class FaultInjector {
     seenTypes.add(type);
     if (type == triggerType) {
       triggerType = null;
-      SimulatedNode target =
-          cluster.getNode(random.nextBoolean() ? message.sender() : message.recipient());
-      simulator.schedule(simulator.drawLogUniform(1, 16) - 1, () -> startFault(target));
+      scheduleAtParticipant(message, this::startRegularFault);
+    } else if (faultCount < MAX_FAULT_COUNT_FOR_INTERRUPTION
+        && isRecoveryStep(message.envelope())
+        && simulator.drawChance(interruptionProbability)) {
+      scheduleAtParticipant(message, this::startFault);
+    }
+  }
+
+  private void scheduleAtParticipant(Message message, Consumer<SimulatedNode> action) {
+    SimulatedNode target =
+        cluster.getNode(random.nextBoolean() ? message.sender() : message.recipient());
+    simulator.schedule(simulator.drawLogUniform(1, 16) - 1, () -> action.accept(target));
+  }
+
+  private static boolean isRecoveryStep(Envelope envelope) {
+    return envelope.hasDiscard()
+        || envelope.hasSeedRequest()
+        || envelope.hasRecordLookup()
+        || envelope.getRaft().hasVoteRequest()
+        || envelope.getRaft().hasSnapshotChunk()
+        || envelope.getWorkerPoll().hasMembership()
+        || envelope.getStorage().getFetchRequest().hasBlocks()
+        || envelope.getLedger().getArchiveRequest().hasFetchPosition();
+  }
+
+  private void startRegularFault(SimulatedNode target) {
+    if (!stopped) {
+      startFault(target);
+      scheduleNextFault();
     }
   }
 
   private void startFault(SimulatedNode target) {
-    if (stopped) {
-      return;
-    }
-    if (target.isRetired()) {
-      scheduleNextFault();
+    if (stopped || target.isRetired()) {
       return;
     }
     FaultKind kind = drawElement(weightedKinds);
@@ -125,7 +155,6 @@ public final class FaultInjector {
     int faultId = faultCount;
     activeFaultsById.put(faultId, applyFault(kind, target, durationMillis));
     simulator.schedule(durationMillis, () -> endFault(faultId));
-    scheduleNextFault();
   }
 
   private void endFault(int faultId) {
@@ -146,6 +175,11 @@ public final class FaultInjector {
       case POWER_LOSS_EVERYWHERE -> faults.cutPower(cluster.listNodes());
       case CRASH_IN_TASK -> {
         host.crashAtDiskCall((int) simulator.drawLogUniform(1, 30), simulator.drawChance(0.7));
+        yield disk::cancelCrash;
+      }
+      case CRASH_IN_RECOVERY -> {
+        host.killProcess();
+        host.crashAtDiskCall((int) simulator.drawLogUniform(1, 60), simulator.drawChance(0.7));
         yield disk::cancelCrash;
       }
       case PAUSE -> faults.pauseNode(target);

@@ -4,7 +4,10 @@ import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.simulation.cluster.DurableState;
 import io.tallystream.simulation.cluster.LedgerRead;
+import io.tallystream.simulation.model.Rows;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
+import java.util.List;
+import java.util.Optional;
 
 /** A property that must hold throughout a run. Each method receives one kind of observation. */
 interface Invariant {
@@ -28,6 +31,14 @@ interface Invariant {
 
   /** Runs when the cluster is idle and readers see {@code visibleBatch}. */
   default void checkFinalState(long visibleBatch) {}
+
+  /** Throws unless {@code read} returned exactly {@code expectedRows}, in any order. */
+  default void checkRows(LedgerRead read, List<List<Object>> expectedRows) {
+    Optional<String> difference = Rows.findDifference(read.rows(), expectedRows);
+    if (difference.isPresent()) {
+      throw createViolation(read + " has " + difference.get());
+    }
+  }
 
   /** Returns the error to throw, named after the invariant's class. */
   default AssertionError createViolation(String detail) {

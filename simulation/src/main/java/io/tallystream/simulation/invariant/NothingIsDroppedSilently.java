@@ -2,7 +2,6 @@ package io.tallystream.simulation.invariant;
 
 import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.model.BatchHistory;
-import io.tallystream.simulation.model.Rows;
 import io.tallystream.simulation.workload.SentRecord;
 
 /**
@@ -13,11 +12,7 @@ record NothingIsDroppedSilently(BatchHistory history) implements Invariant {
   @Override
   public void checkLedgerRead(LedgerRead read) {
     if (read.kind() == LedgerRead.Kind.REJECTS) {
-      Rows.findDifference(read.rows(), history.getExpectedOutput(read.batch()).getRejects())
-          .ifPresent(
-              difference -> {
-                throw createViolation(read + " has " + difference);
-              });
+      checkRows(read, history.getExpectedOutput(read.batch()).getRejects());
     }
   }
 

@@ -6,7 +6,6 @@ import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.model.BatchHistory;
-import io.tallystream.simulation.model.Rows;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,11 +53,7 @@ final class OutputsAreVisibleOnce implements Invariant {
   @Override
   public void checkLedgerRead(LedgerRead read) {
     if (read.kind() == LedgerRead.Kind.ROWS) {
-      Rows.findDifference(read.rows(), history.getExpectedOutput(read.batch()).listChangedRows())
-          .ifPresent(
-              difference -> {
-                throw createViolation(read + " has " + difference);
-              });
+      checkRows(read, history.getExpectedOutput(read.batch()).listChangedRows());
     }
   }
 }

@@ -2,7 +2,6 @@ package io.tallystream.simulation.invariant;
 
 import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.model.BatchHistory;
-import io.tallystream.simulation.model.Rows;
 
 /**
  * Promise 3: the totals that a reader gets from any shard are the model's totals after batches 1 to
@@ -19,10 +18,6 @@ record TotalsAreBatchPrefix(BatchHistory history) implements Invariant {
           "%s is outside previouslyVisibleBatch=%d to plannedBatch=%d"
               .formatted(read, read.previouslyVisibleBatch(), history.getPlannedBatch()));
     }
-    Rows.findDifference(read.rows(), history.getExpectedOutput(read.batch()).listTotals())
-        .ifPresent(
-            difference -> {
-              throw createViolation(read + " has " + difference);
-            });
+    checkRows(read, history.getExpectedOutput(read.batch()).listTotals());
   }
 }

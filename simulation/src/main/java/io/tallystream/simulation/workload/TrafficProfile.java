@@ -25,7 +25,7 @@ public record TrafficProfile(
     RandomGenerator random = simulator.getRandom();
     return new TrafficProfile(
         random.nextInt(1, 5),
-        (int) simulator.drawLogUniform(1, 60),
+        (int) simulator.drawLogUniform(1, simulator.drawChance(0.05) ? 2_000 : 60),
         (int) simulator.drawLogUniform(1, 24),
         random.nextLong(batchIntervalMillis / 3, batchIntervalMillis + 1),
         drawProbability(random, 0.4),

@@ -43,6 +43,9 @@ public final class Workload {
       sites.add(site);
       scheduleNextFrame(site);
     }
+    if (simulator.drawChance(0.5)) {
+      sendRecordPerSubscriber();
+    }
   }
 
   public RecordHistory getHistory() {
