@@ -45,7 +45,11 @@ final class ClusterInitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path file =
-        directoryOption.directory.toAbsolutePath().normalize().resolve(LocalCluster.CONFIG_FILE_NAME);
+        directoryOption
+            .directory
+            .toAbsolutePath()
+            .normalize()
+            .resolve(LocalCluster.CONFIG_FILE_NAME);
     ParseResult given = command.commandLine().getParseResult();
     if (!LocalCluster.hasCluster(directoryOption.directory)) {
       ClusterTemplate template =

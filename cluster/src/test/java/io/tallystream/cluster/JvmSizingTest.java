@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class JvmSizingTest {
   private static final long GIB = 1L << 30;
-  private static final MachineLimits LARGE_MACHINE = new MachineLimits(32, 125 * GIB, 20_000, 32_768);
+  private static final MachineLimits LARGE_MACHINE =
+      new MachineLimits(32, 125 * GIB, 20_000, 32_768);
 
   private static JvmSizing createSizing(MachineLimits machine, int workerCount) {
     List<NodeSpec> nodes =

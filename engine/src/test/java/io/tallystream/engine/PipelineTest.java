@@ -51,7 +51,8 @@ class PipelineTest {
             List.of(RESULT),
             List.of(total),
             (row, state) ->
-                state.setLong(RESULT, state.addLong(total, row.getLong(AMOUNT)) / state.getLong(count)));
+                state.setLong(
+                    RESULT, state.addLong(total, row.getLong(AMOUNT)) / state.getLong(count)));
     Aggregate[] builtIns = {Aggregate.min(AMOUNT), Aggregate.max(AMOUNT), Aggregate.count("count")};
     JobTester columnar = createTester(INPUT.keyBy(NAME).aggregate(builtIns));
     JobTester rowByRow =
@@ -71,14 +72,25 @@ class PipelineTest {
   void countsFilteredRecordsAndRejectsThoseOnWhichAFunctionThrows() {
     JobTester tester = createTester(sumByName(INPUT.filter(row -> 10 / row.getLong(AMOUNT) > 1)));
     BatchResult result =
-        tester.addRecord("a", START, 10).addRecord("b", START, 0).addRecord("c", START, 2).runBatch();
+        tester
+            .addRecord("a", START, 10)
+            .addRecord("b", START, 0)
+            .addRecord("c", START, 2)
+            .runBatch();
 
     assertThat(result.changedRows()).containsExactly(createRow("c", 2));
     assertThat(result.filteredCount()).isEqualTo(1);
     assertThat(result.processedCount()).isEqualTo(1);
     assertThat(result.rejects())
         .containsExactly(
-            createRow(0, 0, 1, "b", START, 0, "job_error: step 1 (filter) threw java.lang.ArithmeticException"));
+            createRow(
+                0,
+                0,
+                1,
+                "b",
+                START,
+                0,
+                "job_error: step 1 (filter) threw java.lang.ArithmeticException"));
   }
 
   @Test
@@ -91,7 +103,8 @@ class PipelineTest {
                       throw new OutOfMemoryError("injected");
                     })));
 
-    assertThatThrownBy(tester.addRecord("a", START, 1)::runBatch).isInstanceOf(OutOfMemoryError.class);
+    assertThatThrownBy(tester.addRecord("a", START, 1)::runBatch)
+        .isInstanceOf(OutOfMemoryError.class);
   }
 
   @Test
@@ -102,7 +115,9 @@ class PipelineTest {
                 .flatMap(
                     Schema.of(TEXT),
                     (row, output) ->
-                        row.getString(NAME).lines().forEach(line -> output.addRow().setString(TEXT, line)))
+                        row.getString(NAME)
+                            .lines()
+                            .forEach(line -> output.addRow().setString(TEXT, line)))
                 .rejectIf(row -> row.getString(TEXT).equals("bad"), "bad_line")
                 .keyBy(TEXT)
                 .aggregate(Aggregate.count("count")));
@@ -113,7 +128,8 @@ class PipelineTest {
             .addRecord("", START, 0)
             .runBatch();
 
-    assertThat(result.changedRows()).containsExactlyInAnyOrder(createRow("x", 2), createRow("y", 1));
+    assertThat(result.changedRows())
+        .containsExactlyInAnyOrder(createRow("x", 2), createRow("y", 1));
     assertThat(result.getRejectReasons()).containsExactly("bad_line");
     assertThat(result.filteredCount()).isEqualTo(1);
   }
@@ -140,7 +156,8 @@ class PipelineTest {
         tester.addRecord("", START, 10).addRecord("", START, 0).addRecord("", START, 5).runBatch();
 
     assertThat(result.changedRows()).containsExactly(createRow("digit 5", 2));
-    assertThat(result.getRejectReasons()).containsExactly("invalid_value: digit", "invalid_value: digit");
+    assertThat(result.getRejectReasons())
+        .containsExactly("invalid_value: digit", "invalid_value: digit");
   }
 
   @Test
@@ -193,14 +210,23 @@ class PipelineTest {
   @Test
   void expiresIdleKeysByPlanTime() {
     JobTester tester = createTester(sumByName(INPUT).expireAfter(MINUTE));
-    tester.addRecord("idle", START, 1).addRecord("back", START, 1).addRecord("busy", START, 1).runBatch();
+    tester
+        .addRecord("idle", START, 1)
+        .addRecord("back", START, 1)
+        .addRecord("busy", START, 1)
+        .runBatch();
     tester.advanceTime(MINUTE.minusMillis(1)).addRecord("busy", START, 1).runBatch();
-    tester.advanceTime(Duration.ofMillis(1)).addRecord("busy", START, 1).addRecord("back", START, 5).runBatch();
+    tester
+        .advanceTime(Duration.ofMillis(1))
+        .addRecord("busy", START, 1)
+        .addRecord("back", START, 5)
+        .runBatch();
     tester.advanceTime(MINUTE.dividedBy(2)).runBatch();
 
     assertThat(tester.getKeyCount()).isEqualTo(2);
     assertThat(tester.getLedgerRows())
-        .containsExactlyInAnyOrder(createRow("idle", 1), createRow("back", 5), createRow("busy", 3));
+        .containsExactlyInAnyOrder(
+            createRow("idle", 1), createRow("back", 5), createRow("busy", 3));
   }
 
   @Test
@@ -246,12 +272,16 @@ class PipelineTest {
     Window window = Window.ofSliding(TIME, MINUTE.multipliedBy(2), MINUTE, Duration.ZERO);
     JobTester tester = createTester(INPUT.keyBy(NAME).aggregate(window, Aggregate.sum(AMOUNT)));
     BatchResult result =
-        tester.addRecord("a", START, Long.MAX_VALUE).addRecord("a", START.plus(MINUTE), 1).runBatch();
+        tester
+            .addRecord("a", START, Long.MAX_VALUE)
+            .addRecord("a", START.plus(MINUTE), 1)
+            .runBatch();
 
     assertThat(result.getRejectReasons()).containsExactly("total_overflow");
     assertThat(result.changedRows())
         .containsExactlyInAnyOrder(
-            createRow("a", START.minus(MINUTE), Long.MAX_VALUE), createRow("a", START, Long.MAX_VALUE));
+            createRow("a", START.minus(MINUTE), Long.MAX_VALUE),
+            createRow("a", START, Long.MAX_VALUE));
     assertThat(tester.getKeyCount()).isEqualTo(2);
   }
 
@@ -280,7 +310,8 @@ class PipelineTest {
   void upgradeKeepsStateAndRefusesAnIncompatibleJob() {
     JobTester tester = createTester(sumByName(INPUT));
     tester.addRecord("a", START, 1).runBatch();
-    tester.upgradeJob(parameters -> sumByName(INPUT.filter(row -> row.getLong(AMOUNT) > 5)), Map.of());
+    tester.upgradeJob(
+        parameters -> sumByName(INPUT.filter(row -> row.getLong(AMOUNT) > 5)), Map.of());
     tester.addRecord("a", START, 1).addRecord("a", START, 10).runBatch();
     Job otherKey = parameters -> INPUT.keyBy(TIME).aggregate(Aggregate.sum(AMOUNT));
 

@@ -74,7 +74,9 @@ class CsvRowReaderTest {
         arguments(HEADER + "1,0", "line 2: volume is missing"),
         arguments(HEADER + "1,0,1,234", "line 2: the row has 4 values but the header names 3"),
         arguments(HEADER.strip() + ",\n1,0,1,234", "line 2: the row has 4 values"),
-        arguments(HEADER + "2.62011E+14,0,1", "line 2: subscriber_id=\"2.62011E+14\" must be 1 to 18 digits; scientific notation"),
+        arguments(
+            HEADER + "2.62011E+14,0,1",
+            "line 2: subscriber_id=\"2.62011E+14\" must be 1 to 18 digits; scientific notation"),
         arguments(HEADER + "1234567890123456789,0,1", "line 2: subscriber_id="),
         arguments(HEADER + "1,2026-01-31T23:59:59,1", "line 2: event_time=\"2026-01-31T23:59:59\""),
         arguments(HEADER + "1,2026-02-30T00:00:00Z,1", "line 2: event_time="),
@@ -93,6 +95,7 @@ class CsvRowReaderTest {
   @Test
   void refusesTextInAnotherEncoding() {
     byte[] file = (HEADER.strip() + ",note\n1,0,1,café").getBytes(StandardCharsets.ISO_8859_1);
-    assertThatThrownBy(() -> parseRows(CSV, file)).hasMessageContainingAll("line 2: note=", "UTF-8");
+    assertThatThrownBy(() -> parseRows(CSV, file))
+        .hasMessageContainingAll("line 2: note=", "UTF-8");
   }
 }

@@ -20,7 +20,9 @@ class JsonRowReaderTest {
     Columns rows =
         parseRows(
             JSON_LINES,
-            "\ufeff" + ROW + "\r\n{\"volume\":\"9223372036854775807\",\"rating_group\":null,"
+            "\ufeff"
+                + ROW
+                + "\r\n{\"volume\":\"9223372036854775807\",\"rating_group\":null,"
                 + "\"event_time\":\"1970-01-01T01:00:01.5+01:00\",\"subscriber_id\":7}");
     assertThat(rows.getRowCount()).isEqualTo(2);
     assertThat(FieldValues.formatCell(rows, 0, 0)).isEqualTo("007");

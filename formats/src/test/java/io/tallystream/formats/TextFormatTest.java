@@ -39,7 +39,8 @@ class TextFormatTest {
         DateTimeFormatter.ISO_OFFSET_DATE_TIME
             .format(expected.atOffset(ZoneOffset.ofTotalSeconds(offsetMinutes * 60)))
             .toCharArray();
-    assertThat(Timestamps.parseEpochMillis(text, 0, text.length)).isEqualTo(expected.toEpochMilli());
+    assertThat(Timestamps.parseEpochMillis(text, 0, text.length))
+        .isEqualTo(expected.toEpochMilli());
   }
 
   @Property(tries = 3000)

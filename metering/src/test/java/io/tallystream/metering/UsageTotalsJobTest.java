@@ -17,7 +17,8 @@ class UsageTotalsJobTest {
   @Test
   void keepsRunningTotalsAndWritesOnlyChangedKeys() {
     tester.addRecord("007", NOW, 0, 1, 10).addRecord("7", NOW, 0, 2, 20).runBatch();
-    BatchResult result = tester.addRecord("7", NOW, 1, 3, 30).addRecord("7", NOW, 2, 4, 40).runBatch();
+    BatchResult result =
+        tester.addRecord("7", NOW, 1, 3, 30).addRecord("7", NOW, 2, 4, 40).runBatch();
 
     assertThat(result.changedRows()).containsExactly(createRow("7", 9, 90, 3));
     assertThat(tester.getLedgerRows())
@@ -33,7 +34,8 @@ class UsageTotalsJobTest {
             .runBatch();
 
     assertThat(result.rejects())
-        .containsExactly(createRow(0, 0, 1, "2", NOW, 5, 1, MAX_VOLUME_BYTES + 1, "volume_too_large"));
+        .containsExactly(
+            createRow(0, 0, 1, "2", NOW, 5, 1, MAX_VOLUME_BYTES + 1, "volume_too_large"));
     assertThat(tester.getLedgerRows()).containsExactly(createRow("1", MAX_VOLUME_BYTES, 0, 1));
   }
 
@@ -44,7 +46,10 @@ class UsageTotalsJobTest {
       tester.addRecord("1", NOW, 0, 1, MAX_VOLUME_BYTES);
     }
     BatchResult result =
-        tester.addRecord("1", NOW, 9, 100, MAX_VOLUME_BYTES).addRecord("1", NOW, 0, 1, 5).runBatch();
+        tester
+            .addRecord("1", NOW, 9, 100, MAX_VOLUME_BYTES)
+            .addRecord("1", NOW, 0, 1, 5)
+            .runBatch();
 
     assertThat(result.rejects())
         .containsExactly(
@@ -52,6 +57,7 @@ class UsageTotalsJobTest {
     assertThat(result.processedCount()).isEqualTo(fittingCount + 1);
     assertThat(tester.getLedgerRows())
         .containsExactly(
-            createRow("1", fittingCount + 1, fittingCount * MAX_VOLUME_BYTES + 5, fittingCount + 1));
+            createRow(
+                "1", fittingCount + 1, fittingCount * MAX_VOLUME_BYTES + 5, fittingCount + 1));
   }
 }

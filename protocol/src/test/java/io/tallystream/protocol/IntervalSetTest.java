@@ -28,9 +28,12 @@ class IntervalSetTest {
       }
       int queryStart = random.nextInt(60);
       int queryEnd = queryStart + 1 + random.nextInt(20);
-      assertThat(set.listPresent(queryStart, queryEnd)).isEqualTo(listRuns(expected, true, queryStart, queryEnd));
-      assertThat(set.listAbsent(queryStart, queryEnd)).isEqualTo(listRuns(expected, false, queryStart, queryEnd));
-      assertThat(set.containsInterval(queryStart, queryEnd)).isEqualTo(expected.nextClearBit(queryStart) >= queryEnd);
+      assertThat(set.listPresent(queryStart, queryEnd))
+          .isEqualTo(listRuns(expected, true, queryStart, queryEnd));
+      assertThat(set.listAbsent(queryStart, queryEnd))
+          .isEqualTo(listRuns(expected, false, queryStart, queryEnd));
+      assertThat(set.containsInterval(queryStart, queryEnd))
+          .isEqualTo(expected.nextClearBit(queryStart) >= queryEnd);
     }
   }
 

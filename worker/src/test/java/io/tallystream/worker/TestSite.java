@@ -69,7 +69,8 @@ public final class TestSite implements ConnectionHandler {
   }
 
   public SiteMessage waitForAnswer(long requestId, long timeoutMillis) {
-    simulator.runUntil("request " + requestId + " has an answer", timeoutMillis, () -> hasAnswer(requestId));
+    simulator.runUntil(
+        "request " + requestId + " has an answer", timeoutMillis, () -> hasAnswer(requestId));
     return answersByRequestId.get(requestId);
   }
 

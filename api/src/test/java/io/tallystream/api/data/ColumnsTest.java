@@ -15,8 +15,12 @@ class ColumnsTest {
   private static final Schema SCHEMA = Schema.of(Field.ofInteger("number"), Field.ofString("text"));
 
   @Property(tries = 2_000, seed = "1")
-  void packsEveryWidthUpToTheEndOfTheArray(@ForAll long base, @ForAll @IntRange(min = 1, max = 64) int width, @ForAll @IntRange(max = 40) int count) {
-    long[] values = new Random(base).longs(count).map(value -> base + (value >>> (64 - width))).toArray();
+  void packsEveryWidthUpToTheEndOfTheArray(
+      @ForAll long base,
+      @ForAll @IntRange(min = 1, max = 64) int width,
+      @ForAll @IntRange(max = 40) int count) {
+    long[] values =
+        new Random(base).longs(count).map(value -> base + (value >>> (64 - width))).toArray();
     ByteWriter output = new ByteWriter(0);
     BitPacking.writeColumn(values, 0, count, output);
     ByteReader input = new ByteReader(ByteSlice.wrap(output.asSlice().toByteArray()));
@@ -47,10 +51,12 @@ class ColumnsTest {
   }
 
   @Property(tries = 5_000, seed = "1")
-  void decodesOrRefusesArbitraryBytes(@ForAll byte[] bytes, @ForAll @IntRange(max = 9) int rowCount) {
+  void decodesOrRefusesArbitraryBytes(
+      @ForAll byte[] bytes, @ForAll @IntRange(max = 9) int rowCount) {
     Columns columns = new Columns(SCHEMA, 0);
     try {
-      columns.readRows(new ByteReader(ByteSlice.wrap(Arrays.copyOf(bytes, bytes.length))), rowCount);
+      columns.readRows(
+          new ByteReader(ByteSlice.wrap(Arrays.copyOf(bytes, bytes.length))), rowCount);
       assertThat(columns.getRowCount()).isEqualTo(rowCount);
     } catch (MalformedDataException refusal) {
       assertThat(refusal).hasMessageMatching("(expected|column width|varint).*");
@@ -58,7 +64,8 @@ class ColumnsTest {
   }
 
   @Property(tries = 1_000, seed = "1")
-  void keepsLeadingZerosOfDigits(@ForAll @NumericChars @StringLength(min = 1, max = 18) String text) {
+  void keepsLeadingZerosOfDigits(
+      @ForAll @NumericChars @StringLength(min = 1, max = 18) String text) {
     long encoded = Digits.encodeDigits(text);
 
     assertThat(Digits.isValid(encoded)).isTrue();

@@ -32,7 +32,8 @@ final class RangeGenerator {
       records.clear();
       generator.generateRecords(
           0, nextRecordIndex, nextRecordIndex + rangeRecordCount, this::appendRecord);
-      ranges.add(TestRange.encodeRange(rangeIndex, 0, nextRecordIndex, records, FRAME_RECORD_COUNT));
+      ranges.add(
+          TestRange.encodeRange(rangeIndex, 0, nextRecordIndex, records, FRAME_RECORD_COUNT));
       nextRecordIndex += rangeRecordCount;
     }
     return ranges;

@@ -1,9 +1,5 @@
 package io.tallystream.benchmarks.fault;
 
-import java.net.HttpURLConnection;
-import io.tallystream.cluster.NodeHttpClient;
-import io.tallystream.runtime.Principal;
-import io.tallystream.benchmarks.check.LedgerClient;
 import io.tallystream.benchmarks.feed.RunClock;
 import io.tallystream.benchmarks.system.BackgroundTasks;
 import io.tallystream.benchmarks.system.Directories;
@@ -12,11 +8,14 @@ import io.tallystream.benchmarks.workload.Fault.Action;
 import io.tallystream.benchmarks.workload.Fault.Flag;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;

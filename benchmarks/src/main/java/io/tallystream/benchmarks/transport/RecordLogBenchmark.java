@@ -37,7 +37,8 @@ public final class RecordLogBenchmark implements RecordLog.Visitor {
       long startNanos = System.nanoTime();
       RecordLog.openLog(disk, options, 2, visitor).close();
       System.out.printf(
-          " scan_gb_per_s=%.2f%n", (double) visitor.scannedBytes / (System.nanoTime() - startNanos));
+          " scan_gb_per_s=%.2f%n",
+          (double) visitor.scannedBytes / (System.nanoTime() - startNanos));
     }
   }
 

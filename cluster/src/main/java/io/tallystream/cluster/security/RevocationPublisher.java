@@ -1,6 +1,5 @@
 package io.tallystream.cluster.security;
 
-import java.util.ArrayList;
 import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.NodeSpec;
@@ -8,6 +7,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.RevocationList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,8 @@ public final class RevocationPublisher {
     Principal administrator = new Principal(Principal.Kind.ADMIN, CredentialStore.DEFAULT_NAME);
     if (principals.contains(administrator)) {
       // Nodes accept the replacement under both the old and the new list.
-      store.issueCredentials(List.of(administrator), config.spec(), CredentialStore.DEFAULT_VALIDITY);
+      store.issueCredentials(
+          List.of(administrator), config.spec(), CredentialStore.DEFAULT_VALIDITY);
       client = new NodeHttpClient(config, Principal.Kind.ADMIN);
     }
     List<NodeSpec> nodes = config.spec().nodes();

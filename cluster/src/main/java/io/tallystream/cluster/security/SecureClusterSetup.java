@@ -37,7 +37,8 @@ public final class SecureClusterSetup {
     for (NodeSpec node : config.spec().nodes()) {
       Path bundle = root.resolve(node.host());
       OwnerOnlyFiles.writeText(bundle.resolve(LocalCluster.CONFIG_FILE_NAME), configText);
-      store.copyNodeFiles(node, new CredentialStore(bundle.resolve(CredentialStore.DIRECTORY_NAME)));
+      store.copyNodeFiles(
+          node, new CredentialStore(bundle.resolve(CredentialStore.DIRECTORY_NAME)));
     }
     return root;
   }

@@ -25,9 +25,13 @@ class ClusterConfigTest {
 
   @Test
   void readsGeneratedFile() throws IOException {
-    JobConfig job = new JobConfig("my.Job", Map.of("time.zone", "a \"b\""), List.of(Path.of("/a b.jar")));
+    JobConfig job =
+        new JobConfig("my.Job", Map.of("time.zone", "a \"b\""), List.of(Path.of("/a b.jar")));
     ClusterTemplate template =
-        new ClusterTemplate().setPartitionCount(8).setBatchInterval(Duration.ofMillis(250)).setJob(job);
+        new ClusterTemplate()
+            .setPartitionCount(8)
+            .setBatchInterval(Duration.ofMillis(250))
+            .setJob(job);
 
     ClusterConfig config = readConfig(template.formatConfig());
 
@@ -48,7 +52,8 @@ class ClusterConfigTest {
   @Test
   void failureDomainIsHostOnSeveralHosts() throws IOException {
     ClusterTemplate template =
-        new ClusterTemplate().setHostResolver(name -> name.endsWith("2") ? "127.0.0.2" : "127.0.0.1");
+        new ClusterTemplate()
+            .setHostResolver(name -> name.endsWith("2") ? "127.0.0.2" : "127.0.0.1");
     assertThat(readConfig(template.formatConfig()).spec().getNodes(Role.WORKER))
         .extracting(NodeSpec::domain)
         .containsExactly("127.0.0.1", "127.0.0.1", "127.0.0.2");
@@ -57,8 +62,10 @@ class ClusterConfigTest {
   @Test
   void oneWorkerRequiresSingleCopy() throws IOException {
     ClusterTemplate template = new ClusterTemplate().setWorkerCount(1);
-    assertThatThrownBy(() -> readConfig(template.formatConfig())).hasMessageContaining("single_copy");
-    assertThat(readConfig(template.setSingleCopy(true).formatConfig()).spec().singleCopy()).isTrue();
+    assertThatThrownBy(() -> readConfig(template.formatConfig()))
+        .hasMessageContaining("single_copy");
+    assertThat(readConfig(template.setSingleCopy(true).formatConfig()).spec().singleCopy())
+        .isTrue();
   }
 
   @ParameterizedTest

@@ -28,9 +28,11 @@ class SequenceIndexTest {
       assertThat(decisions).hasSize(count);
       for (int position = 0; position < count; position++) {
         long sequence = base + offset + position;
-        assertThat(decisions.get(position)).isEqualTo(new Decision(sequence, seen.add(sequence), 0));
+        assertThat(decisions.get(position))
+            .isEqualTo(new Decision(sequence, seen.add(sequence), 0));
       }
-      assertThat(index.getIntervalCount()).isEqualTo(seen.stream().filter(sequence -> !seen.contains(sequence - 1)).count());
+      assertThat(index.getIntervalCount())
+          .isEqualTo(seen.stream().filter(sequence -> !seen.contains(sequence - 1)).count());
       if (step % 10 == 0) {
         SequenceIndex restored = new SequenceIndex();
         index.exportIntervals(2).forEach(restored::importIntervals);
@@ -47,27 +49,32 @@ class SequenceIndexTest {
     assertThat(insertRun(index, 1, 1, 5_000)).containsExactly(new Decision(1, false, 1_000));
   }
 
-  private static List<Decision> insertRun(SequenceIndex index, long firstSequence, int count, long maxEventTime) {
+  private static List<Decision> insertRun(
+      SequenceIndex index, long firstSequence, int count, long maxEventTime) {
     RunList runs = new RunList();
     runs.addRun(7, 8, firstSequence, count, maxEventTime);
     List<Decision> decisions = new ArrayList<>();
-    index.insertRun(runs, 0, new SequenceIndex.RunVisitor() {
-      @Override
-      public void visitAccepted(long first, long partCount) {
-        addDecisions(first, partCount, true, 0);
-      }
+    index.insertRun(
+        runs,
+        0,
+        new SequenceIndex.RunVisitor() {
+          @Override
+          public void visitAccepted(long first, long partCount) {
+            addDecisions(first, partCount, true, 0);
+          }
 
-      @Override
-      public void visitExcluded(long first, long partCount, long intervalTime) {
-        addDecisions(first, partCount, false, intervalTime);
-      }
+          @Override
+          public void visitExcluded(long first, long partCount, long intervalTime) {
+            addDecisions(first, partCount, false, intervalTime);
+          }
 
-      private void addDecisions(long first, long partCount, boolean accepted, long intervalTime) {
-        for (long offset = 0; offset < partCount; offset++) {
-          decisions.add(new Decision(first + offset, accepted, intervalTime));
-        }
-      }
-    });
+          private void addDecisions(
+              long first, long partCount, boolean accepted, long intervalTime) {
+            for (long offset = 0; offset < partCount; offset++) {
+              decisions.add(new Decision(first + offset, accepted, intervalTime));
+            }
+          }
+        });
     return decisions;
   }
 }

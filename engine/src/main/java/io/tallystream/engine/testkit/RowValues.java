@@ -71,7 +71,9 @@ final class RowValues {
           "%s=%s is not a value of type %s".formatted(field.name(), value, type));
     }
     if (!field.accepts(
-        type == FieldType.STRING ? row.getUtf8(fieldIndex, 0).length() : row.getLong(fieldIndex, 0))) {
+        type == FieldType.STRING
+            ? row.getUtf8(fieldIndex, 0).length()
+            : row.getLong(fieldIndex, 0))) {
       throw new IllegalArgumentException(
           "%s=%s is outside the field's range".formatted(field.name(), value));
     }

@@ -1,6 +1,5 @@
 package io.tallystream.ledger.audit;
 
-
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import java.util.stream.Stream;

@@ -1,7 +1,5 @@
 package io.tallystream.runtime.process;
 
-import io.tallystream.runtime.security.Credential;
-import io.tallystream.runtime.security.TlsContext;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tallystream.runtime.Disk;
@@ -12,6 +10,8 @@ import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.net.NettyNetwork;
 import io.tallystream.runtime.net.Sockets;
+import io.tallystream.runtime.security.Credential;
+import io.tallystream.runtime.security.TlsContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -117,7 +117,11 @@ public record CertificateAuthority(Credential credential) {
   }
 
   private static X509v3CertificateBuilder startCertificate(
-      X500Principal issuer, X500Principal subject, PublicKey key, long generation, Duration validity)
+      X500Principal issuer,
+      X500Principal subject,
+      PublicKey key,
+      long generation,
+      Duration validity)
       throws GeneralSecurityException, IOException {
     BigInteger serialNumber =
         BigInteger.valueOf(generation)

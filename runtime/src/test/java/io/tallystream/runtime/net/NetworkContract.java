@@ -1,7 +1,5 @@
 package io.tallystream.runtime.net;
 
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -15,10 +13,12 @@ import io.tallystream.runtime.Principal.Kind;
 import io.tallystream.runtime.TestPorts;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import io.tallystream.runtime.security.Credential;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;

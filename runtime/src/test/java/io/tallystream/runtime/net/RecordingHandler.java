@@ -1,12 +1,12 @@
 package io.tallystream.runtime.net;
 
-import java.util.function.Consumer;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Keeps the events of a connection for a test thread. */
 public final class RecordingHandler implements ConnectionHandler {

@@ -24,7 +24,8 @@ class HttpIngestTest {
 
   @Test
   void acknowledgesUnorderedRecordsOfSeveralSitesOnceDurable() {
-    String csv = HEADER + "2,1,8,01,0,28\n1,1,6,01,0,16\n2,1,7,01,0,27\n1,1,4,01,0,14\n1,1,4,01,0,9";
+    String csv =
+        HEADER + "2,1,8,01,0,28\n1,1,6,01,0,16\n2,1,7,01,0,27\n1,1,4,01,0,14\n1,1,4,01,0,9";
     HttpResponse response = postRecords("text/csv; charset=utf-8", csv, Principal.LOCAL);
     assertThat(getText(response)).isEqualTo("200 {\"acknowledged\": 5}");
     assertThat(cluster.getWorker(1).readAllRows())

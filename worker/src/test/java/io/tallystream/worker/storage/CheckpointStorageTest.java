@@ -98,7 +98,11 @@ class CheckpointStorageTest {
 
   private CheckpointRef storeCheckpoint(int partition, long batch, String... holders) {
     CheckpointRef checkpoint =
-        CheckpointRef.newBuilder().setPartition(partition).setBatch(batch).setImageId(-batch).build();
+        CheckpointRef.newBuilder()
+            .setPartition(partition)
+            .setBatch(batch)
+            .setImageId(-batch)
+            .build();
     cluster
         .getWorker(0)
         .callStorage(

@@ -24,7 +24,9 @@ class PeerSelectorTest {
           .hasSize(2)
           .doesNotHaveDuplicates()
           .doesNotContain(node.domain());
-      selector.getPeers().forEach(peer -> replicaCountsByWorker.merge(peer.name(), 1, Integer::sum));
+      selector
+          .getPeers()
+          .forEach(peer -> replicaCountsByWorker.merge(peer.name(), 1, Integer::sum));
     }
     assertThat(replicaCountsByWorker.values()).hasSize(domains.length()).containsOnly(2);
   }

@@ -91,7 +91,8 @@ class ReplicationTest {
     cluster.simulator.runFor(2_000);
     site.sendAcknowledgedFrames(1, 5);
     cluster.simulator.runFor(100);
-    assertThat(cluster.getWorker(1).readAllRows()).containsAll(site.acknowledgedRows.subList(10, 15));
+    assertThat(cluster.getWorker(1).readAllRows())
+        .containsAll(site.acknowledgedRows.subList(10, 15));
     assertThat(cluster.getWorker(3).readAllRows()).hasSize(10);
   }
 
