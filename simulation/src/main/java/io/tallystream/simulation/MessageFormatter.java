@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 
-/** Prints a message on one line. Protobuf's lite runtime has no text format of its own. */
+/**
+ * Prints a message on one line. Unlike protobuf's text format, it shows only the size of a payload.
+ */
 final class MessageFormatter {
   private static final Set<String> DEFAULT_VALUES = Set.of("", "0", "false", "[]", "<0 bytes>");
 

@@ -82,7 +82,7 @@ public final class NettyNetwork implements Network {
     SocketConnection connection = new SocketConnection(this, audience);
     SocketAddress remoteAddress = channel.remoteAddress();
     if (remoteAddress == null
-        || !configureChannel(channel, audience)
+        || !configureChannel(channel, audience, /* accepted= */ true)
         || !limiter.admitConnection(connection, audience)) {
       channel.unsafe().closeForcibly();
       return;
@@ -135,7 +135,7 @@ public final class NettyNetwork implements Network {
       connection.close();
       return;
     }
-    configureChannel(channel, audience);
+    configureChannel(channel, audience, /* accepted= */ false);
     if (audience == Audience.SITES) {
       // A site resends whatever is unanswered, so it closes with a reset. That leaves no TIME_WAIT
       // entry, of which a host with many sites would collect enough to exhaust its ports.
@@ -157,8 +157,11 @@ public final class NettyNetwork implements Network {
   }
 
   /** Returns false if the peer has already reset the connection. */
-  private static boolean configureChannel(Channel channel, Audience audience) {
+  private static boolean configureChannel(Channel channel, Audience audience, boolean accepted) {
     try {
+      if (accepted && audience == Audience.SITES) {
+        Sockets.selectRenoCongestionControl(channel);
+      }
       channel.config().setOption(ChannelOption.TCP_NODELAY, true);
       Sockets.setDeliveryTimeout(channel, audience.getDeliveryTimeoutMillis());
       return true;

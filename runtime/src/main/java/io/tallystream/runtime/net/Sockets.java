@@ -17,11 +17,14 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.tallystream.runtime.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,6 +42,10 @@ public final class Sockets {
 
   /** A chain of tasks delays the next poll of the sockets by about this much at most. */
   private static final long TASK_QUANTUM_MILLIS = 5;
+
+  private static final byte[] RENO = "reno".getBytes(StandardCharsets.US_ASCII);
+  private static final RawUnixChannelOption TCP_CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, RENO.length);
 
   private Sockets() {}
 
@@ -61,6 +68,16 @@ public final class Sockets {
 
   static Channel createClientChannel() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  /**
+   * Selects Reno, which Linux always permits. Answers to a site are a few bytes, so the bandwidth
+   * model and the pacing timers of a default such as BBR only cost CPU.
+   */
+  static void selectRenoCongestionControl(Channel channel) {
+    if (Epoll.isAvailable()) {
+      channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
+    }
   }
 
   /**

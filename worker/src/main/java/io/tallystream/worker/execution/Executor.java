@@ -3,8 +3,6 @@ package io.tallystream.worker.execution;
 import com.google.protobuf.ByteString;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.CheckpointOrder;
 import io.tallystream.protocol.proto.Envelope;
@@ -59,11 +57,7 @@ public final class Executor {
     mapRunner = new MapRunner(context);
     stageTimer = new StageTimer(context);
     reduceRunner = new ReduceRunner(context, attempts, inbox, stageTimer, this::scheduleAdvance);
-    ledgerWriter =
-        new LedgerWriter(
-            context,
-            attempts,
-            worker.cluster().getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList());
+    ledgerWriter = new LedgerWriter(context, attempts, worker.cluster());
     rejectFetcher = new RejectFetcher(attempts);
   }
 

@@ -1,7 +1,10 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.CommitResponse;
 import io.tallystream.protocol.proto.CommitResult;
@@ -9,6 +12,8 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.SeedRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +28,8 @@ final class LedgerWriter {
 
   private record RequestKey(String shard, long generation) {}
 
+  private record Write(PartitionAttempt attempt, PendingOutput pending, PartitionOutput output) {}
+
   private static final class Request {
     final CommitRequest.Builder builder = CommitRequest.newBuilder();
     long byteCount;
@@ -31,12 +38,17 @@ final class LedgerWriter {
   private final ExecutorContext context;
   private final AttemptSet attempts;
   private final List<String> shardNames;
+
+  /** Well below the queue bound at which the messenger would drop commits. */
+  private final long windowBytes;
+
   private long epoch;
 
-  LedgerWriter(ExecutorContext context, AttemptSet attempts, List<String> shardNames) {
+  LedgerWriter(ExecutorContext context, AttemptSet attempts, ClusterSpec cluster) {
     this.context = context;
     this.attempts = attempts;
-    this.shardNames = shardNames;
+    shardNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+    windowBytes = cluster.getSetting(MessengerSettings.MAX_QUEUED_BYTES) / 4;
   }
 
   /** Writes under {@code newEpoch} from now on, beginning with everything unconfirmed. */
@@ -53,10 +65,14 @@ final class LedgerWriter {
         .forEach(attempt -> resendAfter(attempt, 2 * RETRY_DELAY_MILLIS));
   }
 
-  /** Sends whatever is new or overdue. */
+  /**
+   * Sends whatever is new or overdue, oldest batch first, while the unanswered bytes stay within
+   * the window.
+   */
   void sendWrites() {
     long nowMillis = context.getMonotonicMillis();
-    Map<RequestKey, Request> requests = new LinkedHashMap<>();
+    long unansweredBytes = 0;
+    List<Write> dueWrites = new ArrayList<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       sendSeed(attempt, nowMillis);
       for (PendingOutput pending : attempt.outputs) {
@@ -65,23 +81,38 @@ final class LedgerWriter {
           break;
         }
         if (pending.dueMillis <= nowMillis) {
-          pending.dueMillis =
-              nowMillis
-                  + (RESPONSE_TIMEOUT_MILLIS
-                      << Math.min(pending.sendCount++, MAX_BACKOFF_EXPONENT));
-          RequestKey key = new RequestKey(getShardName(attempt), attempt.spec.getGeneration());
-          Request request = requests.computeIfAbsent(key, unused -> new Request());
-          request.builder.addCommits(
-              PartitionCommit.newBuilder().setAttempt(attempt.spec.getAttempt()).setOutput(output));
-          request.byteCount += output.getSerializedSize();
-          if (request.byteCount >= MAX_REQUEST_BYTES) {
-            requests.remove(key);
-            sendRequest(key, request);
-          }
+          dueWrites.add(new Write(attempt, pending, output));
+        } else {
+          unansweredBytes += output.getSerializedSize();
         }
       }
     }
+    dueWrites.sort(Comparator.comparingLong(write -> write.pending().batch));
+    Map<RequestKey, Request> requests = new LinkedHashMap<>();
+    for (int index = 0; index < dueWrites.size() && unansweredBytes < windowBytes; index++) {
+      unansweredBytes += dueWrites.get(index).output().getSerializedSize();
+      addWrite(dueWrites.get(index), requests, nowMillis);
+    }
     requests.forEach(this::sendRequest);
+  }
+
+  private void addWrite(Write write, Map<RequestKey, Request> requests, long nowMillis) {
+    PendingOutput pending = write.pending();
+    pending.dueMillis =
+        nowMillis
+            + (RESPONSE_TIMEOUT_MILLIS << Math.min(pending.sendCount++, MAX_BACKOFF_EXPONENT));
+    RequestKey key =
+        new RequestKey(getShardName(write.attempt()), write.attempt().spec.getGeneration());
+    Request request = requests.computeIfAbsent(key, unused -> new Request());
+    request.builder.addCommits(
+        PartitionCommit.newBuilder()
+            .setAttempt(write.attempt().spec.getAttempt())
+            .setOutput(write.output()));
+    request.byteCount += write.output().getSerializedSize();
+    if (request.byteCount >= MAX_REQUEST_BYTES) {
+      requests.remove(key);
+      sendRequest(key, request);
+    }
   }
 
   void handleResponse(CommitResponse response) {
