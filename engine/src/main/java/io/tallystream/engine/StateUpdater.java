@@ -114,6 +114,7 @@ final class StateUpdater {
         restoreRows(start, end, resetCount);
         rejections.rejectOrigin(origins[start], STEP_NAME, exception);
       }
+      rows.compactStrings();
     }
   }
 
@@ -180,7 +181,7 @@ final class StateUpdater {
     builtIns.initializeRow(rows, rowIndex);
   }
 
-  /** String cells can be saved like any other, because the heap is compacted between batches. */
+  /** String cells can be saved like any other, because the heap is compacted between origins. */
   private void saveRows(int start, int end) {
     if (undoLog.length < (end - start) * rowWidth) {
       undoLog = new long[(end - start) * rowWidth];

@@ -94,6 +94,25 @@ class PipelineTest {
   }
 
   @Test
+  void reclaimsReplacedStringsWithinOneBatch() {
+    String padding = "x".repeat(60_000);
+    JobTester tester =
+        createTester(
+            INPUT
+                .keyBy(NAME)
+                .process(
+                    List.of(RESULT),
+                    List.of(TEXT),
+                    (row, state) -> state.setString(TEXT, padding).addLong(RESULT, 1)));
+    // Together, the replaced strings exceed the 2 GiB that one partition's heap can address.
+    for (int index = 0; index < 40_000; index++) {
+      tester.addRecord("a", START, 0);
+    }
+
+    assertThat(tester.runBatch().changedRows()).containsExactly(createRow("a", 40_000));
+  }
+
+  @Test
   void failsTheTaskOnAnError() {
     JobTester tester =
         createTester(

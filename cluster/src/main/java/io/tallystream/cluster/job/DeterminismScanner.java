@@ -18,7 +18,8 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
 /**
- * Refuses a job whose bytecode reads a clock, a random source or its machine's environment.
+ * Refuses a job whose bytecode reads a clock, a random source or its machine's environment, or uses
+ * a class that is missing.
  *
  * <p>It scans the job's class and every class that this refers to, transitively, within the job's
  * package and its subpackages. Libraries are left out, because most have such calls on paths that a
@@ -55,7 +56,7 @@ public final class DeterminismScanner {
     enqueueClass(internalName);
   }
 
-  /** Throws a {@link ConfigurationException} that names the first nondeterministic call. */
+  /** Throws a {@link ConfigurationException} that names the first such call. */
   public static void checkJob(LoadedJob loaded) {
     DeterminismScanner scanner = new DeterminismScanner(loaded.job().getClass());
     while (!scanner.pendingClasses.isEmpty()) {
@@ -111,6 +112,7 @@ public final class DeterminismScanner {
 
     @Override
     public void visitFieldInsn(int opcode, String owner, String name, String descriptor) {
+      checkLoadable(owner);
       enqueueClass(owner);
     }
 
@@ -136,7 +138,21 @@ public final class DeterminismScanner {
             "the job is nondeterministic: %s (line %d) calls %s.%s; a function may depend only on its row, its state and getBatchContext()"
                 .formatted(caller.replace('/', '.'), lineNumber, owner.replace('/', '.'), name));
       }
+      checkLoadable(owner);
       enqueueClass(owner);
+    }
+
+    /** A missing class would throw an Error in every attempt at a batch. */
+    private void checkLoadable(String owner) {
+      String className = owner.replace('/', '.');
+      try {
+        Class.forName(className, false, loader);
+      } catch (ClassNotFoundException | LinkageError missing) {
+        throw new ConfigurationException(
+            "%s (line %d) uses %s, which cannot be loaded; put the job's dependencies in its JAR"
+                .formatted(caller.replace('/', '.'), lineNumber, className),
+            missing);
+      }
     }
   }
 }

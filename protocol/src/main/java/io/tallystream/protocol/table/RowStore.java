@@ -23,7 +23,8 @@ public final class RowStore {
   private int capacity;
   private int rowCount;
   private ByteWriter stringHeap = new ByteWriter(0);
-  private long deadStringBytes;
+  private long compactedStringBytes;
+  private long clearedStringBytes;
 
   /** Keeps the compiler from removing the loads that only warm the cache. */
   @SuppressWarnings("UnusedVariable")
@@ -67,7 +68,6 @@ public final class RowStore {
 
   /** Sets a field that is not part of the key. The old text stays until {@link #compactStrings}. */
   public void setUtf8(int fieldIndex, int rowIndex, ByteSlice text) {
-    deadStringBytes += (int) getLong(fieldIndex, rowIndex);
     setLong(fieldIndex, rowIndex, (long) stringHeap.getLength() << 32 | text.length());
     stringHeap.writeBytes(text);
   }
@@ -89,7 +89,7 @@ public final class RowStore {
   /** Sets the fields from {@code firstField} on, which are not part of the key, to 0 or empty. */
   public void clearFields(int rowIndex, int firstField) {
     for (int fieldIndex = firstField; fieldIndex < fieldCount; fieldIndex++) {
-      deadStringBytes += stringFields[fieldIndex] ? (int) getLong(fieldIndex, rowIndex) : 0;
+      clearedStringBytes += stringFields[fieldIndex] ? (int) getLong(fieldIndex, rowIndex) : 0;
       setLong(fieldIndex, rowIndex, 0);
     }
   }
@@ -137,9 +137,13 @@ public final class RowStore {
     }
   }
 
-  /** Frees replaced and removed strings once they fill half of the heap. Rewrites string cells. */
+  /**
+   * Frees replaced and removed strings once enough has changed to pay for a pass over the rows.
+   * Rewrites string cells.
+   */
   public void compactStrings() {
-    if (deadStringBytes < Math.max(MIN_COMPACTION_BYTES, stringHeap.getLength() / 2)) {
+    long changedBytes = stringHeap.getLength() - compactedStringBytes + 2 * clearedStringBytes;
+    if (changedBytes < MIN_COMPACTION_BYTES + compactedStringBytes + (long) Long.BYTES * rowCount) {
       return;
     }
     ByteWriter compacted = new ByteWriter(stringHeap.getLength() / 2);
@@ -153,7 +157,8 @@ public final class RowStore {
       }
     }
     stringHeap = compacted;
-    deadStringBytes = 0;
+    compactedStringBytes = compacted.getLength();
+    clearedStringBytes = 0;
   }
 
   boolean isString(int fieldIndex) {
