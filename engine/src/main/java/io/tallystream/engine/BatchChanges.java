@@ -12,10 +12,13 @@ import java.util.Arrays;
 
 /** Tracks the rows that a batch touches, collects its output, and evicts the keys that are done. */
 final class BatchChanges {
-  /** A sweep visits this many rows per batch at least, and covers any table in 16 batches. */
-  private static final int MIN_SWEEP_ROWS = 4096;
+  /**
+   * A sweep is spread over batches, so that closing a period does not write a whole table at once.
+   * Each batch visits this many rows at least, and more than it touched.
+   */
+  private static final int MIN_SWEEP_ROWS = 1024;
 
-  private static final int MAX_SWEEP_BATCHES = 16;
+  private static final int SWEEP_SHARE_DIVISOR = 64;
 
   /** How often per time to live a sweep starts. Expiry is exact; a sweep only frees memory. */
   private static final int SWEEPS_PER_TIME_TO_LIVE = 4;
@@ -155,7 +158,7 @@ final class BatchChanges {
     }
     int end = Math.min(state.sweepRemainingRows, rows.getRowCount());
     int budget =
-        Math.max(MIN_SWEEP_ROWS, rows.getRowCount() / MAX_SWEEP_BATCHES + touchedRows.getSize());
+        Math.max(MIN_SWEEP_ROWS, rows.getRowCount() / SWEEP_SHARE_DIVISOR + touchedRows.getSize());
     state.sweepRemainingRows = Math.max(0, end - budget);
     for (int rowIndex = state.sweepRemainingRows; rowIndex < end; rowIndex++) {
       evictIfFinal(rows, rowIndex, context);

@@ -251,15 +251,15 @@ class PipelineTest {
   @Test
   void evictsALargeTableOverSeveralBatchesAndReportsEachKeyOnce() {
     JobTester tester = createTester(sumByName(INPUT).expireAfter(MINUTE));
-    for (int index = 0; index < 30_000; index++) {
+    for (int index = 0; index < 7_500; index++) {
       tester.addRecord("key " + index, START, index);
     }
     tester.runBatch();
     int firstCount = tester.advanceTime(MINUTE.multipliedBy(2)).runBatch().finalRows().size();
     int laterCount = tester.runBatch().finalRows().size() + tester.runBatch().finalRows().size();
 
-    assertThat(firstCount).isBetween(1, 15_000);
-    assertThat(firstCount + laterCount).isEqualTo(30_000);
+    assertThat(firstCount).isBetween(1, 3_750);
+    assertThat(firstCount + laterCount).isEqualTo(7_500);
     assertThat(tester.getKeyCount()).isZero();
   }
 
