@@ -63,3 +63,9 @@ With two shards and 50,000 records a second, a wiped, rolled-back or corrupted s
 The Tuvara workload, with other jobs on the machine: 1.18 cores with the first merge (60 s after warm-up, under a profiler), 0.29 with the last (100 s after warm-up).
 In a 40 s profile with few merges due, writing took 0.05 cores, the audit trail 0.014, and the HTTP and main threads 0.08, mostly for a reader that polls the status every 10 ms.
 With one shard, that request is now answered on the HTTP thread.
+
+## Resident memory
+
+Holding no keys did not make the process small. Under 1,000 lookups a second and repeated scans, its resident size passed 4 GB and later 7 GB, while the heap had 1.2 GB in use:
+G1 had grown it to 20 GB in response to frequent young collections, although the young generation has a fixed size.
+`-XX:GCTimeRatio=1` stops that. In `FileSinkBenchmark 60 400 400` the heap ended at 544 MB instead of 1,584 MB, with the same 41 ns a row for merging (one run each).
