@@ -89,6 +89,7 @@ final class Replicator implements BlockLog {
     this.blocks = blocks;
     this.diskSpace = diskSpace;
     selector = new PeerSelector(context.cluster(), context.node());
+    selector.setWorkers(context.roster().getActiveWorkers());
     tickMillis = context.getSetting(StorageSettings.PEER_TIMEOUT_MILLIS) / MIN_PEER_TIMEOUT_TICKS;
     maxUnsyncedBytes = context.getScaledSetting(StorageSettings.MAX_UNSYNCED_BYTES);
     replacementCount =

@@ -1,15 +1,33 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Membership;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.log.AtomicFiles;
+import io.tallystream.runtime.log.CorruptDataException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The active workers, as configured and then as the leader announces them. */
+/**
+ * The active workers, as configured and then as the leader announces them. A membership takes
+ * effect once it is on disk, so that a restarted worker never counts a copy on a worker that the
+ * leader has since declared removable.
+ */
 public final class Roster {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Roster.class);
+  private static final String FILE_NAME = "membership";
+
+  private final NodeEnvironment environment;
   private final ClusterSpec cluster;
   private final String ownName;
   private final Messenger messenger;
@@ -17,12 +35,15 @@ public final class Roster {
   private List<NodeSpec> activeWorkers;
   private long version;
   private boolean draining;
+  private boolean writing;
 
-  Roster(ClusterSpec cluster, String ownName, Messenger messenger) {
+  Roster(NodeEnvironment environment, ClusterSpec cluster, String ownName, Messenger messenger) {
+    this.environment = environment;
     this.cluster = cluster;
     this.ownName = ownName;
     this.messenger = messenger;
     activeWorkers = Members.listActiveWorkers(cluster, Membership.getDefaultInstance());
+    readMembership().ifPresent(this::activateMembership);
   }
 
   public long getVersion() {
@@ -35,12 +56,18 @@ public final class Roster {
   }
 
   public void applyMembership(Membership membership) {
-    if (membership.getVersion() > version) {
-      version = membership.getVersion();
-      activeWorkers = Members.listActiveWorkers(cluster, membership);
-      draining = activeWorkers.stream().noneMatch(worker -> worker.name().equals(ownName));
-      Members.addPeers(membership, messenger);
-      listeners.forEach(Runnable::run);
+    // The leader repeats a membership until a report confirms its version.
+    if (membership.getVersion() > version && !writing) {
+      writing = true;
+      environment
+          .getComputeExecutor()
+          .submitTask(
+              () -> {
+                AtomicFiles.writeFile(
+                    environment.getDisk(), FILE_NAME, ByteSlice.wrap(membership.toByteArray()));
+                return membership;
+              },
+              this::activateMembership);
     }
   }
 
@@ -50,5 +77,26 @@ public final class Roster {
 
   void addListener(Runnable listener) {
     listeners.add(listener);
+  }
+
+  private void activateMembership(Membership membership) {
+    writing = false;
+    version = membership.getVersion();
+    activeWorkers = Members.listActiveWorkers(cluster, membership);
+    draining = activeWorkers.stream().noneMatch(worker -> worker.name().equals(ownName));
+    Members.addPeers(membership, messenger);
+    listeners.forEach(Runnable::run);
+  }
+
+  private Optional<Membership> readMembership() {
+    try {
+      return AtomicFiles.readFile(environment.getDisk(), FILE_NAME)
+          .map(content -> ByteStrings.parseMessage(Membership.parser(), content));
+    } catch (CorruptDataException damage) {
+      LOGGER.warn("Using the configured workers until a leader answers: {}", damage.getMessage());
+      return Optional.empty();
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot read the file " + FILE_NAME, failure);
+    }
   }
 }

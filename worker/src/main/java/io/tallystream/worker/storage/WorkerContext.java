@@ -47,7 +47,7 @@ public record WorkerContext(
         cluster,
         node,
         messenger,
-        new Roster(cluster, nodeName, messenger),
+        new Roster(environment, cluster, nodeName, messenger),
         (int) hostWorkerCount);
   }
 
