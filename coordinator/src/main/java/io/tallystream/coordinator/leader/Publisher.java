@@ -123,6 +123,12 @@ final class Publisher {
     if (shard.status.getReseeding()) {
       // Seeds come from checkpoints up to this batch, and the archive reaches at least as far.
       long batch = metadata.getLatestReleasedCheckpointBatch();
+      if (shard.status.hasLongestArchiveBatch() && shard.status.getLongestArchiveBatch() < batch) {
+        context.alarms.raiseAlarm(
+            Alarms.Kind.AUDIT_TRAIL_MISSING,
+            "%s cannot be rebuilt: the audit trail of batches %d to %d is missing on it and on every coordinator."
+                .formatted(shard.name, shard.status.getLongestArchiveBatch() + 1, batch));
+      }
       if (metadata.hasPlan(batch)
           && shard.status.getCommittedBatchesList().stream()
               .allMatch(committed -> committed >= batch)) {

@@ -15,7 +15,9 @@ import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,6 +105,16 @@ public final class ArchiveReplicator {
   }
 
   /** Returns the last batch that every coordinator holds; 0 while one of them does not answer. */
+  /** Returns the last batch of the longest copy, or empty unless every coordinator answers. */
+  public OptionalLong findLongestCopyBatch() {
+    if (!hosts.stream().allMatch(host -> host.responsive)) {
+      return OptionalLong.empty();
+    }
+    return Stream.concat(Stream.of(localPosition), hosts.stream().map(host -> host.position))
+        .mapToLong(AuditPosition::getBatch)
+        .max();
+  }
+
   public long getFullyArchivedBatch() {
     return hosts.stream()
         .mapToLong(host -> host.responsive ? host.position.getBatch() : 0)

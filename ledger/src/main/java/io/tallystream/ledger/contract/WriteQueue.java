@@ -221,15 +221,14 @@ public final class WriteQueue {
   }
 
   private void sendStatus(String recipient) {
-    messenger.sendMessage(
-        recipient,
-        Envelope.newBuilder()
-            .setShardStatus(
-                view.status().toBuilder()
-                    .setStatusNumber(++statusNumber)
-                    .setRequestNumber(requestNumbersBySender.getOrDefault(recipient, 0L))
-                    .setArchivedBatch(archive.getArchivedBatch())
-                    .setFullyArchivedBatch(archive.getFullyArchivedBatch())));
+    ShardStatus.Builder status =
+        view.status().toBuilder()
+            .setStatusNumber(++statusNumber)
+            .setRequestNumber(requestNumbersBySender.getOrDefault(recipient, 0L))
+            .setArchivedBatch(archive.getArchivedBatch())
+            .setFullyArchivedBatch(archive.getFullyArchivedBatch());
+    archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
+    messenger.sendMessage(recipient, Envelope.newBuilder().setShardStatus(status));
   }
 
   private static void sendResponse(Messenger messenger, Reply reply) {
