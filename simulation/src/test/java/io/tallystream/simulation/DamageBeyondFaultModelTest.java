@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.fault.Faults.ActiveFault;
+import java.util.List;
 
 /** When every copy of something is gone, the cluster stops publishing and says what is missing. */
 class DamageBeyondFaultModelTest extends ScenarioTestBase {
@@ -24,6 +27,23 @@ class DamageBeyondFaultModelTest extends ScenarioTestBase {
     wipeNodes(cluster.listNodes(Role.WORKER));
     assertThat(waitForAlarm("cannot be recomputed"))
         .containsPattern("Batch \\d+ .* blocks between \\d+ and \\d+ of segment \\w+ are missing");
+    assertNothingIsPublished();
+  }
+
+  /** A worker's state cannot supply the rejects and final rows of past batches. */
+  @SeededTest
+  void namesShardWhoseAuditTrailIsLost(long seed) {
+    startCluster(seed);
+    run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() > 0);
+    List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+    ActiveFault outage = faults.killNodes(coordinators);
+    for (SimulatedNode coordinator : coordinators) {
+      recordDamage(coordinator);
+      coordinator.getHost().getDisk().deleteFiles(name -> name.contains("audit-0"));
+    }
+    wipeNodes(cluster.listNodes(Role.LEDGER).subList(0, 1));
+    outage.endFault();
+    assertThat(waitForAlarm("audit trail")).containsPattern("ledger-0 .* batches \\d+ to \\d+");
     assertNothingIsPublished();
   }
 

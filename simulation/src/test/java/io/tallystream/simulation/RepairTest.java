@@ -65,6 +65,22 @@ class RepairTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void remembersMembershipAcrossRestartWithoutLeader(long seed) {
+    shape.setWorkerCount(2);
+    startCluster(seed);
+    faults.getResizer().addWorker("added");
+    waitForResize();
+    faults.getResizer().removeWorker(getWorker(1));
+    waitForResize();
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    faults.cutPower(cluster.listNodes(Role.WORKER)).endFault();
+    int acknowledgedCount = getAcknowledgedCount();
+    run.waitUntil("input without a leader", () -> getAcknowledgedCount() > acknowledgedCount + 200);
+    outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
   void releasesWholeLogOnceInputStops(long seed) {
     startCluster(seed);
     faults.killNodes(List.of(getWorker(0), getLeader())).endFault();

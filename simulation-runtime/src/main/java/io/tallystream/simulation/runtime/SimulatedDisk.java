@@ -84,6 +84,13 @@ public final class SimulatedDisk {
     return true;
   }
 
+  /** Deletes the files that match. The host's process must be stopped. */
+  public void deleteFiles(Predicate<String> fileNameFilter) {
+    Map<String, Inode> remaining = new TreeMap<>(entries);
+    remaining.keySet().removeIf(fileNameFilter);
+    restoreImage(new Image(remaining));
+  }
+
   /** Deletes or mutates a random file that matches. The host's process must be stopped. */
   public void corruptRandomFile(Predicate<String> fileNameFilter) {
     List<String> names = listFiles().stream().filter(fileNameFilter).toList();
