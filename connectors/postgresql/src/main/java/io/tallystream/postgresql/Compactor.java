@@ -107,7 +107,7 @@ final class Compactor {
     if (work.isEmpty()) {
       // An idle shard must notice a restart too, because the server may have come back with less
       // data.
-      pool.runWrite(session -> session.findLong("SELECT 1"));
+      pool.runWrite(session -> ShardRow.readRow(session, spec, ShardRow.Lock.NONE));
     }
     tasks.runTasks(work);
     if (merged && duePartitions.isEmpty()) {

@@ -24,13 +24,17 @@ public record Database(DatabaseUrl url, @Nullable Path passwordFile) {
   public static final String PASSWORD_VARIABLE = "TALLY_LEDGER_PASSWORD";
 
   /**
-   * The idle timeout frees the locks of a ledger node that is paused or cut off. Index scans are
-   * forced because the statistics of a new table say that it is empty.
+   * The timeouts free the locks of a ledger node that is paused or cut off. Index scans are forced
+   * because the statistics of a new table say that it is empty.
    */
   private static final String SESSION_SETUP =
       """
       SET search_path = "%s";
       SET idle_in_transaction_session_timeout = '20s';
+      SET tcp_keepalives_idle = 10;
+      SET tcp_keepalives_interval = 2;
+      SET tcp_keepalives_count = 5;
+      SET tcp_user_timeout = '20s';
       SET default_transaction_isolation = 'read committed';
       SET statement_timeout = 0;
       SET enable_seqscan = off;
@@ -85,7 +89,7 @@ public record Database(DatabaseUrl url, @Nullable Path passwordFile) {
   /** Deletes the schema with everything in it. */
   public void dropSchema() throws IOException {
     try (ConnectionPool pool = new ConnectionPool(this)) {
-      pool.runWrite(
+      pool.runBulkWrite(
           session ->
               session.executeUpdate(
                   "DROP SCHEMA IF EXISTS \"%s\" CASCADE".formatted(url.getSchemaName())));

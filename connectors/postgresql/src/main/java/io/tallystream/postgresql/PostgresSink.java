@@ -106,7 +106,11 @@ public final class PostgresSink implements Sink {
 
   @Override
   public void discardCommits(WriteToken token, boolean reseed) throws IOException {
-    runWrite(session -> writer.discardCommits(session, token, reseed));
+    pool.runBulkWrite(
+        session -> {
+          writer.discardCommits(session, token, reseed);
+          return true;
+        });
   }
 
   @Override
