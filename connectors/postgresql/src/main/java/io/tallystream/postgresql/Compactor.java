@@ -210,7 +210,10 @@ final class Compactor {
     return replacedRowCount;
   }
 
-  /** Autovacuum, with its default interval and cost limit, falls behind the rate of deletion. */
+  /**
+   * Autovacuum, with its default interval and cost limit, falls behind the rate of deletion. The
+   * statement must wait for its lock, because that cancels a running autovacuum.
+   */
   private void startVacuumIfDue() throws IOException {
     if (!vacuum.isDone()) {
       return;
@@ -223,7 +226,7 @@ final class Compactor {
           tasks.startTask(
               () -> {
                 pool.runMaintenance(
-                    "VACUUM (SKIP_LOCKED) total_chunks, commits, history_log, partitions, shards");
+                    "VACUUM total_chunks, commits, history_log, partitions, shards");
                 return null;
               });
     }

@@ -19,7 +19,7 @@ public record PostgresOptions(
     return new PostgresOptions(
         (int) settings.applyAsLong(PostgresSettings.WRITE_CONNECTIONS),
         (int) settings.applyAsLong(PostgresSettings.MERGE_CONNECTIONS),
-        settings.applyAsLong(LedgerSettings.COMPACTION_RATIO_PERCENT),
+        settings.applyAsLong(PostgresSettings.COMPACTION_RATIO_PERCENT),
         settings.applyAsLong(LedgerSettings.COMPACTION_MIN_BYTES),
         settings.applyAsLong(LedgerSettings.AUDIT_BYTES));
   }

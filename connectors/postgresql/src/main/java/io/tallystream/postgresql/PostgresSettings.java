@@ -20,7 +20,16 @@ public final class PostgresSettings {
           64,
           "Partitions that a shard merges at the same time.");
 
-  public static final List<Setting> ALL = List.of(WRITE_CONNECTIONS, MERGE_CONNECTIONS);
+  public static final Setting COMPACTION_RATIO_PERCENT =
+      new Setting(
+          "postgresql_compaction_ratio_percent",
+          200,
+          1,
+          10_000,
+          "Rows in a partition's deltas, relative to its snapshot, at which they are merged. A higher value saves CPU, and costs space and lookup time.");
+
+  public static final List<Setting> ALL =
+      List.of(COMPACTION_RATIO_PERCENT, WRITE_CONNECTIONS, MERGE_CONNECTIONS);
 
   private PostgresSettings() {}
 }
