@@ -69,3 +69,17 @@ With one shard, that request is now answered on the HTTP thread.
 Holding no keys did not make the process small. Under 1,000 lookups a second and repeated scans, its resident size passed 4 GB and later 7 GB, while the heap had 1.2 GB in use:
 G1 had grown it to 20 GB in response to frequent young collections, although the young generation has a fixed size.
 `-XX:GCTimeRatio=1` stops that. In `FileSinkBenchmark 60 400 400` the heap ended at 544 MB instead of 1,584 MB, with the same 41 ns a row for merging (one run each).
+
+## Lookups over HTTP: not solved
+
+`ledger-reads.json` at a quarter of its size (22.5 million keys, 250 partitions, 500,000 records and 1,000 lookups a second), one run each, at a load average of 46 to 49 on 32 cores:
+
+| | lookup p99 | ledger cores | peak resident size |
+|---|---|---|---|
+| With scans, pages of 16,384 rows | 1,114 ms | 1.6 | 2.4 GB |
+| With scans, pages of 4,096 rows, and one hop less per lookup | 1,706 ms | 1.1 | 1.6 GB |
+| No scans, 15 s measured | 252 ms | 1.2 | |
+
+The limit is 50 ms. Totals stayed exact and the visible p99 stayed at 1.15 s. The guess that large pages block the one HTTP thread was not confirmed.
+The sink needs 60 µs of the roughly 1 ms that a lookup costs here. Still to examine: the six or so thread hand-offs per lookup on an overloaded machine, where the load's four sequential
+connections fall behind once a lookup takes 4 ms; compilation in so short a run; and filters rebuilt after merges.

@@ -49,6 +49,10 @@ final class RowStream {
     }
     if (page.isEmpty()) {
       responder.finishStream();
+    } else if (scan.isExhausted()) {
+      // Saves a lookup one round trip to the HTTP thread.
+      responder.writeChunk(page.get(), () -> {});
+      responder.finishStream();
     } else {
       responder.writeChunk(page.get(), () -> eventLoop.execute(this::readPage));
     }

@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the form of a page
  */
 public final class RowScan<T> {
-  private static final int PAGE_ROW_COUNT = 16_384;
+  /** Small, because other responses wait while the one HTTP thread writes a page. */
+  private static final int PAGE_ROW_COUNT = 4096;
+
+  private static final int SMALL_RESULT_ROW_COUNT = 16_384;
   private static final int MAX_PARTITIONS_PER_QUERY = 32;
 
   /** Turns rows into a page, on the compute pool. */
@@ -96,7 +99,8 @@ public final class RowScan<T> {
     return plan.schema();
   }
 
-  private boolean isExhausted() {
+  /** Returns whether every page has been delivered. */
+  public boolean isExhausted() {
     return plan.partitionsByShard().isEmpty()
         && queryCount + encodingCount + chunks.size() + pages.size() == 0
         && failure == null;
@@ -178,7 +182,8 @@ public final class RowScan<T> {
     result.getRowsList().forEach(rows -> chunks.add(EncodedRowsCodec.toPacked(rows)));
     // Small partitions are read many at a time, which saves a task and a message for each.
     boolean small =
-        result.getRowsList().stream().mapToLong(EncodedRows::getRowCount).sum() < PAGE_ROW_COUNT;
+        result.getRowsList().stream().mapToLong(EncodedRows::getRowCount).sum()
+            < SMALL_RESULT_ROW_COUNT;
     partitionsPerQuery =
         small
             ? Math.min(MAX_PARTITIONS_PER_QUERY, 2 * partitionsPerQuery)
