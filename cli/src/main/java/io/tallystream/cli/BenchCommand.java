@@ -49,7 +49,7 @@ final class BenchCommand implements Callable<Integer> {
   private Path workloadFile;
 
   @Option(
-      names = "--cluster",
+      names = {"--cluster", "--directory", "-d"},
       paramLabel = "PATH",
       description = "Use a running cluster: its directory, or its configuration file.")
   private @Nullable Path existingCluster;

@@ -1,32 +1,15 @@
 package io.tallystream.benchmarks.fault;
 
-import io.tallystream.benchmarks.system.Commands;
 import io.tallystream.benchmarks.system.Directories;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 
 /** Damages the data directory of a node that is not running. */
 final class DiskDamage {
   private DiskDamage() {}
-
-  /** Copies the directory of a paused node, which gives the image that a crash would leave. */
-  static void copySnapshot(Path dataDirectory, Path snapshot)
-      throws IOException, InterruptedException {
-    Files.createDirectories(snapshot);
-    if (Files.exists(dataDirectory)) {
-      Commands.runCommand(List.of("cp", "-a", dataDirectory + "/.", snapshot.toString()), "");
-    }
-  }
-
-  static void restoreSnapshot(Path dataDirectory, Path snapshot) throws IOException {
-    Directories.deleteTree(dataDirectory);
-    Files.move(snapshot, dataDirectory);
-  }
 
   /** Flips one bit in about half of the files. */
   static void corruptFiles(Path dataDirectory, Random random) throws IOException {

@@ -32,6 +32,7 @@ public final class FaultInjector {
   /** Nodes are selected this long before a fault, since finding the leader takes time. */
   private static final long SELECTION_LEAD_MILLIS = 200;
 
+  private static final long SNAPSHOT_LEAD_MILLIS = 5000;
   private static final long PRECONDITION_TIMEOUT_MILLIS = 15_000;
   private static final long POLL_MILLIS = 200;
   private static final int STATUS_TIMEOUT_MILLIS = 200;
@@ -87,7 +88,8 @@ public final class FaultInjector {
   }
 
   private static long getPrepareMillis(Fault fault) {
-    long snapshotAge = fault.action() == Action.ROLLBACK_DISK ? fault.lookbackMillis() : 0;
+    long snapshotAge =
+        fault.action() == Action.ROLLBACK_DISK ? fault.lookbackMillis() + SNAPSHOT_LEAD_MILLIS : 0;
     return fault.atMillis() - snapshotAge - SELECTION_LEAD_MILLIS;
   }
 
@@ -100,7 +102,7 @@ public final class FaultInjector {
             : fault.getLabel() + " (" + String.join(", ", names) + ")";
     try {
       if (fault.action() == Action.ROLLBACK_DISK) {
-        copySnapshots(id, nodes);
+        takeSnapshots(id, fault, nodes);
       }
       clock.sleepUntil(fault.atMillis());
       boolean applicable = fault.action() == Action.DISCONNECT_SITES || !nodes.isEmpty();
@@ -115,9 +117,14 @@ public final class FaultInjector {
       long startMillis = clock.getMillis();
       applyFault(id, fault, nodes);
       eventLog.accept("fault: " + description);
-      clock.sleepUntil(startMillis + fault.durationMillis());
-      long endMillis = clock.getMillis();
-      undoFault(id, fault, nodes);
+      long endMillis;
+      try {
+        clock.sleepUntil(startMillis + fault.durationMillis());
+        endMillis = clock.getMillis();
+      } finally {
+        // An aborted run must not leave the nodes of an existing cluster paused or stopped.
+        undoFault(id, fault, nodes);
+      }
       eventLog.accept("undone: " + description);
       outcomes.add(new FaultOutcome(fault, true, names, startMillis, endMillis));
     } finally {
@@ -125,7 +132,7 @@ public final class FaultInjector {
         nodes.forEach(selectedNodes::remove);
       }
       for (NodeSpec node : nodes) {
-        Directories.deleteTree(getSnapshotDirectory(id, node));
+        Directories.deleteTree(getSnapshot(id, node).copyDirectory());
       }
     }
   }
@@ -142,8 +149,7 @@ public final class FaultInjector {
       Path dataDirectory = cluster.getConfig().getDataDirectory(node.name());
       switch (fault.action()) {
         case WIPE_DISK -> Directories.deleteTree(dataDirectory);
-        case ROLLBACK_DISK ->
-            DiskDamage.restoreSnapshot(dataDirectory, getSnapshotDirectory(id, node));
+        case ROLLBACK_DISK -> getSnapshot(id, node).restoreCopy();
         case CORRUPT_DISK ->
             DiskDamage.corruptFiles(dataDirectory, new Random(seed + fault.atMillis()));
         default -> {}
@@ -166,18 +172,27 @@ public final class FaultInjector {
     }
   }
 
-  private void copySnapshots(String id, List<NodeSpec> nodes)
+  /** Copies most data beforehand, so that the nodes are paused only for the latest changes. */
+  private void takeSnapshots(String id, Fault fault, List<NodeSpec> nodes)
       throws IOException, InterruptedException {
-    control.pauseNodes(nodes);
     for (NodeSpec node : nodes) {
-      DiskDamage.copySnapshot(
-          cluster.getConfig().getDataDirectory(node.name()), getSnapshotDirectory(id, node));
+      getSnapshot(id, node).copyChanges();
     }
-    control.resumeNodes(nodes);
+    clock.sleepUntil(fault.atMillis() - fault.lookbackMillis());
+    control.pauseNodes(nodes);
+    try {
+      for (NodeSpec node : nodes) {
+        getSnapshot(id, node).copyChanges();
+      }
+    } finally {
+      control.resumeNodes(nodes);
+    }
   }
 
-  private Path getSnapshotDirectory(String id, NodeSpec node) {
-    return cluster.getConfig().getDataDirectory(node.name() + ".snapshot_" + id);
+  private DiskSnapshot getSnapshot(String id, NodeSpec node) {
+    return new DiskSnapshot(
+        cluster.getConfig().getDataDirectory(node.name()),
+        cluster.getConfig().getDataDirectory(node.name() + ".snapshot_" + id));
   }
 
   /** Returns the fault's nodes: different ones each time, and first those without another fault. */
