@@ -259,6 +259,8 @@ public final class SiteClient {
     connection = lateConnection;
     selector.selectReceiver(lateConnection.getReceiver());
     frames.restoreFallback();
+    lastProgressMillis = eventLoop.getMonotonicMillis();
+    armTimeoutTimer(lastProgressMillis + timeout.getTimeoutMillis());
   }
 
   private void closeHomeProbe() {
