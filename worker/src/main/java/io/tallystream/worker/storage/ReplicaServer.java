@@ -55,8 +55,11 @@ final class ReplicaServer {
     sendStatus(sender, ReplicaStatus.newBuilder().setAvailable(available));
   }
 
+  /** A leaving worker refuses, because a writer that lost its disk may not know that it leaves. */
   private boolean hasCapacity() {
-    return diskSpace.canAcceptReplica() && blocks.getStore().getUnsyncedBytes() < maxUnsyncedBytes;
+    return !context.roster().isDraining()
+        && diskSpace.canAcceptReplica()
+        && blocks.getStore().getUnsyncedBytes() < maxUnsyncedBytes;
   }
 
   private void sendStatus(String writer, ReplicaStatus.Builder status) {
