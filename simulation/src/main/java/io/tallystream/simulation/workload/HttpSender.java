@@ -6,6 +6,7 @@ import io.tallystream.simulation.cluster.HttpExchange;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.runtime.Simulator;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -38,6 +39,13 @@ final class HttpSender {
         "/v1/records",
         shuffled.stream().map(HttpSender::formatRow).collect(Collectors.joining("\n", HEADER, "")),
         response -> {
+          simulator.writeTrace(
+              () ->
+                  "POST of %d records: %s"
+                      .formatted(
+                          records.size(),
+                          new String(response.body().toByteArray(), StandardCharsets.UTF_8)
+                              .strip()));
           if (response.status() == 200) {
             history.acknowledgeRecords(records);
           } else if (response.status() != 503) {
