@@ -4,9 +4,9 @@ import io.tallystream.runtime.EventLoop;
 import java.util.ArrayDeque;
 
 /**
- * Spreads the TLS handshakes of sites over time. One takes as long as twenty frames, so the sites
- * of a failed worker, served in arrival order, would delay the connected sites until those time out
- * and reconnect too (journal/security.md).
+ * Spreads the TLS handshakes of sites over time. One takes as long as about twenty frames, so the
+ * sites of a failed worker, served in arrival order, would delay the connected sites until those
+ * time out and reconnect too (journal/security.md).
  */
 final class HandshakeScheduler {
   private static final long SLICE_NANOS = 4_000_000;

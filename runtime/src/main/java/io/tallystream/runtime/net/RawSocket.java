@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A non-blocking socket that is registered with a Netty loop but has no channel pipeline. A site's
  * connection is used once a second, so each object on its path is a cache miss, and a channel's
- * objects cost over half as much as the kernel's work (journal/site-socket-polling.md).
+ * objects add about 7 microseconds to each frame (journal/site-socket-polling.md).
  */
 interface RawSocket {
   /** Receives a socket's events on its loop. */

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses how the main loop learns that a site's socket is readable. The first connections wake it,
  * which gives the lowest latency and costs nothing while idle. All further ones go into a second
- * epoll set, which the same thread polls at an interval: with thousands of sites, a wake-up per
- * frame costs more than the frame (journal/site-socket-polling.md).
+ * epoll set, which the same thread polls at an interval: with thousands of sites, that saves a
+ * wake-up per frame (journal/site-socket-polling.md).
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Neither scheduling nor shutdown has a result.
 final class SitePoller {
