@@ -49,7 +49,7 @@ public final class LedgerHttpApi {
   public static void addRoutes(
       HttpRoutes routes, NodeEnvironment environment, LedgerReader reader) {
     LedgerHttpApi api = new LedgerHttpApi(routes, environment, reader);
-    routes.addRoute("GET", "/v1/status", Access.READ, api::handleStatus);
+    routes.addRoute("GET", "/v1/status", Access.MONITOR, api::handleStatus);
     api.addRoute("/v1/totals", api::prepareTotals);
     AuditReader audit = new AuditReader(reader);
     api.addAuditRoute("/v1/audit/totals", parameters -> audit::readTotals);
