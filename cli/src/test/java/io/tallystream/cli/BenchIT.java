@@ -10,9 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults on real processes under load. Exactness is required, and speed is not. */
 class BenchIT {
@@ -92,8 +95,9 @@ class BenchIT {
     assertThat(result.errors()).contains("colour");
   }
 
-  @Test
-  void stopsPausedNodesAndDeletesDataOnSigterm() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsPausedNodesAndDeletesDataWhenTerminated(boolean forcibly) throws IOException {
     Path file =
         writeWorkload(
             600, "\"faults\": [{\"at_s\": 0, \"action\": \"pause\", \"target\": \"worker\"}]");
@@ -102,16 +106,29 @@ class BenchIT {
         Tally.createProcess("bench", file, "--work-directory", workDirectory)
             .redirectError(errors.toFile())
             .start();
-    List<ProcessHandle> children;
+    List<ProcessHandle> children = new ArrayList<>();
     try {
       await().atMost(TIMEOUT).until(() -> Files.readString(errors).contains("fault: pause"));
-      children = bench.descendants().toList();
+      bench.descendants().forEach(children::add);
     } finally {
-      bench.destroy();
+      if (forcibly) {
+        bench.destroyForcibly();
+      } else {
+        bench.destroy();
+      }
     }
     assertThat(bench.onExit()).succeedsWithin(TIMEOUT);
-    assertThat(children).hasSizeGreaterThanOrEqualTo(8).noneMatch(ProcessHandle::isAlive);
+    if (forcibly) {
+      await().atMost(TIMEOUT).until(() -> children.stream().noneMatch(BenchIT::isRunning));
+      await().atMost(TIMEOUT).untilAsserted(() -> assertThat(workDirectory).isEmptyDirectory());
+    }
+    assertThat(children).hasSizeGreaterThanOrEqualTo(8).noneMatch(BenchIT::isRunning);
     assertThat(workDirectory).isEmptyDirectory();
+  }
+
+  /** An orphan that nobody has reaped still exists, but has no command. */
+  private static boolean isRunning(ProcessHandle process) {
+    return process.info().command().isPresent();
   }
 
   private JsonNode runExactWorkload(int seconds, String fields) throws IOException {

@@ -5,14 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tallystream.benchmarks.system.Commands;
 import io.tallystream.benchmarks.traffic.RunPlan;
 import io.tallystream.benchmarks.workload.Traffic;
 import io.tallystream.runtime.Endpoint;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,7 +29,8 @@ public final class FeedProcesses implements AutoCloseable {
   private static final double RECORDS_PER_PROCESS_SECOND = 3_000_000;
   private static final double FRAMES_PER_PROCESS_SECOND = 12_000;
   private static final double HTTP_COST_FACTOR = 8;
-  private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final List<String> JVM_OPTIONS =
+      List.of("-XX:+UseSerialGC", "-Xmn96m", "-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData");
   private static final long POLL_MILLIS = 20;
 
   private static final class Child {
@@ -77,19 +77,9 @@ public final class FeedProcesses implements AutoCloseable {
       List<String> commandPrefix)
       throws IOException, InterruptedException {
     // Linux shares the CPUs equally between sessions, and each node has its own.
-    List<String> command =
-        new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
+    List<String> command = new ArrayList<>(Commands.createSessionPrefix());
     command.addAll(commandPrefix);
-    command.addAll(
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:+UseSerialGC",
-            "-Xmn96m",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-XX:-UsePerfData",
-            "-cp",
-            System.getProperty("java.class.path"),
-            FeedMain.class.getName()));
+    command.addAll(Commands.createJavaCommand(FeedMain.class, JVM_OPTIONS));
     int processCount = Math.min(requestedCount, plan.traffic().siteCount());
     for (int index = 0; index < processCount; index++) {
       Child child =

@@ -25,15 +25,19 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterUnderTest implements AutoCloseable {
   private final ClusterConfig config;
   private final @Nullable LocalCluster local;
-  private final @Nullable Path ownDirectory;
+
+  /** Present if the benchmark created the cluster. */
+  private final @Nullable CleanupWatchdog watchdog;
+
   private volatile boolean logsRetained;
+  private boolean closed;
   private @Nullable SSLSocketFactory readerTls;
 
   private ClusterUnderTest(
-      ClusterConfig config, @Nullable LocalCluster local, @Nullable Path ownDirectory) {
+      ClusterConfig config, @Nullable LocalCluster local, @Nullable CleanupWatchdog watchdog) {
     this.config = config;
     this.local = local;
-    this.ownDirectory = ownDirectory;
+    this.watchdog = watchdog;
   }
 
   /** Creates a stopped cluster in a new subdirectory of {@code parentDirectory}. */
@@ -44,7 +48,7 @@ public final class ClusterUnderTest implements AutoCloseable {
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "tally-bench-");
     try {
       LocalCluster local = LocalCluster.createCluster(directory, template, launchOptions);
-      return new ClusterUnderTest(local.getConfig(), local, directory);
+      return new ClusterUnderTest(local.getConfig(), local, new CleanupWatchdog(directory));
     } catch (RuntimeException failure) {
       Directories.deleteTree(directory);
       throw failure;
@@ -105,12 +109,19 @@ public final class ClusterUnderTest implements AutoCloseable {
 
   @Override
   public synchronized void close() throws IOException {
-    if (local != null && ownDirectory != null && Files.exists(config.file())) {
-      local.stopCluster();
-      Directories.deleteTree(logsRetained ? config.dataRoot() : ownDirectory);
-      if (config.ledgerDatabase() != null) {
-        config.ledgerDatabase().dropSchema();
-      }
+    if (local != null && watchdog != null && !closed) {
+      removeCluster(local, logsRetained ? config.dataRoot() : config.file().resolveSibling(""));
+      watchdog.close();
+      closed = true;
+    }
+  }
+
+  /** Stops {@code cluster}, and deletes {@code directory} and its ledger's database schema. */
+  static void removeCluster(LocalCluster cluster, Path directory) throws IOException {
+    cluster.stopCluster();
+    Directories.deleteTree(directory);
+    if (cluster.getConfig().ledgerDatabase() != null) {
+      cluster.getConfig().ledgerDatabase().dropSchema();
     }
   }
 }

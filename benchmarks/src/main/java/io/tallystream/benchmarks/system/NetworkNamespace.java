@@ -26,10 +26,10 @@ public final class NetworkNamespace {
   public static int runInside(Class<?> mainClass, List<String> arguments)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(createPrefix());
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-    command.add("-D" + OUTER_NAMESPACE_PROPERTY + "=" + readNamespaceId());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+    List<String> jvmOptions =
+        new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    jvmOptions.add("-D" + OUTER_NAMESPACE_PROPERTY + "=" + readNamespaceId());
+    command.addAll(Commands.createJavaCommand(mainClass, jvmOptions));
     command.addAll(arguments);
     Process child = new ProcessBuilder(command).inheritIO().start();
     Runtime.getRuntime()
