@@ -96,11 +96,13 @@ final class Inode {
 
   /** Drops the cached pages that were marked clean without reaching the medium. */
   void evictUnwrittenPages() {
-    if (hasUnwrittenPages) {
-      hasUnwrittenPages = false;
-      cached = durable.copyContent();
-      unsyncedUpdates.forEach(cached::applyUpdate);
-    }
+    hasUnwrittenPages = false;
+    cached = durable.copyContent();
+    unsyncedUpdates.forEach(cached::applyUpdate);
+  }
+
+  boolean hasUnwrittenPages() {
+    return hasUnwrittenPages;
   }
 
   void flipBit(int position, int bitIndex) {

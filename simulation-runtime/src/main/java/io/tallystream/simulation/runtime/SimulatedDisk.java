@@ -240,8 +240,13 @@ public final class SimulatedDisk {
     restoreImage(copyDurableImage());
   }
 
+  /** The kernel may or may not have dropped the pages of a failed sync since the last start. */
   void evictUnwrittenPages() {
-    entries.values().forEach(Inode::evictUnwrittenPages);
+    for (Inode inode : entries.values()) {
+      if (inode.hasUnwrittenPages() && simulator.drawChance(0.5)) {
+        inode.evictUnwrittenPages();
+      }
+    }
   }
 
   private int getSize(String name) {

@@ -44,9 +44,7 @@ public final class SimulatedHost {
     simulator.writeTrace(() -> "start " + name);
     mainFunction = newMainFunction;
     poweredOn = true;
-    if (simulator.drawChance(0.5)) {
-      disk.evictUnwrittenPages();
-    }
+    disk.evictUnwrittenPages();
     SimulatedProcess started = new SimulatedProcess(simulator, this);
     process = started;
     started.getEventLoop().runAction(() -> newMainFunction.accept(started));
