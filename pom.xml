@@ -27,6 +27,7 @@
     <module>sink-conformance</module>
     <module>ledger</module>
     <module>connectors/postgresql</module>
+    <module>connectors/kafka</module>
     <module>metering</module>
     <module>cluster</module>
     <module>benchmarks</module>
@@ -40,6 +41,7 @@
     <netty.version>4.2.21.Final</netty.version>
     <protobuf.version>4.36.2</protobuf.version>
     <jackson.version>2.23.0</jackson.version>
+    <kafka.version>4.4.0</kafka.version>
     <slf4j.version>2.0.20</slf4j.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=io.tallystream -XepOpt:NullAway:UnannotatedSubPackages=io.tallystream.protocol.proto -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone.options>
   </properties>

@@ -42,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CredentialsCommand.class,
       RunNodeCommand.class,
       SendCommand.class,
+      KafkaCommand.class,
       LedgerCommand.class,
       AuditCommand.class,
       JobCommand.class,

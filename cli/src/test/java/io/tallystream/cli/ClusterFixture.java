@@ -42,9 +42,13 @@ final class ClusterFixture implements AutoCloseable {
   }
 
   void createCluster(Object... options) {
-    Object[] defaults = {
-      "--partitions", 8, "--batch-interval", "100ms", "--base-port", Ports.findFreeRange(PORT_COUNT)
-    };
+    createClusterWithDefaults(
+        concatenate(new Object[] {"--partitions", 8, "--batch-interval", "100ms"}, options));
+  }
+
+  /** Keeps the product's partition count and batch interval. */
+  void createClusterWithDefaults(Object... options) {
+    Object[] defaults = {"--base-port", Ports.findFreeRange(PORT_COUNT)};
     runClusterCommand("start", concatenate(defaults, options)).requireSuccess();
   }
 

@@ -3,6 +3,7 @@ package io.tallystream.client;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.Placeholder;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.runtime.Network;
@@ -12,7 +13,7 @@ import java.util.List;
 /**
  * Encoded records with consecutive sequences of one stream: the unit of acknowledgement.
  *
- * @param body the records as {@link Columns#writeRows} encodes them
+ * @param body the records as {@link Columns#writeRows} encodes them, or a {@link Placeholder}
  */
 public record Frame(
     long siteId, long streamId, long firstSequence, int recordCount, ByteSlice body) {
@@ -34,6 +35,19 @@ public record Frame(
       throw new IllegalArgumentException(
           "body length=%d must be at most %d".formatted(body.length(), MAX_BODY_BYTES));
     }
+  }
+
+  /** Declares that {@code count} sequences have no records, so that they leave no gap. */
+  public static Frame createEmptyRange(long siteId, long streamId, long firstSequence, int count) {
+    return new Frame(siteId, streamId, firstSequence, count, new Placeholder("").encodeBody());
+  }
+
+  /** Puts an id in the reject output, in place of a record that its source could not decode. */
+  public static Frame createReject(long siteId, long streamId, long sequence, String reason) {
+    if (reason.isEmpty()) {
+      throw new IllegalArgumentException("reason must not be empty");
+    }
+    return new Frame(siteId, streamId, sequence, 1, new Placeholder(reason).encodeBody());
   }
 
   /** Encodes all rows of {@code records} as frames that respect the protocol's size limits. */

@@ -121,13 +121,22 @@ public final class TallyClient implements AutoCloseable {
       throws InterruptedException {
     checkSchema(records.getSchema());
     Objects.checkFromIndexSize(firstRow, rowCount, records.getRowCount());
-    List<Frame> frames =
-        Frame.encodeFrames(siteId, streamId, firstSequence, records, firstRow, rowCount);
+    return sendFrames(
+        Frame.encodeFrames(siteId, streamId, firstSequence, records, firstRow, rowCount));
+  }
+
+  /** Returns what {@code frames} count against {@code maxPendingBytes}. */
+  public static long estimateMemoryBytes(List<Frame> frames) {
+    return frames.stream().mapToLong(frame -> frame.body().length() + FRAME_OVERHEAD_BYTES).sum();
+  }
+
+  /** Like {@code sendRecords}, for frames in the client's schema. The list must not change. */
+  public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames)
+      throws InterruptedException {
     if (frames.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    long byteCount =
-        frames.stream().mapToLong(frame -> frame.body().length() + FRAME_OVERHEAD_BYTES).sum();
+    long byteCount = estimateMemoryBytes(frames);
     PendingSend send = new PendingSend(frames.size(), (int) Math.min(maxPendingBytes, byteCount));
     freeBytes.acquire(send.reservedBytes);
     pendingSends.add(send);

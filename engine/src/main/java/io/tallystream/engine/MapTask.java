@@ -115,6 +115,7 @@ final class MapTask implements OperatorContext {
     original.copyFrom(input, input.getRowCount());
     removeExcludedRecords(range, summary);
     summary.processedCount += input.getRowCount();
+    removePlaceholders(summary);
     chain.run(this, rejections, origin -> summary.countFiltered(reader.getSiteId(origin)));
     summary.countRejected(rejections.getReasons().size());
     rejections
@@ -126,6 +127,7 @@ final class MapTask implements OperatorContext {
 
   private void mapRequestedRecords(PlanRange range, BatchSummary unusedSummary) {
     removeExcludedRecords(range, unusedSummary);
+    removePlaceholders(unusedSummary);
     if (program.partitionsByInputFields) {
       computePartitions(input, inputPartitionFields);
       int[] selection = input.getSelection();
@@ -170,10 +172,32 @@ final class MapTask implements OperatorContext {
     }
   }
 
+  /** Counts each id without a record as filtered or rejected, and keeps it from the job. */
+  private void removePlaceholders(BatchSummary summary) {
+    BitSet placeholderRows = reader.getPlaceholderRows();
+    if (placeholderRows.isEmpty()) {
+      return;
+    }
+    int[] origins = input.getOrigins();
+    for (int rowIndex = 0; rowIndex < input.getRowCount(); rowIndex++) {
+      int origin = origins[rowIndex];
+      if (placeholderRows.get(origin)) {
+        String reason = reader.findPlaceholderReason(origin);
+        if (reason == null) {
+          summary.countFiltered(reader.getSiteId(origin));
+        } else {
+          rejections.rejectOrigin(origin, reason);
+        }
+      }
+    }
+    input.retainRows(rowIndex -> !placeholderRows.get(origins[rowIndex]));
+  }
+
   private void rejectIfConflict(Exclusion exclusion, int chunkIndex, BatchSummary summary) {
     Columns records = input.getColumns();
     if (exclusion.hasConflictAfterMillis()
         && eventTimeField >= 0
+        && !reader.getPlaceholderRows().get(chunkIndex)
         && records.getLong(eventTimeField, chunkIndex) > exclusion.getConflictAfterMillis()) {
       summary.conflictCount++;
       reader.appendReject(records, chunkIndex, JobSchemas.CONFLICT_REASON, summary.getRejects());

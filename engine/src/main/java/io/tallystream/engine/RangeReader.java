@@ -3,13 +3,21 @@ package io.tallystream.engine;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.Block;
+import io.tallystream.protocol.Placeholder;
 import io.tallystream.protocol.RunList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the blocks of a range in chunks of whole frames that fit the CPU cache. */
 final class RangeReader {
@@ -17,6 +25,8 @@ final class RangeReader {
   private static final int TARGET_CHUNK_ROWS = 1024;
 
   private final RunList runs = new RunList();
+  private final BitSet placeholderRows = new BitSet();
+  private final Map<Integer, String> reasonsByPlaceholderRow = new HashMap<>();
   private List<ByteSlice> blocks = List.of();
   private ByteReader frameBodies = new ByteReader(ByteSlice.EMPTY);
 
@@ -39,11 +49,18 @@ final class RangeReader {
   /** Replaces {@code records} by the next chunk, and returns false at the end of the range. */
   boolean readRecords(Columns records) {
     records.clear();
+    placeholderRows.clear();
+    reasonsByPlaceholderRow.clear();
     firstRunOfChunk = nextRun;
     while (records.getRowCount() < TARGET_CHUNK_ROWS) {
       if (nextRun < runs.getRunCount()) {
         int count = getRunLength(nextRun);
-        records.readRows(frameBodies, count);
+        Placeholder placeholder = Placeholder.readIfPresent(frameBodies);
+        if (placeholder == null) {
+          records.readRows(frameBodies, count);
+        } else {
+          addPlaceholderRows(records, count, placeholder.reason());
+        }
         runStarts[nextRun + 1] = runStarts[nextRun] + count;
         nextRun++;
       } else if (nextBlock < blocks.size()) {
@@ -63,6 +80,16 @@ final class RangeReader {
   /** Returns the index in the range of the chunk's first record. */
   int getFirstRecordIndex() {
     return runStarts[firstRunOfChunk];
+  }
+
+  /** Returns the indexes of the chunk's rows that stand for an id without a record. */
+  BitSet getPlaceholderRows() {
+    return placeholderRows;
+  }
+
+  /** Returns why the source rejected a placeholder row, or null if it declared the id empty. */
+  @Nullable String findPlaceholderReason(int chunkIndex) {
+    return reasonsByPlaceholderRow.get(chunkIndex);
   }
 
   long getSiteId(int chunkIndex) {
@@ -88,6 +115,23 @@ final class RangeReader {
       rejects.copyCell(firstField + fieldIndex, rowIndex, records, fieldIndex, chunkIndex);
     }
     rejects.setString(firstField + fieldCount, rowIndex, reason);
+  }
+
+  /** Each field gets its valid value nearest to zero, since the ledger checks rejected rows too. */
+  private void addPlaceholderRows(Columns records, int count, String reason) {
+    int firstRow = records.addRows(count);
+    for (int fieldIndex = 0; fieldIndex < records.getSchema().getFieldCount(); fieldIndex++) {
+      Field field = records.getSchema().getField(fieldIndex);
+      long value =
+          field.type() == FieldType.DIGITS
+              ? Digits.encodeDigits("0")
+              : Math.max(field.minimum(), Math.min(field.maximum(), 0));
+      Arrays.fill(records.getColumn(fieldIndex), firstRow, firstRow + count, value);
+    }
+    placeholderRows.set(firstRow, firstRow + count);
+    if (!reason.isEmpty()) {
+      reasonsByPlaceholderRow.put(firstRow, Placeholder.REASON_PREFIX + reason);
+    }
   }
 
   private int getRunLength(int runIndex) {

@@ -34,8 +34,9 @@ final class JsonRowReader implements RowReader {
 
   private final Schema schema;
   private final FieldNames names;
-  private final JsonParser parser;
+  private final JsonFactory factory;
   private final boolean[] presentFields;
+  private JsonParser parser;
   private long lineNumber;
 
   JsonRowReader(InputStream input, FieldNames names) throws IOException {
@@ -43,11 +44,21 @@ final class JsonRowReader implements RowReader {
     schema = names.getSchema();
     presentFields = new boolean[schema.getFieldCount()];
     // A factory per input, so that no input's field names stay in a shared symbol table.
-    JsonFactory factory =
+    factory =
         JsonFactory.builder()
             .streamReadConstraints(LIMITS)
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .build();
+    try {
+      parser = factory.createParser(input);
+    } catch (CharConversionException invalid) {
+      throw createLineError(1, "invalid JSON: " + invalid.getMessage());
+    }
+  }
+
+  /** Continues with another input, which also ends the effect of an error in the previous one. */
+  void replaceInput(byte[] input) throws IOException {
+    parser.close();
     try {
       parser = factory.createParser(input);
     } catch (CharConversionException invalid) {

@@ -4,10 +4,8 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,29 +78,7 @@ public final class RecordReader {
    */
   public Chunk readChunk(int maxRowCount, int maxRunLength) throws IOException {
     readRows(maxRowCount);
-    int rowCount = rows.getRowCount();
-    int[] order = sortRowsById();
-    Columns records = new Columns(inputSchema, rowCount);
-    List<Run> runs = new ArrayList<>();
-    int runStart = 0;
-    for (int index = 0; index < rowCount; index++) {
-      records.appendRow(rows, order[index]);
-      int runLength = index + 1 - runStart;
-      if (index + 1 == rowCount
-          || runLength == maxRunLength
-          || !isSuccessor(order[index], order[index + 1])) {
-        int first = order[runStart];
-        runs.add(
-            new Run(
-                rows.getLong(siteField, first),
-                rows.getLong(streamField, first),
-                rows.getLong(sequenceField, first),
-                runStart,
-                runLength));
-        runStart = index + 1;
-      }
-    }
-    return new Chunk(records, runs);
+    return RunGrouper.groupRows(rows, inputSchema, maxRunLength);
   }
 
   private void readRows(int maxRowCount) throws IOException {
@@ -140,25 +116,5 @@ public final class RecordReader {
     rows.setLong(siteField, rowIndex, NO_ID);
     rows.setLong(streamField, rowIndex, NO_ID);
     rows.setLong(sequenceField, rowIndex, nextAssignedSequence++);
-  }
-
-  private int[] sortRowsById() {
-    int[] order = IntStream.range(0, rows.getRowCount()).toArray();
-    IntArrays.mergeSort(order, this::compareIds);
-    return order;
-  }
-
-  private int compareIds(int leftRow, int rightRow) {
-    int order = 0;
-    for (int fieldIndex = siteField; order == 0 && fieldIndex <= sequenceField; fieldIndex++) {
-      order = Long.compare(rows.getLong(fieldIndex, leftRow), rows.getLong(fieldIndex, rightRow));
-    }
-    return order;
-  }
-
-  private boolean isSuccessor(int row, int nextRow) {
-    return rows.getLong(siteField, row) == rows.getLong(siteField, nextRow)
-        && rows.getLong(streamField, row) == rows.getLong(streamField, nextRow)
-        && rows.getLong(sequenceField, nextRow) - rows.getLong(sequenceField, row) == 1;
   }
 }

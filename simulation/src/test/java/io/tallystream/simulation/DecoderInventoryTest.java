@@ -47,6 +47,7 @@ class DecoderInventoryTest {
               "MessengerCodecTest.arbitraryBytesWithValidChecksumFailOnlyAsMalformed"),
           entry("PackedRows", "DecoderFuzzTest.fuzzesBinaryRows"),
           entry("PendingOutput", "DecoderFuzzTest.fuzzesFetchedRejects"),
+          entry("Placeholder", "FrameValidatorTest.acceptsOnlyWellFormedPlaceholders"),
           entry("PlanBuilder", "DecoderFuzzTest.fuzzesMetadataEntries"),
           entry("RangeReader", "DecoderFuzzTest.fuzzesBlocks"),
           entry("RecordHeader", FILES),

@@ -21,6 +21,11 @@ public final class ByteReader {
     return array[skip(1)] & 0xFF;
   }
 
+  /** Returns what {@link #readByte} would, without consuming it; or -1 at the end. */
+  public int peekByte() {
+    return position < end ? array[position] & 0xFF : -1;
+  }
+
   public int readInt() {
     return (int) ByteWriter.INT_VIEW.get(array, skip(Integer.BYTES));
   }

@@ -4,6 +4,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.DirectoryOption;
 import io.tallystream.cli.ExitCode;
+import io.tallystream.cli.SenderOptions;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.config.ClusterConfig;
@@ -12,10 +13,6 @@ import io.tallystream.formats.ContentHash;
 import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
-import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
-import io.tallystream.runtime.Principal;
-import io.tallystream.runtime.security.Credential;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -24,7 +21,6 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.zip.ZipException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -75,11 +71,7 @@ public final class SendCommand implements Callable<Integer> {
       description = "Fail after this long without an acknowledgement. Default: 60s.")
   private Duration timeout = Duration.ofMinutes(1);
 
-  @Option(
-      names = "--credential",
-      paramLabel = "FILE",
-      description = "With TLS, a site's or gateway's PEM file. Default: the default gateway's.")
-  private @Nullable Path credentialFile;
+  @Mixin private SenderOptions senderOptions;
 
   @Option(names = "--json", description = "Print one JSON object.")
   private boolean json;
@@ -92,7 +84,7 @@ public final class SendCommand implements Callable<Integer> {
     try (ChunkSpool spool = new ChunkSpool(schema)) {
       StreamIdentity assignedStream = checkFile(schema, spool);
       if (!checkOnly) {
-        sendSpool(config, schema, spool, assignedStream);
+        sendSpool(config, spool, assignedStream);
       }
       printResult(spool.getRecordCount(), Duration.ofNanos(System.nanoTime() - startNanos));
     }
@@ -121,19 +113,9 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private void sendSpool(
-      ClusterConfig config, Schema schema, ChunkSpool spool, StreamIdentity assignedStream)
+  private void sendSpool(ClusterConfig config, ChunkSpool spool, StreamIdentity assignedStream)
       throws IOException, InterruptedException {
-    ClientOptions options =
-        ClientOptions.forReceivers(
-                config.spec().getNodes(Role.WORKER).stream()
-                    .map(NodeSpec::getSiteEndpoint)
-                    .toList())
-            .withSchema(schema)
-            .withCredential(
-                credentialFile == null
-                    ? config.readClientCredential(Principal.Kind.GATEWAY)
-                    : Credential.readFile(credentialFile));
+    ClientOptions options = senderOptions.createClientOptions(config);
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
       sender.sendRecords(assignedStream);

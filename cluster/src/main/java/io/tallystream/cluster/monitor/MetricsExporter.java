@@ -49,7 +49,8 @@ public final class MetricsExporter {
     return values;
   }
 
-  private static String formatMetrics(Metrics metrics) {
+  /** Returns {@code metrics} and those of this process in the Prometheus text format. */
+  public static String formatMetrics(Metrics metrics) {
     StringBuilder text = new StringBuilder();
     for (Metrics.Metric metric : metrics.listMetrics()) {
       appendMetric(text, "tallystream_" + metric.name(), metric.help(), metric.value().get());

@@ -8,6 +8,7 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.Placeholder;
 import io.tallystream.protocol.site.SiteMessage;
 
 /**
@@ -39,6 +40,11 @@ final class FrameValidator {
       values = new long[recordCount];
     }
     ByteReader input = new ByteReader(body);
+    Placeholder placeholder = Placeholder.readIfPresent(input);
+    if (placeholder != null) {
+      checkPlaceholder(placeholder, recordCount, input.getRemaining());
+      return new ValidFrame(siteId, streamId, firstSequence, recordCount, 0, body);
+    }
     long maxEventTime = 0;
     for (int fieldIndex = 0; fieldIndex < fields.length; fieldIndex++) {
       Field field = fields[fieldIndex];
@@ -63,6 +69,18 @@ final class FrameValidator {
           "body has %d bytes after its %d fields".formatted(input.getRemaining(), fields.length));
     }
     return new ValidFrame(siteId, streamId, firstSequence, recordCount, maxEventTime, body);
+  }
+
+  private static void checkPlaceholder(
+      Placeholder placeholder, int recordCount, int trailingBytes) {
+    if (trailingBytes != 0) {
+      throw new MalformedDataException(
+          "body has %d bytes after its placeholder".formatted(trailingBytes));
+    }
+    if (recordCount > 1 && !placeholder.reason().isEmpty()) {
+      throw new MalformedDataException(
+          "record_count=%d must be 1 for a placeholder with a reason".formatted(recordCount));
+    }
   }
 
   private static BitPacking.Bounds skipColumn(Field field, ByteReader input, int recordCount) {

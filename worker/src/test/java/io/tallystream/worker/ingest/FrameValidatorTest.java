@@ -9,6 +9,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.Placeholder;
 import io.tallystream.worker.TestRecords;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -20,6 +21,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FrameValidatorTest {
   private final FrameValidator validator = new FrameValidator(TestRecords.SCHEMA);
   private final Columns rows = TestRecords.createRows(0, 3);
+
+  @Test
+  void acceptsOnlyWellFormedPlaceholders() {
+    ByteSlice reject = new Placeholder("undecodable").encodeBody();
+    assertThat(validator.validateFrame(1, 1, 0, 1, reject).body()).isEqualTo(reject);
+    assertThat(
+            validator
+                .validateFrame(1, 1, 0, 65_536, new Placeholder("").encodeBody())
+                .recordCount())
+        .isEqualTo(65_536);
+    assertRefused(reject, "record_count=3 must be 1");
+    assertRefused(ByteSlice.wrap(new byte[] {-1, 0, 0}), "1 bytes after its placeholder");
+    assertRefused(ByteSlice.wrap(new byte[] {-1, -1, 127}), "between 0 and 4096");
+    for (int length = 1; length < reject.length(); length++) {
+      assertRefused(reject.slice(0, length), "more bytes");
+    }
+  }
 
   @Test
   void acceptsGreatestIdsAndFindsLatestEventTime() {

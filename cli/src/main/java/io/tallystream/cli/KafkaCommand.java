@@ -1,0 +1,161 @@
+package io.tallystream.cli;
+
+import io.tallystream.client.ClientOptions;
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.monitor.MetricsExporter;
+import io.tallystream.kafka.KafkaOptions;
+import io.tallystream.kafka.KafkaSource;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tally kafka}. */
+@Command(
+    name = "kafka",
+    description = {
+      "Forward Kafka topics of JSON records to the cluster, until stopped.",
+      "Reading a message again, after a crash or a rebalance, bills no record twice."
+    },
+    footer = {
+      "  tally kafka --directory my-cluster --bootstrap-server localhost:9092 --topic usage",
+      "  tally kafka -d my-cluster --bootstrap-server kafka:9093 --topic usage --kafka-config tls.properties"
+    })
+final class KafkaCommand implements Callable<Integer> {
+  private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
+
+  @Spec private CommandSpec command;
+
+  @Mixin private DirectoryOption directoryOption;
+
+  @Option(
+      names = "--bootstrap-server",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "One or more brokers, separated by commas.")
+  private String bootstrapServers;
+
+  @Option(
+      names = "--topic",
+      required = true,
+      paramLabel = "NAME",
+      description = "A topic to read. May be repeated.")
+  private List<String> topics;
+
+  @Option(
+      names = "--group",
+      paramLabel = "NAME",
+      description = "The consumer group. Default: tallystream- and the cluster's id.")
+  private @Nullable String group;
+
+  @Option(
+      names = "--consumers",
+      paramLabel = "COUNT",
+      description = "The number of consumer threads. Default: 2.")
+  private int consumerCount = 2;
+
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "A properties file for the Kafka client, for example with TLS or SASL.")
+  private @Nullable Path propertiesFile;
+
+  @Mixin private SenderOptions senderOptions;
+
+  @Option(
+      names = "--metrics-file",
+      paramLabel = "FILE",
+      description = "Replace this file with Prometheus metrics every second.")
+  private @Nullable Path metricsFile;
+
+  @Option(
+      names = "--until-caught-up",
+      description = "Exit once the group has no lag; with 1 if Kafka deleted unread data.")
+  private boolean untilCaughtUp;
+
+  @Option(names = "--json", description = "With --until-caught-up, print one JSON object.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterConfig config = directoryOption.openCluster().getConfig();
+    ClientOptions clientOptions = senderOptions.createClientOptions(config);
+    KafkaSource source = KafkaSource.startSource(createKafkaOptions(config), clientOptions);
+    try (source) {
+      Runtime.getRuntime().addShutdownHook(new Thread(source::stopConsumers));
+      while (source.refreshStatus().lagOffsets() != 0 || !untilCaughtUp) {
+        writeMetrics(source);
+        Thread.sleep(STATUS_INTERVAL.toMillis());
+      }
+    }
+    writeMetrics(source);
+    KafkaSource.Status status = source.getStatus();
+    printStatus(status);
+    return status.expiredOffsets() + status.deletedTopics() == 0
+        ? ExitCode.SUCCESS
+        : ExitCode.FAILURE;
+  }
+
+  private KafkaOptions createKafkaOptions(ClusterConfig config) throws IOException {
+    Map<String, String> values = new HashMap<>();
+    if (propertiesFile != null) {
+      Properties properties = new Properties();
+      try (Reader reader = Files.newBufferedReader(propertiesFile)) {
+        properties.load(reader);
+      }
+      properties.forEach((name, value) -> values.put((String) name, (String) value));
+    }
+    String defaultGroup =
+        values.getOrDefault("group.id", "tallystream-" + config.spec().clusterId());
+    try {
+      return new KafkaOptions(
+          bootstrapServers,
+          topics,
+          Objects.requireNonNullElse(group, defaultGroup),
+          consumerCount,
+          values);
+    } catch (IllegalArgumentException invalid) {
+      throw new ConfigurationException(String.valueOf(invalid.getMessage()), invalid);
+    }
+  }
+
+  private void writeMetrics(KafkaSource source) throws IOException {
+    if (metricsFile != null) {
+      Path temporaryFile = Path.of(metricsFile + ".new");
+      Files.writeString(temporaryFile, MetricsExporter.formatMetrics(source.getMetrics()));
+      Files.move(temporaryFile, metricsFile, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  private void printStatus(KafkaSource.Status status) {
+    PrintWriter output = command.commandLine().getOut();
+    if (json) {
+      output.println(Json.formatJson(status));
+    } else {
+      output.printf(
+          Locale.ROOT,
+          "%,d messages acknowledged, %,d of them undecodable; %,d offsets expired unread.%n",
+          status.acknowledgedMessages(),
+          status.undecodableMessages(),
+          status.expiredOffsets());
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.tallystream.cli;
+
+import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cluster.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A broker, a cluster and the {@code tally kafka} processes between them. */
+final class KafkaFixture implements AutoCloseable {
+  static final String GROUP = "billing";
+
+  final TemporaryBroker broker;
+  final ClusterFixture cluster;
+  private final Path directory;
+  private final List<Process> sources = new ArrayList<>();
+
+  /** Starts the broker. The caller creates the cluster. */
+  KafkaFixture(Path directory) throws IOException, InterruptedException {
+    this.directory = directory;
+    broker = new TemporaryBroker(directory.resolve("broker"));
+    cluster = new ClusterFixture(directory.resolve("cluster"));
+  }
+
+  static void sendSignal(String signal, ProcessHandle process) {
+    Tally.runProcess(new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + process.pid()))
+        .requireSuccess();
+  }
+
+  /** Starts a source in the background. */
+  Process startSource(String topic, Object... options) throws IOException {
+    String name = "source-" + sources.size();
+    Process source =
+        createCommand(
+                topic, Stream.of("--metrics-file", directory.resolve(name + ".prom")), options)
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve(name + ".log").toFile())
+            .start();
+    sources.add(source);
+    return source;
+  }
+
+  Tally.Result runUntilCaughtUp(String topic, Object... options) {
+    return Tally.runProcess(
+        createCommand(topic, Stream.of("--until-caught-up", "--json"), options));
+  }
+
+  long readMetric(Process source, String name) throws IOException {
+    String prefix = "tallystream_kafka_" + name + " ";
+    return Files.readAllLines(directory.resolve("source-" + sources.indexOf(source) + ".prom"))
+        .stream()
+        .filter(line -> line.startsWith(prefix))
+        .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void waitForMetric(Process source, String name, long minimum) {
+    waitUpToTimeout()
+        .untilAsserted(() -> assertThat(readMetric(source, name)).isGreaterThanOrEqualTo(minimum));
+  }
+
+  /** Returns the reason of every rejected record of every batch that contains {@code text}. */
+  List<String> readRejectReasons(String text) throws IOException, InterruptedException {
+    JsonNode status = Json.parseJson(cluster.getPath("ledger-0", "/v1/status").body());
+    List<String> reasons = new ArrayList<>();
+    for (long batch = 1; batch <= status.get("visible_batch").asLong(); batch++) {
+      String rejects = cluster.getPath("ledger-0", "/v1/batches/" + batch + "/rejects").body();
+      for (String line : rejects.lines().toList()) {
+        reasons.add(Json.parseJson(line).get("reason").asText());
+      }
+    }
+    return reasons.stream().filter(reason -> reason.contains(text)).toList();
+  }
+
+  void stopSources() {
+    sources.forEach(source -> source.destroyForcibly().onExit().join());
+  }
+
+  @Override
+  public void close() {
+    stopSources();
+    broker.close();
+    cluster.close();
+  }
+
+  private ProcessBuilder createCommand(String topic, Stream<Object> mode, Object[] options) {
+    List<Object> arguments =
+        new ArrayList<>(List.of("kafka", "-d", cluster.directory, "--topic", topic));
+    arguments.addAll(List.of("--bootstrap-server", broker.address));
+    if (!List.of(options).contains("--group")) {
+      arguments.addAll(List.of("--group", GROUP));
+    }
+    mode.forEach(arguments::add);
+    arguments.addAll(List.of(options));
+    return Tally.createProcess(arguments.toArray());
+  }
+}

@@ -1,0 +1,287 @@
+package io.tallystream.cli;
+
+import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.cluster.Json;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What {@code tally kafka} does with each kind of log. Each test has its own topic and key. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class KafkaIT {
+  private KafkaFixture kafka;
+
+  @BeforeAll
+  void startProcesses(@TempDir Path directory) throws Exception {
+    kafka = new KafkaFixture(directory);
+    // A source that left a gap at each transaction marker would stall at this limit.
+    kafka.cluster.createCluster("--set", "max_site_openings_per_hour=20");
+  }
+
+  @AfterEach
+  void stopSources() {
+    kafka.stopSources();
+  }
+
+  @AfterAll
+  void stopProcesses() {
+    kafka.close();
+  }
+
+  @Test
+  void billsOwnIdsOnceAndRejectsUndecodableMessagesOnceWhenReadTwice() throws Exception {
+    kafka.broker.createTopic("mixed", 1, Map.of());
+    String first = formatRecord("1", "\"site_id\":7,\"stream_id\":1,\"sequence\":0,");
+    String second = formatRecord("1", "\"site_id\":7,\"stream_id\":1,\"sequence\":1,");
+    String withoutId = formatRecord("1", "");
+    sendMessages(
+        "mixed",
+        first,
+        withoutId,
+        first + "\n" + second,
+        "not JSON \0",
+        null,
+        formatRecord("1", "\"site_id\":7,\"stream_id\":1,"),
+        withoutId + "\n" + withoutId,
+        withoutId);
+
+    for (String group : List.of("first-reader", "second-reader")) {
+      String status = kafka.runUntilCaughtUp("mixed", "--group", group).requireSuccess();
+      assertThat(Json.parseJson(status).get("undecodable_messages").asLong()).isEqualTo(3);
+    }
+
+    assertRecordCount("1", 4);
+    assertThat(kafka.readRejectReasons("topic=mixed"))
+        .satisfiesExactlyInAnyOrder(
+            reason -> assertThat(reason).contains("offset=3", "invalid JSON", "value=not JSON"),
+            reason -> assertThat(reason).contains("offset=5", "needs all of"),
+            reason -> assertThat(reason).contains("offset=6", "record 1 of 2"));
+  }
+
+  @Test
+  void skipsAbortedTransactionsWithoutOpeningGaps() throws Exception {
+    kafka.broker.createTopic("transactions", 1, Map.of());
+    try (KafkaProducer<String, String> producer =
+        kafka.broker.createProducer(Map.of("transactional.id", "site", "linger.ms", 0))) {
+      producer.initTransactions();
+      for (int index = 0; index < 90; index++) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>("transactions", formatRecord("2", ""))).get();
+        if (index % 3 == 2) {
+          producer.abortTransaction();
+        } else {
+          producer.commitTransaction();
+        }
+      }
+    }
+    kafka.runUntilCaughtUp("transactions", "--group", "transactions").requireSuccess();
+    assertRecordCount("2", 60);
+  }
+
+  @Test
+  void billsNothingTwiceWhenACompactedLogIsReadAgain() throws Exception {
+    kafka.broker.createTopic(
+        "compacted",
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    try (KafkaProducer<String, String> producer = kafka.broker.createProducer(Map.of())) {
+      for (int key = 0; key < 100; key++) {
+        producer.send(new ProducerRecord<>("compacted", "key" + key, formatRecord("3", ""))).get();
+      }
+      kafka.runUntilCaughtUp("compacted", "--group", "before-compaction").requireSuccess();
+      for (int key = 1; key < 100; key += 2) {
+        producer.send(new ProducerRecord<>("compacted", "key" + key, formatRecord("3", ""))).get();
+      }
+      waitUpToTimeout().until(() -> countRetainedMessages("compacted") <= 110);
+    }
+    kafka.runUntilCaughtUp("compacted", "--group", "after-compaction").requireSuccess();
+    assertRecordCount("3", 150);
+  }
+
+  @Test
+  void billsReusedOffsetsOfARecreatedTopic() throws Exception {
+    kafka.broker.createTopic("recreated", 1, Map.of());
+    sendRecords("recreated", "4", 5);
+    Process source = kafka.startSource("recreated", "--group", "recreated");
+    assertRecordCount("4", 5);
+
+    // The paused source keeps position 5, which the new topic passes.
+    KafkaFixture.sendSignal("STOP", source.toHandle());
+    kafka.broker.admin.deleteTopics(List.of("recreated")).all().get();
+    kafka.broker.createTopic("recreated", 1, Map.of());
+    sendRecords("recreated", "4", 8);
+    KafkaFixture.sendSignal("CONT", source.toHandle());
+
+    assertRecordCount("4", 13);
+    kafka.waitForMetric(source, "deleted_topics_total", 1);
+  }
+
+  @Test
+  void billsReusedOffsetsOfATruncatedLog() throws Exception {
+    kafka.broker.createTopic("truncated", 1, Map.of());
+    sendRecords("truncated", "5", 3);
+    Path segment = kafka.broker.dataDirectory.resolve("truncated-0/00000000000000000000.log");
+    long syncedBytes = Files.size(segment);
+    sendRecords("truncated", "5", 4);
+    kafka.runUntilCaughtUp("truncated", "--group", "truncated").requireSuccess();
+
+    // As after a power loss: the broker forgets four messages that were already billed.
+    kafka.broker.killBroker();
+    try (FileChannel file = FileChannel.open(segment, WRITE)) {
+      file.truncate(syncedBytes);
+    }
+    kafka.broker.startBroker();
+    sendRecords("truncated", "5", 10);
+    assertThat(kafka.broker.readEndOffset(new TopicPartition("truncated", 0))).isEqualTo(13);
+
+    Tally.Result result = kafka.runUntilCaughtUp("truncated", "--group", "truncated");
+    assertThat(result.errors()).contains("reading again from offset=3");
+    assertRecordCount("5", 17);
+  }
+
+  @Test
+  void raisesAlarmForOffsetsThatExpiredUnread() throws Exception {
+    kafka.broker.createTopic("expired", 1, Map.of());
+    sendRecords("expired", "6", 2);
+    kafka.runUntilCaughtUp("expired", "--group", "expired").requireSuccess();
+    sendRecords("expired", "6", 8);
+    TopicPartition partition = new TopicPartition("expired", 0);
+    kafka
+        .broker
+        .admin
+        .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(7)))
+        .all()
+        .get();
+
+    Tally.Result result = kafka.runUntilCaughtUp("expired", "--group", "expired");
+
+    assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
+    assertThat(result.errors()).contains("ALARM", "offsets 2 to 6");
+    assertThat(Json.parseJson(result.output()).get("expired_offsets").asLong()).isEqualTo(5);
+    assertRecordCount("6", 5);
+    assertThat(kafka.readRejectReasons("topic=expired"))
+        .singleElement()
+        .asString()
+        .contains("offsets 2 to 6");
+  }
+
+  @Test
+  void commitsNoOffsetBeforeItsAcknowledgement() throws Exception {
+    kafka.broker.createTopic("unacknowledged", 1, Map.of());
+    sendRecords("unacknowledged", "7", 1);
+    Process source = kafka.startSource("unacknowledged", "--group", "unacknowledged");
+    waitUpToTimeout().until(() -> readCommittedOffset("unacknowledged") == 1);
+
+    List<ProcessHandle> workers =
+        List.of("worker-0", "worker-1").stream()
+            .map(name -> kafka.cluster.openCluster().findProcess(name).orElseThrow())
+            .toList();
+    workers.forEach(worker -> KafkaFixture.sendSignal("STOP", worker));
+    try {
+      sendRecords("unacknowledged", "7", 3);
+      kafka.waitForMetric(source, "lag_offsets", 3);
+      Thread.sleep(2000);
+      source.destroy();
+      source.waitFor();
+      assertThat(readCommittedOffset("unacknowledged")).isEqualTo(1);
+    } finally {
+      workers.forEach(worker -> KafkaFixture.sendSignal("CONT", worker));
+    }
+    kafka.runUntilCaughtUp("unacknowledged", "--group", "unacknowledged").requireSuccess();
+    assertRecordCount("7", 4);
+  }
+
+  @Test
+  void refusesMissingTopicAndUnsafeProperty(@TempDir Path directory) throws IOException {
+    Tally.Result missing = kafka.runUntilCaughtUp("absent");
+    assertThat(missing.exitCode()).isEqualTo(ExitCode.FAILURE);
+    assertThat(missing.errors()).contains("topic=absent does not exist");
+
+    Path properties = Files.writeString(directory.resolve("unsafe"), "enable.auto.commit=true");
+    Tally.Result unsafe = kafka.runUntilCaughtUp("absent", "--kafka-config", properties);
+    assertThat(unsafe.exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(unsafe.errors()).contains("enable.auto.commit=true must be false");
+  }
+
+  @Test
+  void nodesHaveNoKafkaClientOnTheirClasspath() throws IOException {
+    long pid = kafka.cluster.openCluster().findProcess("worker-0").orElseThrow().pid();
+    assertThat(Files.readString(Path.of("/proc/" + pid + "/cmdline")))
+        .contains("tallystream-worker")
+        .doesNotContain("kafka-clients");
+  }
+
+  private static String formatRecord(String subscriberId, String idFields) {
+    return "{%s\"subscriber_id\":\"%s\",\"event_time\":1000,\"uplink_bytes\":1,\"downlink_bytes\":10}"
+        .formatted(idFields, subscriberId);
+  }
+
+  private void sendRecords(String topic, String subscriberId, int count) throws Exception {
+    sendMessages(
+        topic, Collections.nCopies(count, formatRecord(subscriberId, "")).toArray(String[]::new));
+  }
+
+  private void sendMessages(String topic, String... values) throws Exception {
+    try (KafkaProducer<String, String> producer = kafka.broker.createProducer(Map.of())) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>(topic, value)).get();
+      }
+    }
+  }
+
+  private void assertRecordCount(String subscriberId, long count) throws InterruptedException {
+    kafka.cluster.waitForTotals(subscriberId, count, 10 * count, count);
+    kafka.cluster.waitForEmptyBacklog();
+    kafka.cluster.waitForTotals(subscriberId, count, 10 * count, count);
+  }
+
+  /** The group has the name of its topic. */
+  private long readCommittedOffset(String topic) throws Exception {
+    return kafka
+        .broker
+        .admin
+        .listConsumerGroupOffsets(topic)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .get(new TopicPartition(topic, 0))
+        .offset();
+  }
+
+  private int countRetainedMessages(String topic) throws Exception {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    long endOffset = kafka.broker.readEndOffset(partition);
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", kafka.broker.address),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, 0);
+      int messageCount = 0;
+      while (consumer.position(partition) < endOffset) {
+        messageCount += consumer.poll(Duration.ofMillis(100)).count();
+      }
+      return messageCount;
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.tallystream.kafka;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+
+/**
+ * What a {@link KafkaSource} reads.
+ *
+ * @param consumerCount the number of consumers, each with its own thread and worker connection
+ * @param properties settings of the Kafka client, such as TLS and SASL
+ */
+public record KafkaOptions(
+    String bootstrapServers,
+    List<String> topics,
+    String group,
+    int consumerCount,
+    Map<String, String> properties) {
+  private static final int MAX_CONSUMER_COUNT = 256;
+
+  /** Any other value would lose records or count aborted ones. */
+  private static final Map<String, String> REQUIRED_PROPERTIES =
+      Map.of(
+          ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
+          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none",
+          ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",
+          ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
+
+  public KafkaOptions {
+    topics = List.copyOf(topics);
+    properties = Map.copyOf(properties);
+    if (consumerCount < 1 || consumerCount > MAX_CONSUMER_COUNT) {
+      throw new IllegalArgumentException(
+          "consumers=%d must be between 1 and %d".formatted(consumerCount, MAX_CONSUMER_COUNT));
+    }
+    for (Map.Entry<String, String> required : REQUIRED_PROPERTIES.entrySet()) {
+      String value = properties.getOrDefault(required.getKey(), required.getValue());
+      if (!value.equals(required.getValue())) {
+        throw new IllegalArgumentException(
+            "%s=%s must be %s or absent".formatted(required.getKey(), value, required.getValue()));
+      }
+    }
+  }
+
+  /** Omits the properties, which may hold passwords. */
+  @Override
+  public String toString() {
+    return "topics=%s at %s, group=%s".formatted(topics, bootstrapServers, group);
+  }
+
+  Map<String, Object> createAdminProperties() {
+    Map<String, Object> merged = new HashMap<>();
+    merged.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, 15_000);
+    merged.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, 15_000);
+    merged.putAll(properties);
+    merged.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+    return merged;
+  }
+
+  Map<String, Object> createConsumerProperties() {
+    Map<String, Object> merged = createAdminProperties();
+    // Large polls give long frames, and amortize the check of the topic ids.
+    merged.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 32_768);
+    merged.putIfAbsent(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 1 << 20);
+    merged.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50);
+    merged.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 16 << 20);
+    merged.putIfAbsent(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
+    if (!"consumer".equalsIgnoreCase(properties.get(ConsumerConfig.GROUP_PROTOCOL_CONFIG))) {
+      // A false suspicion causes only resends, so a dead member is replaced early.
+      merged.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 6_000);
+      merged.putIfAbsent(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG, 1_000);
+    }
+    merged.put(ConsumerConfig.GROUP_ID_CONFIG, group);
+    merged.putAll(REQUIRED_PROPERTIES);
+    return merged;
+  }
+}

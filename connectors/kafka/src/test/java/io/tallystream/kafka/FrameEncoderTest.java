@@ -1,0 +1,128 @@
+package io.tallystream.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.client.Frame;
+import io.tallystream.protocol.Placeholder;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.Test;
+
+class FrameEncoderTest {
+  private static final Uuid TOPIC_ID = new Uuid(12, 5);
+  private static final String RECORD = "{\"volume\": 1}";
+
+  private final FrameEncoder encoder;
+  private PartitionCursor cursor = new PartitionCursor(TOPIC_ID, 2, null);
+
+  FrameEncoderTest() throws IOException {
+    encoder =
+        new FrameEncoder(
+            Schema.of(Field.ofInteger("volume")), new SourceMetrics().undecodableMessages);
+  }
+
+  @Test
+  void derivesIdsFromTopicIdPartitionEpochAndOffset() {
+    addMessage(3, 40, RECORD);
+    addMessage(3, 41, "{\"site_id\": 1, \"volume\": 1}");
+    addMessage(4, 43, RECORD);
+    addMessage(4, 44, "{\"site_id\": 1, \"stream_id\": 2, \"sequence\": 3, \"volume\": 1}");
+    assertThat(describeFrames())
+        .containsExactly("1/2 3+1 data", "9/20000000003 40+2 data", "9/20000000004 43+1 data");
+  }
+
+  @Test
+  void fillsGapsInIdOrderAcrossARestartUpToOneFrame() {
+    addMessage(0, 0, RECORD);
+    cursor.advanceTo(new OffsetAndMetadata(2));
+    cursor = new PartitionCursor(TOPIC_ID, 2, cursor.getPosition());
+    addMessage(0, 5, "{");
+    addMessage(0, 6, RECORD);
+    addMessage(0, 7 + 65_537, RECORD);
+    assertThat(describeFrames())
+        .containsExactly(
+            "9/20000000000 0+1 data",
+            "9/20000000000 1+4 empty",
+            "9/20000000000 5+1 reject",
+            "9/20000000000 6+1 data",
+            "9/20000000000 65544+1 data");
+  }
+
+  @Test
+  void declaresNoSkippedOffsetEmpty() {
+    addMessage(0, 0, RECORD);
+    cursor.seekTo(new OffsetAndMetadata(10));
+    addMessage(0, 10, RECORD);
+    assertThat(describeFrames()).hasSize(2).allMatch(frame -> frame.endsWith("data"));
+  }
+
+  @Test
+  void ignoresCommitOfAnotherTopicIdAndHonorsAnOperatorsReset() {
+    cursor.advanceTo(new OffsetAndMetadata(7));
+    assertThat(new PartitionCursor(new Uuid(1, 1), 2, cursor.getPosition()).getPosition().offset())
+        .isZero();
+    assertThat(new PartitionCursor(TOPIC_ID, 2, new OffsetAndMetadata(4)).getPosition().offset())
+        .isEqualTo(4);
+  }
+
+  @Property
+  void rejectsArbitraryBytesAndDecodesTheNextMessage(@ForAll byte[] value) {
+    cursor.seekTo(new OffsetAndMetadata(0));
+    addMessage(0, 0, value);
+    addMessage(0, 1, RECORD);
+    assertThat(describeFrames())
+        .containsExactly("9/20000000000 0+1 reject", "9/20000000000 1+1 data");
+  }
+
+  @Test
+  void boundsTheReasonOfALargeMessage() {
+    addMessage(0, 0, "\u20ac".repeat(100_000));
+    assertThat(describeFrames()).containsExactly("9/20000000000 0+1 reject");
+  }
+
+  private void addMessage(int leaderEpoch, long offset, String value) {
+    addMessage(leaderEpoch, offset, value.getBytes(UTF_8));
+  }
+
+  private void addMessage(int leaderEpoch, long offset, byte[] value) {
+    encoder.addMessage(
+        cursor,
+        new ConsumerRecord<>(
+            "usage",
+            2,
+            offset,
+            0,
+            TimestampType.CREATE_TIME,
+            0,
+            0,
+            null,
+            value,
+            new RecordHeaders(),
+            Optional.of(leaderEpoch)));
+  }
+
+  private List<String> describeFrames() {
+    return encoder.takeFrames().stream().map(FrameEncoderTest::describeFrame).toList();
+  }
+
+  private static String describeFrame(Frame frame) {
+    Placeholder placeholder = Placeholder.readIfPresent(new ByteReader(frame.body()));
+    String kind =
+        placeholder == null ? "data" : placeholder.reason().isEmpty() ? "empty" : "reject";
+    return "%s/%s %s+%s %s"
+        .formatted(
+            frame.siteId(), frame.streamId(), frame.firstSequence(), frame.recordCount(), kind);
+  }
+}

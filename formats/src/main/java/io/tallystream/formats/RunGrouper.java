@@ -1,0 +1,79 @@
+package io.tallystream.formats;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
+import io.tallystream.formats.RecordReader.Chunk;
+import io.tallystream.formats.RecordReader.Run;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Sorts rows by their record ids and groups them into runs. */
+public final class RunGrouper {
+  private final Columns rows;
+  private final int siteField;
+  private final int streamField;
+  private final int sequenceField;
+
+  private RunGrouper(Columns rows, int siteField) {
+    this.rows = rows;
+    this.siteField = siteField;
+    streamField = siteField + 1;
+    sequenceField = siteField + 2;
+  }
+
+  /**
+   * Groups {@code rows}, whose schema is {@link RecordReader#appendIdFields} of {@code
+   * inputSchema}. Rows with equal ids keep their order.
+   */
+  public static Chunk groupRows(Columns rows, Schema inputSchema, int maxRunLength) {
+    return new RunGrouper(rows, inputSchema.getFieldCount()).createChunk(inputSchema, maxRunLength);
+  }
+
+  private Chunk createChunk(Schema inputSchema, int maxRunLength) {
+    int rowCount = rows.getRowCount();
+    int[] order = sortRowsById();
+    Columns records = new Columns(inputSchema, rowCount);
+    List<Run> runs = new ArrayList<>();
+    int runStart = 0;
+    for (int index = 0; index < rowCount; index++) {
+      records.appendRow(rows, order[index]);
+      int runLength = index + 1 - runStart;
+      if (index + 1 == rowCount
+          || runLength == maxRunLength
+          || !isSuccessor(order[index], order[index + 1])) {
+        int first = order[runStart];
+        runs.add(
+            new Run(
+                rows.getLong(siteField, first),
+                rows.getLong(streamField, first),
+                rows.getLong(sequenceField, first),
+                runStart,
+                runLength));
+        runStart = index + 1;
+      }
+    }
+    return new Chunk(records, runs);
+  }
+
+  private int[] sortRowsById() {
+    int[] order = IntStream.range(0, rows.getRowCount()).toArray();
+    IntArrays.mergeSort(order, this::compareIds);
+    return order;
+  }
+
+  private int compareIds(int leftRow, int rightRow) {
+    int order = 0;
+    for (int fieldIndex = siteField; order == 0 && fieldIndex <= sequenceField; fieldIndex++) {
+      order = Long.compare(rows.getLong(fieldIndex, leftRow), rows.getLong(fieldIndex, rightRow));
+    }
+    return order;
+  }
+
+  private boolean isSuccessor(int row, int nextRow) {
+    return rows.getLong(siteField, row) == rows.getLong(siteField, nextRow)
+        && rows.getLong(streamField, row) == rows.getLong(streamField, nextRow)
+        && rows.getLong(sequenceField, nextRow) - rows.getLong(sequenceField, row) == 1;
+  }
+}
