@@ -70,3 +70,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Acknowledged records were rejected and are not billed.
+
+      - alert: TallystreamKafkaDataLost
+        expr: tallystream_kafka_expired_offsets_total + tallystream_kafka_deleted_topics_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Kafka deleted messages that may not be billed. Restarting the source clears this alert.

@@ -52,6 +52,17 @@ final class ClusterFixture implements AutoCloseable {
     runClusterCommand("start", concatenate(defaults, options)).requireSuccess();
   }
 
+  void createTlsCluster() {
+    runClusterCommand(
+            "init",
+            "--hosts=127.0.0.1",
+            "--partitions=8",
+            "--batch-interval=100ms",
+            "--base-port=" + Ports.findFreeRange(PORT_COUNT))
+        .requireSuccess();
+    runClusterCommand("start").requireSuccess();
+  }
+
   Tally.Result runClusterCommand(String verb, Object... options) {
     return runTally(concatenate(new Object[] {"cluster", verb, "--directory", directory}, options));
   }

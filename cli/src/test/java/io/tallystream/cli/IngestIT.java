@@ -130,7 +130,8 @@ class IngestIT {
       exported.append(cluster.getPath(node, "/metrics").body());
     }
     String rules = Files.readString(Path.of("../deploy/prometheus-alerts.yml"));
-    assertThat(Pattern.compile("tallystream_\\w+").matcher(rules).results())
+    // KafkaIT reads the metrics of the Kafka source, which is not a node.
+    assertThat(Pattern.compile("tallystream_(?!kafka_)\\w+").matcher(rules).results())
         .isNotEmpty()
         .allSatisfy(name -> assertThat(exported).contains("\n" + name.group() + " "));
   }

@@ -134,6 +134,7 @@ class KafkaIT {
 
     assertRecordCount("4", 13);
     kafka.waitForMetric(source, "deleted_topics_total", 1);
+    assertThat(kafka.readMetric(source, "expired_offsets_total")).isZero();
   }
 
   @Test
@@ -221,6 +222,31 @@ class KafkaIT {
     Tally.Result unsafe = kafka.runUntilCaughtUp("absent", "--kafka-config", properties);
     assertThat(unsafe.exitCode()).isEqualTo(ExitCode.USAGE);
     assertThat(unsafe.errors()).contains("enable.auto.commit=true must be false");
+  }
+
+  @Test
+  void usesTheGatewayCredentialUnderTls(@TempDir Path directory) throws Exception {
+    kafka.broker.createTopic("secured", 1, Map.of());
+    sendRecords("secured", "8", 3);
+    try (ClusterFixture secured = new ClusterFixture(directory.resolve("cluster"))) {
+      secured.createTlsCluster();
+      Tally.runTally(
+              "kafka",
+              "-d",
+              secured.directory,
+              "--topic=secured",
+              "--until-caught-up",
+              "--bootstrap-server=" + kafka.broker.address)
+          .requireSuccess();
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          Tally.runTally(
+                                  "ledger", "export", "-d", secured.directory, "--format=csv")
+                              .output())
+                      .contains("8,3,30,3"));
+    }
   }
 
   @Test

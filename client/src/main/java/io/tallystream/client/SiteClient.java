@@ -314,7 +314,7 @@ public final class SiteClient {
     transmitFrames();
   }
 
-  private static List<String> describeLayout(Schema fields) {
+  static List<String> describeLayout(Schema fields) {
     return fields.fields().stream().map(field -> field.name() + " " + field.type()).toList();
   }
 

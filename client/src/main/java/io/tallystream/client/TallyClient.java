@@ -3,6 +3,8 @@ package io.tallystream.client;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.runtime.process.ProcessEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Futures complete on the client's own thread, so their callbacks must not block or send.
  */
 public final class TallyClient implements AutoCloseable {
+  private static final String THREAD_NAME = "tally-client";
   private static final long POLL_MILLIS = 10;
 
   /** Covers a frame's memory apart from its body. */
@@ -38,12 +41,13 @@ public final class TallyClient implements AutoCloseable {
   private final int maxPendingBytes;
   private final Semaphore freeBytes;
   private final SiteClient client;
+  private final @Nullable Spool spool;
   private volatile @Nullable Schema schema;
   private volatile @Nullable SendException firstFailure;
   private volatile @Nullable SendException terminalFailure;
 
-  private TallyClient(ClientOptions options) {
-    environment = ProcessEnvironment.createForClient("tally-client", options.credential());
+  private TallyClient(ClientOptions options, ProcessEnvironment environment, long maxSpoolBytes) {
+    this.environment = environment;
     maxPendingBytes = options.maxPendingBytes();
     freeBytes = new Semaphore(maxPendingBytes, true);
     schema = options.schema();
@@ -52,13 +56,43 @@ public final class TallyClient implements AutoCloseable {
     client =
         environment.callOnEventLoop(
             () -> new SiteClient(environment, unboundedOptions, random.nextLong()));
+    spool =
+        maxSpoolBytes == 0
+            ? null
+            : environment.callOnEventLoop(() -> new Spool(environment, client, maxSpoolBytes));
     var unused =
         environment.getTermination().whenComplete((none, cause) -> failPendingSends(cause));
   }
 
   /** Creates a client, which connects in the background and accepts records at once. */
   public static TallyClient connect(ClientOptions options) {
-    return new TallyClient(options);
+    return new TallyClient(
+        options, ProcessEnvironment.createForClient(THREAD_NAME, options.credential()), 0);
+  }
+
+  /**
+   * Creates a client that keeps unacknowledged records on disk, and sends those that an earlier one
+   * left there. Its futures complete once the records are synced to that disk; {@link #flush} waits
+   * for the cluster.
+   *
+   * @param options must have a schema, since the site may start while no worker is reachable
+   */
+  public static TallyClient connect(ClientOptions options, SpoolOptions spoolOptions)
+      throws IOException {
+    ProcessEnvironment environment =
+        ProcessEnvironment.createEnvironment(
+            new ProcessEnvironment.Options(
+                THREAD_NAME, spoolOptions.directory(), 1, false, options.credential()));
+    try {
+      return new TallyClient(options, environment, spoolOptions.maxBytes());
+    } catch (RuntimeException failure) {
+      environment.close();
+      if (failure instanceof UncheckedIOException unreadable) {
+        throw new IOException(
+            spoolOptions.directory() + ": " + unreadable.getMessage(), unreadable);
+      }
+      throw failure;
+    }
   }
 
   /** Returns the configured schema, or waits until a receiver has announced the job's. */
@@ -139,15 +173,7 @@ public final class TallyClient implements AutoCloseable {
     long byteCount = estimateMemoryBytes(frames);
     PendingSend send = new PendingSend(frames.size(), (int) Math.min(maxPendingBytes, byteCount));
     freeBytes.acquire(send.reservedBytes);
-    pendingSends.add(send);
-    SendException failure = terminalFailure;
-    if (failure != null) {
-      send.handleFailure(failure);
-    } else {
-      environment
-          .getEventLoop()
-          .execute(() -> frames.forEach(frame -> client.sendFrame(frame, send)));
-    }
+    startSend(send, () -> frames.forEach(frame -> submitFrame(frame, send)));
     return send.outcome.copy();
   }
 
@@ -159,13 +185,20 @@ public final class TallyClient implements AutoCloseable {
   public void flush(Duration timeout) throws InterruptedException, TimeoutException {
     List<CompletableFuture<?>> outcomes = new ArrayList<>();
     pendingSends.forEach(send -> outcomes.add(send.outcome));
+    if (spool != null) {
+      outcomes.add(awaitSpoolDrain(spool));
+    }
     try {
       CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))
           .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException recordedInFirstFailure) {
       // Thrown below, like the failure of a send that had already completed.
     } catch (TimeoutException expired) {
-      throw createTimeout(pendingSends.size() + " sends were not acknowledged", timeout);
+      throw createTimeout(
+          spool == null
+              ? pendingSends.size() + " sends were not acknowledged"
+              : "the spool was not drained",
+          timeout);
     }
     SendException failure = firstFailure;
     if (failure != null) {
@@ -177,6 +210,38 @@ public final class TallyClient implements AutoCloseable {
   @Override
   public void close() {
     environment.close();
+    if (spool != null) {
+      try {
+        spool.close();
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  private void submitFrame(Frame frame, FrameListener listener) {
+    if (spool == null) {
+      client.sendFrame(frame, listener);
+    } else {
+      spool.storeFrame(frame, listener);
+    }
+  }
+
+  /** Tracks the drain like a send, so that its failure is recorded and closing ends it. */
+  private CompletableFuture<?> awaitSpoolDrain(Spool target) {
+    PendingSend drain = new PendingSend(1, 0);
+    startSend(drain, () -> target.awaitDrain(drain));
+    return drain.outcome;
+  }
+
+  private void startSend(PendingSend send, Runnable action) {
+    pendingSends.add(send);
+    SendException failure = terminalFailure;
+    if (failure != null) {
+      send.handleFailure(failure);
+    } else {
+      environment.getEventLoop().execute(action);
+    }
   }
 
   private void checkSchema(Schema recordSchema) {

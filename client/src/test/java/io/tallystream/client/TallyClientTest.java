@@ -16,15 +16,18 @@ import io.tallystream.runtime.process.ProcessEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TallyClientTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -69,6 +72,35 @@ class TallyClientTest {
           .containsExactly(tuple(0L, 3), tuple(3L, 65_536), tuple(65_539L, 1));
       assertThat(restartedClient.getStreamId()).isNotEqualTo(client.getStreamId());
     }
+  }
+
+  @Test
+  void sendsSpooledRecordsUnderTheirOriginalIdsAfterARestart(@TempDir Path directory)
+      throws Exception {
+    ClientOptions withSchema = options.withSchema(FakeReceiver.SCHEMA);
+    SpoolOptions spool = new SpoolOptions(directory, 1 << 20);
+    receiver.responder = frame -> new RetryLater(frame.requestId(), 10, false, "", "disk is full");
+    long firstStreamId;
+    try (TallyClient client = TallyClient.connect(withSchema, spool)) {
+      firstStreamId = client.getStreamId();
+      assertThat(client.sendRecords(7, createBatch(3))).succeedsWithin(TIMEOUT);
+      assertThatThrownBy(() -> client.flush(Duration.ofMillis(100)))
+          .isInstanceOf(TimeoutException.class);
+      assertThatThrownBy(() -> TallyClient.connect(withSchema, spool))
+          .hasMessageContaining("in use");
+    }
+    List<DataFrame> acknowledged = new CopyOnWriteArrayList<>();
+    receiver.responder =
+        frame -> {
+          acknowledged.add(frame);
+          return FakeReceiver.acknowledgeFrame(frame);
+        };
+    try (TallyClient client = TallyClient.connect(withSchema, spool)) {
+      client.flush(TIMEOUT);
+    }
+    assertThat(acknowledged)
+        .extracting(DataFrame::streamId, DataFrame::firstSequence, DataFrame::recordCount)
+        .containsOnly(tuple(firstStreamId, 0L, 3));
   }
 
   @Test

@@ -56,6 +56,7 @@ class DecoderInventoryTest {
           entry("RunList", "DecoderFuzzTest.fuzzesRunLists"),
           entry("Sections", "SectionsTest.decodesOrRefusesMutatedBytes"),
           entry("SiteCodec", "SiteCodecTest.throwsOnlyMalformedDataForMutationsWithValidChecksum"),
+          entry("SpoolCodec", "SpoolTest.reportsDamageAndDeliversTheOtherFrames"),
           entry("StateImages", "DecoderFuzzTest.fuzzesCheckpoints"));
 
   @Test

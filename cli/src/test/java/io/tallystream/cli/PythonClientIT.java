@@ -1,0 +1,74 @@
+package io.tallystream.cli;
+
+import static io.tallystream.cli.Tally.runTally;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tallystream.protocol.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the Python example against real clusters. */
+class PythonClientIT {
+  private static final String RECORD =
+      "{\"subscriber_id\": \"0012\", \"event_time\": \"2026-01-01T00:00:00.5Z\", \"uplink_bytes\": %s, \"downlink_bytes\": 10}\n";
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void requirePython() {
+    assumeTrue(Tally.isInstalled("python3"), "python3 is not installed");
+  }
+
+  @Test
+  void leavesPausedWorkerAndReportsRefusal() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster();
+      ProcessHandle firstWorker = cluster.openCluster().findProcess("worker-0").orElseThrow();
+      KafkaFixture.sendSignal("STOP", firstWorker);
+      Tally.Result sent = runClient(cluster, RECORD.formatted(1).repeat(2500), "--site-id=7");
+      KafkaFixture.sendSignal("CONT", firstWorker);
+      Tally.Result refused = runClient(cluster, RECORD.formatted(-1), "--site-id=7");
+
+      assertThat(sent.requireSuccess()).isEqualTo("2500 records acknowledged\n");
+      assertThat(sent.errors()).contains("resending");
+      assertThat(refused.exitCode()).isEqualTo(1);
+      assertThat(refused.errors()).contains("uplink_bytes=-1");
+      cluster.waitForEmptyBacklog();
+      cluster.waitForTotals("0012", 2500, 25_000, 2500);
+    }
+  }
+
+  @Test
+  void sendsOnlyForItsOwnSiteUnderTls() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createTlsCluster();
+      runTally("credentials", "issue", "-d", cluster.directory, "--site", 7).requireSuccess();
+      String credential = "--credential=" + cluster.directory.resolve("credentials/site/7.pem");
+      runClient(cluster, RECORD.formatted(1), "--site-id=7", credential).requireSuccess();
+      assertThat(runClient(cluster, RECORD.formatted(1), "--site-id=8", credential).errors())
+          .contains("does not cover site_id=8");
+    }
+  }
+
+  private Tally.Result runClient(ClusterFixture cluster, String input, String... options)
+      throws IOException {
+    List<String> command =
+        new ArrayList<>(List.of("python3", "../examples/python/tally_client.py"));
+    command.addAll(List.of(options));
+    cluster
+        .openCluster()
+        .getConfig()
+        .spec()
+        .getNodes(Role.WORKER)
+        .forEach(worker -> command.add(worker.getSiteEndpoint().toString()));
+    Path inputFile = Files.writeString(directory.resolve("records.jsonl"), input);
+    return Tally.runProcess(new ProcessBuilder(command).redirectInput(inputFile.toFile()));
+  }
+}

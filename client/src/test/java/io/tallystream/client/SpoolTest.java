@@ -1,0 +1,202 @@
+package io.tallystream.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.site.SiteMessage.DataFrame;
+import io.tallystream.protocol.site.SiteMessage.Refusal;
+import io.tallystream.protocol.site.SiteMessage.RefusalCode;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import io.tallystream.simulation.runtime.Simulator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SpoolTest {
+  private static final Endpoint ENDPOINT = new Endpoint("worker", 7000);
+  private static final long MAX_BYTES = 64 << 10;
+
+  private final FakeReceiver receiver = new FakeReceiver();
+  private final List<Long> storedSequences = new ArrayList<>();
+  private Simulator simulator;
+  private SimulatedHost site;
+  private SimulatedHost worker;
+  private Spool spool;
+  private long nextSequence;
+
+  private record FutureListener(CompletableFuture<Void> future) implements FrameListener {
+    @Override
+    public void handleAcknowledgement() {
+      future.complete(null);
+    }
+
+    @Override
+    public void handleFailure(SendException failure) {
+      future.completeExceptionally(failure);
+    }
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void deliversEveryStoredFrameThroughPowerLosses(long seed) {
+    startHosts(seed);
+    RandomGenerator random = simulator.getRandom();
+    for (int round = 0; round < 12; round++) {
+      if (!worker.isRunning() && random.nextBoolean()) {
+        worker.restartProcess();
+      } else if (worker.isRunning() && random.nextBoolean()) {
+        worker.killProcess();
+      }
+      site.crashAtDiskCall(1 + random.nextInt(150), true);
+      for (int step = 0; step < 20 && site.isRunning(); step++) {
+        storeFrames(random.nextInt(5));
+        simulator.runFor(random.nextInt(30));
+        assertThat(site.getDisk().getUsedBytes()).isLessThanOrEqualTo(MAX_BYTES);
+      }
+      site.cutPower();
+      site.getDisk().cancelCrash();
+      restartSite();
+    }
+    if (!worker.isRunning()) {
+      worker.restartProcess();
+    }
+    assertThat(drainSpool()).isCompleted();
+    assertThat(listReceivedSequences()).isNotEmpty().containsAll(storedSequences);
+    assertThat(site.getDisk().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void waitsAtTheBoundUntilTheClusterIsBack() {
+    startHosts(1);
+    worker.killProcess();
+    storeFrames(500);
+    simulator.runFor(5000);
+    assertThat(storedSequences.size()).isBetween(50, 200);
+    assertThat(site.getDisk().getUsedBytes()).isBetween(MAX_BYTES / 2, MAX_BYTES);
+
+    worker.restartProcess();
+    assertThat(drainSpool()).isCompleted();
+    assertThat(listReceivedSequences()).hasSize(500).isSorted().isEqualTo(storedSequences);
+  }
+
+  @Test
+  void keepsRefusedFrameForTheNextStart() {
+    startHosts(1);
+    receiver.responder = frame -> new Refusal(frame.requestId(), RefusalCode.FORBIDDEN_SITE, "");
+    storeFrames(1);
+    assertThat(drainSpool()).isCompletedExceptionally();
+
+    receiver.responder = FakeReceiver::acknowledgeFrame;
+    site.killProcess();
+    restartSite();
+    assertThat(drainSpool()).isCompleted();
+    assertThat(listReceivedSequences()).containsExactly(0L, 0L);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void reportsDamageAndDeliversTheOtherFrames(long seed) {
+    startHosts(seed);
+    worker.killProcess();
+    storeFrames(40);
+    simulator.runUntil("all frames are stored", 60_000, () -> storedSequences.size() == 40);
+    site.cutPower();
+    String firstFile = site.getDisk().listFiles().get(0);
+    assertThat(site.getDisk().flipRandomBit(firstFile::equals)).isTrue();
+    worker.restartProcess();
+    restartSite();
+
+    boolean reported = drainSpool().isCompletedExceptionally();
+    assertThat(listReceivedSequences().size()).isBetween(reported ? 39 : 40, 40);
+  }
+
+  @Test
+  void refusesFrameOfAnotherSchema() {
+    ByteSlice header = new SpoolCodec(FakeReceiver.SCHEMA).encodeHeader(createFrame(0));
+    assertThatIOException()
+        .isThrownBy(() -> new SpoolCodec(Schema.of(Field.ofInteger("volume"))).decodeFrame(header))
+        .withMessageContaining("other fields");
+  }
+
+  private void startHosts(long seed) {
+    simulator = new Simulator(seed);
+    worker = simulator.createHost(ENDPOINT.host());
+    worker.startProcess(environment -> receiver.listen(environment, ENDPOINT));
+    site = simulator.createHost("site");
+    site.startProcess(this::openSpool);
+    simulator.runUntil("the spool is open", 60_000, () -> spool != null);
+  }
+
+  private void restartSite() {
+    spool = null;
+    site.restartProcess();
+    simulator.runUntil("the spool is open", 60_000, () -> spool != null);
+  }
+
+  private void openSpool(NodeEnvironment environment) {
+    ClientOptions options =
+        ClientOptions.forReceivers(List.of(ENDPOINT)).withSchema(FakeReceiver.SCHEMA);
+    try {
+      spool = new Spool(environment, new SiteClient(environment, options, 0), MAX_BYTES);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** The body depends only on the sequence. */
+  private static Frame createFrame(long sequence) {
+    Random random = new Random(sequence);
+    byte[] body = new byte[1 + random.nextInt(1000)];
+    random.nextBytes(body);
+    return new Frame(7, 42, sequence, 1, ByteSlice.wrap(body));
+  }
+
+  private void storeFrames(int count) {
+    for (int index = 0; index < count; index++) {
+      long sequence = nextSequence++;
+      CompletableFuture<Void> stored = new CompletableFuture<>();
+      var unused = stored.thenRun(() -> storedSequences.add(sequence));
+      FrameListener listener = new FutureListener(stored);
+      site.getEnvironment()
+          .getEventLoop()
+          .execute(() -> spool.storeFrame(createFrame(sequence), listener));
+    }
+  }
+
+  private CompletableFuture<?> drainSpool() {
+    simulator.runFor(100);
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    site.getEnvironment()
+        .getEventLoop()
+        .execute(() -> spool.awaitDrain(new FutureListener(drained)));
+    simulator.runUntil("the spool is drained", 600_000, drained::isDone);
+    return drained;
+  }
+
+  /** Also checks that each frame has its original id and body. */
+  private List<Long> listReceivedSequences() {
+    for (DataFrame frame : receiver.frames) {
+      assertThat(List.of(frame.siteId(), frame.streamId())).containsExactly(7L, 42L);
+      assertThat(frame.body().toByteArray())
+          .isEqualTo(createFrame(frame.firstSequence()).body().toByteArray());
+    }
+    return receiver.frames.stream().map(DataFrame::firstSequence).toList();
+  }
+}
