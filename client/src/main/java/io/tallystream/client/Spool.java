@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,7 +58,7 @@ public final class Spool implements Closeable {
   private final TaskExecutor diskExecutor;
   private final Metric damageCount;
   private final RecordLog log;
-  private final SortedMap<Long, SpoolFile> filesById = new TreeMap<>();
+  private final NavigableMap<Long, SpoolFile> filesById = new TreeMap<>();
   private final Deque<Write> waitingWrites = new ArrayDeque<>();
   private final Deque<RecordLocation> unsent = new ArrayDeque<>();
   private final List<FrameListener> drainListeners = new ArrayList<>();
@@ -124,7 +124,7 @@ public final class Spool implements Closeable {
   }
 
   private static long getChargedBytes(Frame frame) {
-    return frame.body().length() + SpoolCodec.HEADER_BYTES + FRAME_OVERHEAD_BYTES;
+    return (long) frame.body().length() + SpoolCodec.HEADER_BYTES + FRAME_OVERHEAD_BYTES;
   }
 
   private static long getChargedBytes(RecordLocation location) {
