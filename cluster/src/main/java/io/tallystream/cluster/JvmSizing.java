@@ -72,11 +72,8 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
               "-XX:MaxInlineLevel=9",
               "-XX:ParallelGCThreads=" + Math.min(4, machine.coreCount()),
               "-XX:ConcGCThreads=1"));
-      if (role == Role.LEDGER) {
-        // Reads make much short-lived garbage, for which G1 would otherwise grow the heap by
-        // gigabytes.
-        options.add("-XX:GCTimeRatio=1");
-      }
+      // G1 would otherwise answer short-lived garbage by growing the heap by gigabytes.
+      options.add("-XX:GCTimeRatio=1");
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
       }
