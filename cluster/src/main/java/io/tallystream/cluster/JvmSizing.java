@@ -74,6 +74,8 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
               "-XX:ConcGCThreads=1"));
       // G1 would otherwise answer short-lived garbage by growing the heap by gigabytes.
       options.add("-XX:GCTimeRatio=1");
+      // Memory that the heap returns is faulted in again inside a later collection's pause.
+      options.add("-XX:MaxHeapFreeRatio=100");
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
       }

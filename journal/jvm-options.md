@@ -1,0 +1,54 @@
+# JVM options: less compilation, and a heap that neither balloons nor shrinks
+
+Twelve JVMs that each compile the same libraries and grow their own heap cost more than the record path; four groups of options cut 0.46 cores and 8 GB.
+
+## The problem
+
+The first profile of the Tuvara workload showed 0.45 cores in the JIT compilers a minute into the run, and 59 GB resident
+for about 4 GB of state. On an 8-core machine the compilers alone kept the CPUs saturated through the first 30 s.
+
+## Compilation
+
+CPU-seconds of all C2 threads in the first 85 s, 12 JVMs, on saturated 8-core machines, one run each in two rounds:
+
+| options | round 1 | round 2 |
+|---|---|---|
+| default | not run | 97 |
+| default, compiler threads at nice 15 | 141 | not run |
+| less inlining (`FreqInlineSize=100`, `InlineSmallCode=500`, `MaxInlineLevel=6`) | 65 | 57 |
+| C2 excluded for per-message packages (compiler directives) | 46 | 25 |
+| both | 20 | 15 |
+| C1 only | 0 | not run |
+
+Lowering the compilers' priority saved nothing. These machines stayed saturated in every variant, so they rank compile
+cost but say nothing about steady-state speed; that was a wrong choice of test bed, and it cost three rounds.
+
+Chosen: the directives, with milder inlining limits (150, 1000, 9). The list excludes known per-message packages rather
+than allowing known hot ones, so a user's job gets C2. Alternating `c80e551` (before) and `7ad8811` (directives, inlining
+limits, fixed young generation, no concurrent refinement) on an idle 32-core machine, 40 s at 2 million records/s:
+
+| | before | after |
+|---|---|---|
+| total cores | 4.60, 3.30, 2.94 | 2.96, 2.76, 2.85 |
+| of which C2 threads | 0.57, 0.57, 0.50 | 0.11, 0.09, 0.10 |
+| workers' event loops | 1.79, 1.34, 1.21 | 1.43, 1.34, 1.36 |
+| peak RSS, GB | 26.7, 19.5, 18.5 | 11.0, 10.7, 11.0 |
+
+The compiler options account for the C2 row and the young generation for the RSS row. The event loops got about 0.1 cores
+slower, and the next profile showed why: protobuf's lite runtime encodes by interpreting a table, which C1 does badly
+(0.128 cores to encode and 0.037 to parse, nearly all in reports). `2241d96` switched to the generated code of the full
+runtime. That commit also selects Reno for site sockets; the two were not measured apart.
+
+## Heap
+
+- **G1's default sizing** grew the young generation to gigabytes per worker. Fresh pages are slow on a virtual machine, so
+  growth costs CPU as well as memory. The young generation is now fixed at 256 MB (96 MB on a coordinator).
+- **`GCTimeRatio=1`** stops G1 from growing the old generation to shorten its share of time. At 21 million records/s the
+  cluster's peak RSS was 38 to 46 GB without it and 23 to 26 GB with it (different machines).
+- **Pauses at peak are page faults, not copying.** The collector's log showed pauses of 80 to 300 ms with 0.01 s of user
+  time and the rest in the kernel, always while the heap was growing; pauses into memory already touched took 6 to 25 ms.
+  `MaxHeapFreeRatio=100` keeps the heap from returning memory that it will fault in again.
+- **`AlwaysPreTouch` with a large initial heap** would remove the remaining pauses after a step in load, but a demo cluster
+  would then occupy 20 GB. It is left to `jvm_options`.
+- **Serial GC** was tried once, in an overloaded run that showed nothing. It was not pursued, because its full collection of
+  a 1–2 GB heap would exceed the worker timeout. Lean workers, whose heaps are small, do use it.
