@@ -1,0 +1,33 @@
+# Journal
+
+One entry for each key decision: the problem, the options tried with their numbers, and what failed. Entries describe the
+code at the time they were written; [docs/](../docs/architecture.md) describes it today.
+
+| Entry | Summary |
+|---|---|
+| [Preliminary study: the starting design](preliminary-design-study.md) | The design that the first code was written against, with its reasons; nothing here was measured on a running pipeline. |
+| [Preliminary study: hardware limits](preliminary-roofline-study.md) | Costs of the primitives, measured with small Java 17 programs before any pipeline existed, and the roofline summed from them. |
+| [The baseline](baseline.md) | The tag `baseline` marks commit `0b6a6b10d690218be0705a7c56e243b43c1bf98b`, the first that was seen to hold the whole Tuvara workload exactly with a visible p99 under 2 s. |
+| [Blocks are tracked as interval sets, with one segment per worker start](block-intervals.md) | Replacing "a cursor per segment, and replicas are contiguous" by plain sets of blocks removed three special cases and one source of duplicates. |
+| [Bugs found by simulation](bugs-found-by-simulation.md) | The simulator found no wrong total, but three ways to hold fewer good copies than promised and eight ways to stop for ever, most of them in states that no hand-written test had built. |
+| [Starting many JVMs](class-data-archive.md) | A class data archive made by a one-batch training run cuts a worker's start-up CPU by 43%, and saves memory only once archive relocation is turned off. |
+| [When a site leaves its receiver](client-failover.md) | A site tries another receiver after 400 ms of silence but keeps the first connection and accepts its late answers, because closing it made 40,000 sites collapse a cluster that was only briefly slow. |
+| [The dashboard's data](dashboard.md) | Followers forward the dashboard's request to the leader over the node protocol, and workers report their own stage times, because polls were too coarse to draw a batch. |
+| [The worker timeout follows the cluster's own delay](failure-detection.md) | A fixed 300 ms timeout made overload feed itself; scaling it by the median worker's recent delay stopped that without slowing the detection of one paused worker. |
+| [The feed and the checker](feed-and-checker.md) | Every record is a pure function of the seed, its site and its index, so the feed stores only cursors and acknowledged intervals, and the checker recomputes 90 million totals without trusting the engine. |
+| [Group commit: aligned blocks, one sync for three](group-commit.md) | A block costs about a millisecond of CPU in wake-ups and syncs whatever it holds, so neighbours end their blocks together and share one `fdatasync`. |
+| [JVM options: less compilation, and a heap that neither balloons nor shrinks](jvm-options.md) | Twelve JVMs that each compile the same libraries and grow their own heap cost more than the record path; four groups of options cut 0.46 cores and 8 GB. |
+| [The audit trail is derived after the publish, and every copy is the same store](ledger-audit-trail.md) | Manifests, rejects and final rows are copied from the sink off the critical path, compacted against a cumulative state, and replicated by one symmetric page protocol. |
+| [The ledger keeps no key in memory](ledger-storage.md) | Commits go to a log and are merged lazily into one snapshot per partition; lookups skip records with Bloom filters that are built on first use. |
+| [The leader reconciles views instead of running protocols](level-triggered-leader.md) | One mechanism, "compare what is reported with what should be, and send what is missing", covers launch, retry, recovery, speculation, moves, failover and ledger loss. |
+| [The metadata log](metadata-log.md) | MicroRaft 0.9 runs behind the project's own store, transport and snapshots, and a restart gate makes it safe on an old, empty or damaged disk. |
+| [Node connections recover by kernel timeouts, not heartbeats](node-connections.md) | A connection between nodes is dropped when its data goes unacknowledged for two seconds, so recovery from a partition takes about a second and idle nodes send nothing. |
+| [How the PostgreSQL ledger stores totals](postgresql-layout.md) | A commit is one table row of arrays, merged into per-partition snapshots in the background, because no layout with a table row per key keeps up with 2 million changed keys a second. |
+| [One write-ahead log that can tell damage from a torn tail](record-log.md) | Every store shares a log whose file names carry a salt and whose headers carry the synced offset; it overwrites recycled files through the page cache, because direct I/O gained nothing. |
+| [Recovery stays pure lineage, with a standby behind a setting](recovery.md) | Replaying up to 30 s of lineage on the survivors fits the stall budget at 2 million records/s, so the default pays nothing per batch for recovery. |
+| [A receiver replaces its replicas by itself, on a ring](replica-replacement.md) | Peers are the next workers on a ring of alternating failure domains, and timeouts are counted in timer ticks and stretched by the observed commit latency. |
+| [Every credential is a client certificate](security.md) | One mechanism, mutual TLS with the role in the certificate, covers nodes, 40,000 sites and operators on all three ports, for 1.14 to 1.15 times the CPU of plaintext. |
+| [The simulator](simulator.md) | The whole cluster runs on one thread behind `NodeEnvironment`, and durability is checked by recovering copies of the synced bytes, because waiting for a lost record needs too many coincidences. |
+| [Site sockets are polled at an interval and bypass Netty's channels](site-socket-polling.md) | Reading a frame and acknowledging it costs about 24 µs, against 18 for a bare C loop; most of it is cache misses in the kernel, on a connection that is used once a second. |
+| [Reading CSV and JSON Lines](text-input.md) | One reader serves HTTP and `tally send`; it accepts harmless differences in how a file was saved, refuses whatever could change a bill, and `send` parses once into a spool. |
+| [Blocks and checkpoints share one record store, and copies are pulled](worker-logs.md) | One small layer of deletable records over the write-ahead log serves both kinds of data, and one paged fetch serves new checkpoints, repair and single-copy tails. |
