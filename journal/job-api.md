@@ -13,7 +13,18 @@ The built-in job may take no shortcut, and no object may be created per record. 
 
 The reduce stage of that job did not change (185 and 198 against 198 and 199). Not caching the row's page in the state view, which saves a G1 write barrier, gained about 4 ns, which is within the noise.
 
-RESULTS
+### Whole-system cost
+
+`tally bench` with the Tuvara traffic (2 million records/s, 40,000 sites), 24 million subscribers in 267 partitions so that a partition has its usual size, 40 s measured. Each of three 8-core VMs ran all four jobs, in rotated order. The VMs differ by 1.45× on the same job, so only ratios within a column mean anything. All twelve runs were exact.
+
+| records per CPU-second (CPU relative to `usage-totals`) | VM 1 | VM 2 | VM 3 |
+|---|---|---|---|
+| `usage-totals` | 673,000 | 649,000 | 945,000 |
+| `period-totals`, 3 rating groups, 72 million keys | 549,000 (1.23) | 481,000 (1.35) | 719,000 (1.31) |
+| per-record functions, long keys | 568,000 (1.19) | 563,000 (1.15) | 721,000 (1.31) |
+| per-record functions, string keys | 337,000 (2.00) | 344,000 (1.89) | 472,000 (2.00) |
+
+Visible p99 was 1.2 to 1.6 s, except for the string job on VMs 1 and 2, where it needed nearly 6 of the 8 cores beside the feed and fell 53 and 65 s behind. `period-totals` was not run with 90 million subscribers, whose 270 million keys take 17 GB in the workers and again in the ledger. One full-size run of the long-key job collided with another large run, exhausted the machine's memory, and stayed exact with a visible p99 of 120 s; it says nothing about cost.
 
 ## Closing a period is an upgrade
 

@@ -42,6 +42,8 @@ The last step is within the noise. I first timed with the wall clock, and the sa
 
 I had aimed at 45 ns for a reduce. The lookup alone costs about 70 here, close to the 66–77 of the preliminary study, so that aim was below this machine's limit for one random row per record. Without transparent huge pages a reduce took 105 ns against 89 to 104 with them, so they are not the missing factor. Strided ids cost the same as others (99), and three keys with half of the records make it faster (65).
 
+At full size (90 million keys) on three otherwise idle 8-core VMs, `usage-totals` took 25, 50 and 73 ns per record to map, 75, 132 and 171 to reduce, and per key 10, 22 and 15 to write a checkpoint and 20, 40 and 27 to read one. The spread is presumably the VMs' neighbours.
+
 ## Bugs found
 
 - Replaced strings were reclaimed only between batches. One hot key that rewrote a 60 kB string would have passed the heap's 2 GiB within a batch. Found by reading; `reclaimsReplacedStringsWithinOneBatch` covers it.
