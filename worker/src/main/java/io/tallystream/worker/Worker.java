@@ -45,11 +45,6 @@ public final class Worker {
     return storage;
   }
 
-  /** Returns the entry point that HTTP ingest uses, for callers in the same process. */
-  public TextIngest getIngest() {
-    return ingest;
-  }
-
   /** Adds {@code POST /v1/records} to {@code routes}. */
   public void addRoutes(HttpRoutes routes) {
     HttpIngest.addRoutes(routes, ingest);

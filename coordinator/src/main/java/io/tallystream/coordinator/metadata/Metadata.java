@@ -135,10 +135,6 @@ public final class Metadata {
     return releasedBlocks;
   }
 
-  public long getSequenceIntervalCount() {
-    return sequenceIndex.getIntervalCount();
-  }
-
   /** Returns the batch of a recently planned command, or {@link JobCommands#REFUSED_BATCH}. */
   public OptionalLong findCommandBatch(String commandId) {
     Long batch = batchesByCommandId.get(commandId);
