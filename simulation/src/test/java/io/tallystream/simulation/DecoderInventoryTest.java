@@ -36,6 +36,7 @@ class DecoderInventoryTest {
           entry("CheckpointStore", FILES),
           entry("Columns", COLUMNS),
           entry("CsvRowReader", TEXT),
+          entry("FileSummary", "FileSummaryTest.decodesOrRefusesMutatedBytes"),
           entry(
               "FrameValidator",
               "FrameValidatorTest.acceptsMutatedBodyOnlyIfItDecodesToValidValues"),
