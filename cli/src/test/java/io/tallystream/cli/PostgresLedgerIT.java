@@ -186,7 +186,13 @@ class PostgresLedgerIT {
     Path wrongFile = Files.writeString(directory.resolve("password"), "hunter2");
     Tally.Result wrong =
         cluster.runClusterCommand(
-            "start", "--ledger", database.url(), "--ledger-password-file", wrongFile);
+            "start",
+            "--ledger",
+            database.url(),
+            "--ledger-password-file",
+            wrongFile,
+            "--base-port",
+            Ports.findFreeRange(200));
 
     assertThat(inUrl.errors()).contains("must not contain a password").doesNotContain("hunter2");
     assertThat(wrong.errors()).contains("password authentication failed").doesNotContain("hunter2");
