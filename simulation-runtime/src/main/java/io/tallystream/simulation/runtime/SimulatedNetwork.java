@@ -39,6 +39,11 @@ public final class SimulatedNetwork {
     link.blockCount = Math.max(0, link.blockCount - 1);
   }
 
+  /** Returns whether packets pass in both directions between two hosts. */
+  public boolean isConnected(SimulatedHost first, SimulatedHost second) {
+    return getLink(first, second).blockCount == 0 && getLink(second, first).blockCount == 0;
+  }
+
   /** Blocks both directions between {@code side} and every other host. */
   public void isolateHosts(Collection<SimulatedHost> side) {
     simulator.recordFault("partition", side);

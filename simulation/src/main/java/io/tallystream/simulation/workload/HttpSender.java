@@ -5,6 +5,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.HttpExchange;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,9 +22,11 @@ final class HttpSender {
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
+  private final SimulatedHost host;
   private final RecordHistory history;
 
-  HttpSender(SimulatedCluster cluster, RecordHistory history) {
+  HttpSender(SimulatedCluster cluster, SimulatedHost host, RecordHistory history) {
+    this.host = host;
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.history = history;
@@ -34,10 +37,25 @@ final class HttpSender {
     List<SentRecord> shuffled = new ArrayList<>(records);
     Collections.shuffle(shuffled, new Random(simulator.getRandom().nextLong()));
     List<SimulatedNode> workers = cluster.listNodes(Role.WORKER);
+    SimulatedNode worker = workers.get(simulator.getRandom().nextInt(workers.size()));
+    // The request bypasses the simulated sockets, so a blocked link must be checked here.
+    if (simulator.getNetwork().isConnected(host, worker.getHost())) {
+      sendRequest(worker, shuffled);
+    }
+    simulator.schedule(
+        RETRY_INTERVAL_MILLIS,
+        () -> {
+          if (!records.stream().allMatch(SentRecord::isAcknowledged)) {
+            postRecords(records);
+          }
+        });
+  }
+
+  private void sendRequest(SimulatedNode worker, List<SentRecord> records) {
     HttpExchange.postCsv(
-        workers.get(simulator.getRandom().nextInt(workers.size())),
+        worker,
         "/v1/records",
-        shuffled.stream().map(HttpSender::formatRow).collect(Collectors.joining("\n", HEADER, "")),
+        records.stream().map(HttpSender::formatRow).collect(Collectors.joining("\n", HEADER, "")),
         response -> {
           simulator.writeTrace(
               () ->
@@ -50,13 +68,6 @@ final class HttpSender {
             history.acknowledgeRecords(records);
           } else if (response.status() != 503) {
             throw new AssertionError("Valid records got status=" + response.status());
-          }
-        });
-    simulator.schedule(
-        RETRY_INTERVAL_MILLIS,
-        () -> {
-          if (!records.stream().allMatch(SentRecord::isAcknowledged)) {
-            postRecords(records);
           }
         });
   }

@@ -38,11 +38,11 @@ final class SimulatedSite {
   SimulatedSite(
       SimulatedCluster cluster, RecordHistory history, ClientOptions options, int siteIndex) {
     this.simulator = cluster.getSimulator();
-    this.httpSender = new HttpSender(cluster, history);
     this.httpProbability = simulator.drawChance(0.3) ? simulator.getRandom().nextDouble(0.5) : 0;
     this.random = simulator.getRandom();
     this.history = history;
     this.host = simulator.createHost("site-" + siteIndex);
+    this.httpSender = new HttpSender(cluster, host, history);
     this.siteId = random.nextBoolean() ? siteIndex : Long.MAX_VALUE - siteIndex;
     this.currentStream = createStream();
     host.startProcess(
