@@ -107,23 +107,24 @@ final class ReportBuilder {
     long cpuMillis = 0;
     for (Role role : Role.values()) {
       String name = ClusterConfig.formatRole(role);
-      coresByRole.put(name, divide(processes.getCpuMillis(name), measuredMillis));
+      coresByRole.put(name, computeRatio(processes.getCpuMillis(name), measuredMillis));
       cpuMillis += processes.getCpuMillis(name);
     }
     // The nodes of a cluster on other machines cannot be sampled.
     boolean sampled = cpuMillis > 0;
-    figures.put("total_cpu_cores", sampled ? divide(cpuMillis, measuredMillis) : null);
+    figures.put("total_cpu_cores", sampled ? computeRatio(cpuMillis, measuredMillis) : null);
     figures.put("records_per_cpu_s", sampled ? Long.valueOf(recordCount * 1000 / cpuMillis) : null);
     figures.put(
         "feed_cpu_cores",
-        divide(processes.getCpuMillis(ProcessSampler.FEED_GROUP), measuredMillis));
+        computeRatio(processes.getCpuMillis(ProcessSampler.FEED_GROUP), measuredMillis));
     figures.put(
         "checker_cpu_cores",
-        divide(processes.getCpuMillis(ProcessSampler.CHECKER_GROUP), measuredMillis));
+        computeRatio(processes.getCpuMillis(ProcessSampler.CHECKER_GROUP), measuredMillis));
     figures.put("peak_rss_bytes", sampled ? Long.valueOf(processes.getPeakRssBytes()) : null);
     putValue("peak_rss_bytes_by_role", processes.getPeakRssByRole());
     figures.put(
-        "disk_bytes_per_record", sampled ? divide(processes.getWrittenBytes(), recordCount) : null);
+        "disk_bytes_per_record",
+        sampled ? computeRatio(processes.getWrittenBytes(), recordCount) : null);
   }
 
   private void addLatencyFigures() {
@@ -264,7 +265,7 @@ final class ReportBuilder {
     return values.stream().mapToLong(getter).max().orElse(0);
   }
 
-  private static @Nullable Double divide(long dividend, long divisor) {
+  private static @Nullable Double computeRatio(long dividend, long divisor) {
     return divisor == 0 ? null : Double.valueOf(roundFigure((double) dividend / divisor));
   }
 

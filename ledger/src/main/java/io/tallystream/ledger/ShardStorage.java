@@ -6,7 +6,7 @@ import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.AuditTrail;
 import io.tallystream.ledger.contract.ContractEnforcer;
 import io.tallystream.ledger.contract.ContractMetrics;
-import io.tallystream.ledger.contract.ShardView;
+import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -18,7 +18,7 @@ record ShardStorage(
     AuditStore auditStore,
     AuditTrail auditTrail,
     ContractEnforcer enforcer,
-    ShardView initialView,
+    DurableShardState initialView,
     Resources resources) {
   /** Recovers the storage. The context's random seed also serves as the start nonce. */
   static ShardStorage openStorage(

@@ -178,7 +178,7 @@ public final class ContractEnforcer {
     }
   }
 
-  public ShardView getView() {
+  public DurableShardState getView() {
     ShardStatus.Builder status =
         ShardStatus.newBuilder()
             .setStartNonce(startNonce)
@@ -193,7 +193,7 @@ public final class ContractEnforcer {
     if (!reseeding && canPublish(publishedBatch + 1)) {
       status.setNextTotals(sumNextTotals());
     }
-    return new ShardView(
+    return new DurableShardState(
         status.build(),
         leader,
         status.getFenced() && !reseeding && publishedBatch >= requiredBatch);

@@ -38,13 +38,14 @@ public final class WriteQueue {
   private static final long MAX_GROUP_BYTES = 16 << 20;
 
   /** The enforcer, its state when it was created, and its thread. */
-  public record Writer(ContractEnforcer enforcer, ShardView initialView, StorageTasks.Lane tasks) {}
+  public record Writer(
+      ContractEnforcer enforcer, DurableShardState initialView, StorageTasks.Lane tasks) {}
 
   private record Request(String sender, Envelope envelope, long byteCount) {}
 
   private record Reply(String recipient, CommitResponse response) {}
 
-  private record GroupResult(List<Reply> replies, ShardView view) {}
+  private record GroupResult(List<Reply> replies, DurableShardState view) {}
 
   private final EventLoop eventLoop;
   private final Messenger messenger;
@@ -58,7 +59,7 @@ public final class WriteQueue {
   private final List<Request> controlRequests = new ArrayList<>();
   private final Map<String, Long> requestNumbersBySender = new HashMap<>();
   private final List<NodeSpec> coordinators;
-  private volatile ShardView view;
+  private volatile DurableShardState view;
   private long lastFenceMillis;
   private long queuedBytes;
   private long statusNumber;
@@ -104,7 +105,7 @@ public final class WriteQueue {
     sendResponse(messenger, new Reply(sender, response.build()));
   }
 
-  public ShardView getView() {
+  public DurableShardState getView() {
     return view;
   }
 

@@ -7,7 +7,7 @@ import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.AuditTrail;
 import io.tallystream.ledger.contract.ContractMetrics;
-import io.tallystream.ledger.contract.ShardView;
+import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StorageTasks;
@@ -55,7 +55,8 @@ public final class QueryExecutor {
     this.metrics = metrics;
   }
 
-  public void executeQuery(ShardView view, ShardQuery query, Consumer<ShardResult> onResult) {
+  public void executeQuery(
+      DurableShardState view, ShardQuery query, Consumer<ShardResult> onResult) {
     if (!view.readable() || query.getBatch() > view.status().getPublishedBatch()) {
       onResult.accept(UNAVAILABLE);
       return;

@@ -28,7 +28,8 @@ final class LedgerWriter {
 
   private record RequestKey(String shard, long generation) {}
 
-  private record Write(PartitionAttempt attempt, PendingOutput pending, PartitionOutput output) {}
+  private record Write(
+      PartitionAttempt attempt, UncommittedOutput pending, PartitionOutput output) {}
 
   private static final class Request {
     final CommitRequest.Builder builder = CommitRequest.newBuilder();
@@ -75,7 +76,7 @@ final class LedgerWriter {
     List<Write> dueWrites = new ArrayList<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       sendSeed(attempt, nowMillis);
-      for (PendingOutput pending : attempt.outputs) {
+      for (UncommittedOutput pending : attempt.outputs) {
         PartitionOutput output = pending.getOutput();
         if (output == null) {
           break;
@@ -97,7 +98,7 @@ final class LedgerWriter {
   }
 
   private void addWrite(Write write, Map<RequestKey, Request> requests, long nowMillis) {
-    PendingOutput pending = write.pending();
+    UncommittedOutput pending = write.pending();
     pending.dueMillis =
         nowMillis
             + (RESPONSE_TIMEOUT_MILLIS << Math.min(pending.sendCount++, MAX_BACKOFF_EXPONENT));
@@ -146,7 +147,7 @@ final class LedgerWriter {
   private void resendAfter(PartitionAttempt attempt, long delayMillis) {
     long dueMillis = context.getMonotonicMillis() + delayMillis;
     attempt.seedDueMillis = Math.min(attempt.seedDueMillis, dueMillis + RESPONSE_TIMEOUT_MILLIS);
-    for (PendingOutput pending : attempt.outputs) {
+    for (UncommittedOutput pending : attempt.outputs) {
       pending.dueMillis = Math.min(pending.dueMillis, dueMillis);
     }
   }

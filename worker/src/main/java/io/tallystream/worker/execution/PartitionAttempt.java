@@ -19,7 +19,7 @@ final class PartitionAttempt {
   final int partition;
 
   /** Outputs that the ledger has not confirmed, in batch order. */
-  final Deque<PendingOutput> outputs = new ArrayDeque<>();
+  final Deque<UncommittedOutput> outputs = new ArrayDeque<>();
 
   /** Null while the checkpoint is loading; a task owns it while {@link #busy}. */
   @Nullable PartitionState state;

@@ -201,15 +201,16 @@ final class ReduceRunner {
         });
   }
 
-  private static List<PendingOutput> applyInputs(Work work) {
-    List<PendingOutput> outputs = new ArrayList<>();
+  private static List<UncommittedOutput> applyInputs(Work work) {
+    List<UncommittedOutput> outputs = new ArrayList<>();
     for (BatchInput input : work.inputs()) {
       long batch = input.header().getBatch();
       if (batch <= work.attempt().spec.getCommitAfterBatch()) {
         work.state().replayBatch(input.header(), input.sections());
       } else {
         outputs.add(
-            new PendingOutput(batch, work.state().applyBatch(input.header(), input.sections())));
+            new UncommittedOutput(
+                batch, work.state().applyBatch(input.header(), input.sections())));
       }
     }
     return outputs;

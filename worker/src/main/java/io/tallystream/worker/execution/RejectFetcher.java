@@ -23,7 +23,7 @@ final class RejectFetcher {
   List<RecordLookup> takeDueLookups(long nowMillis) {
     Map<RangeKey, RecordLookup.Builder> lookups = new LinkedHashMap<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
-      for (PendingOutput pending : attempt.outputs) {
+      for (UncommittedOutput pending : attempt.outputs) {
         if (pending.getOutput() == null && pending.dueMillis <= nowMillis) {
           pending.dueMillis = nowMillis + TIMEOUT_MILLIS;
           pending

@@ -178,7 +178,7 @@ final class BlockStore implements RecordStore.Owner {
   }
 
   Reader createReader(Iterable<StoredRecord> records) {
-    RecordReader reader = new RecordReader(store);
+    StoredRecordReader reader = new StoredRecordReader(store);
     records.forEach(record -> reader.addRecord(record, blockCache.findValue(record)));
     return reader;
   }

@@ -146,7 +146,7 @@ final class CheckpointStore implements RecordStore.Owner {
   }
 
   Reader createReader(List<StoredRecord> chunks) {
-    RecordReader reader = new RecordReader(store);
+    StoredRecordReader reader = new StoredRecordReader(store);
     chunks.forEach(chunk -> reader.addRecord(chunk, null));
     return reader;
   }

@@ -38,7 +38,7 @@ final class FetchServer {
         FetchResponse.newBuilder().setRequestId(request.getRequestId());
     if (request.hasBlocks()) {
       List<StoredRecord> page =
-          RecordReader.selectPage(blocks.getLeadingRecords(request.getBlocks()), pageBytes);
+          StoredRecordReader.selectPage(blocks.getLeadingRecords(request.getBlocks()), pageBytes);
       readAndRespond(sender, response, blocks.createReader(page));
       return;
     }
@@ -53,7 +53,7 @@ final class FetchServer {
     } else if (checkpoints.containsCheckpoint(request.getCheckpoint())) {
       List<StoredRecord> chunks = checkpoints.listChunks(request.getCheckpoint());
       List<StoredRecord> page =
-          RecordReader.selectPage(
+          StoredRecordReader.selectPage(
               chunks.subList(request.getFirstChunk(), chunks.size()), pageBytes);
       readAndRespond(sender, response.setChunkCount(chunks.size()), checkpoints.createReader(page));
     } else {

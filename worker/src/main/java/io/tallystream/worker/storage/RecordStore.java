@@ -96,7 +96,7 @@ final class RecordStore {
     disk = environment.getDisk();
     writeExecutor = environment.createSerialExecutor(name + "-log");
     long fileBytes = context.getScaledSetting(StorageSettings.LOG_FILE_BYTES);
-    LogRecovery recovery = new LogRecovery(context, name, keyBytes, files, damageCount);
+    FileIndexRecovery recovery = new FileIndexRecovery(context, name, keyBytes, files, damageCount);
     log =
         RecordLog.openLog(
             disk,

@@ -82,7 +82,7 @@ final class RunPageSource {
     }
     loadCount.increment();
     List<StoredRecord> records =
-        RecordReader.selectPage(blocks.getLeadingRecords(interval), LOAD_FACTOR * pageBytes);
+        StoredRecordReader.selectPage(blocks.getLeadingRecords(interval), LOAD_FACTOR * pageBytes);
     context
         .environment()
         .getComputeExecutor()

@@ -8,4 +8,4 @@ import io.tallystream.protocol.proto.ShardStatus;
  * @param leader the coordinator that fenced the shard, or empty
  * @param readable whether the shard has every batch that a reader may have seen
  */
-public record ShardView(ShardStatus status, String leader, boolean readable) {}
+public record DurableShardState(ShardStatus status, String leader, boolean readable) {}

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Fills a {@link FileIndex} from a log's summaries, and from the files that have none. */
-final class LogRecovery implements RecordLog.Visitor {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+final class FileIndexRecovery implements RecordLog.Visitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileIndexRecovery.class);
 
   private final Disk disk;
   private final String logName;
@@ -26,7 +26,7 @@ final class LogRecovery implements RecordLog.Visitor {
   private final Metric summaryCount;
   private final Set<String> usedSummaryNames = new TreeSet<>();
 
-  LogRecovery(
+  FileIndexRecovery(
       WorkerContext context, String logName, int keyBytes, FileIndex files, Metric damageCount) {
     this.logName = logName;
     this.keyBytes = keyBytes;

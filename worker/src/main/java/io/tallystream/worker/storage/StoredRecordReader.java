@@ -7,13 +7,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a list of records in a compute task. The list is filled on the main event loop. */
-final class RecordReader implements WorkerStorage.Reader {
+final class StoredRecordReader implements WorkerStorage.Reader {
   private record Source(StoredRecord record, @Nullable ByteSlice cachedPayload) {}
 
   private final RecordStore store;
   private final List<Source> sources = new ArrayList<>();
 
-  RecordReader(RecordStore store) {
+  StoredRecordReader(RecordStore store) {
     this.store = store;
   }
 

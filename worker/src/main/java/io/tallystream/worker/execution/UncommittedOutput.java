@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A batch's output for one partition, from the reducer until the ledger has it. */
-final class PendingOutput {
+final class UncommittedOutput {
   final long batch;
 
   /** When the commit or the lookup of rejected records is next sent. */
@@ -23,7 +23,7 @@ final class PendingOutput {
   private final Map<Integer, ByteSlice> recordsByRange = new TreeMap<>();
   private @Nullable PartitionOutput output;
 
-  PendingOutput(long batch, ReduceResult result) {
+  UncommittedOutput(long batch, ReduceResult result) {
     this.batch = batch;
     this.result = result;
     missingRecords = new TreeMap<>(result.getRejectedRecordIndexes());
