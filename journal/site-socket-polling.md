@@ -53,3 +53,8 @@ with no interests got no events after a later submission either. The backpressur
 In the whole system the workers' `send` calls took 0.64 cores, node traffic included. 0.39 of that was the loopback device delivering the
 packet to the *recipient's* socket, which the kernel charges to the sender. Acknowledging at the TCP level at once might move some of it
 to the feed's account, with more packets in total; that would improve the figure and not the system, so it was not tried. Nor was io_uring.
+
+## The threshold, later
+
+With 300 workers each has 133 sites, so a threshold of 128 left nearly every frame with its own wake-up although blocks are
+committed only every 150 ms there. The threshold is now 16. Its gain was not measured by itself.

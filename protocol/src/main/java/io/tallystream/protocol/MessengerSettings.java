@@ -29,7 +29,7 @@ public final class MessengerSettings {
           NettyNetwork.DEFAULT_SITE_POLL_INTERVAL_MILLIS,
           0,
           100,
-          "Time between reads of a worker's site connections beyond the first 128.");
+          "Time between reads of a worker's site connections beyond the first 16.");
 
   public static final List<Setting> ALL =
       List.of(SITE_POLL_INTERVAL_MILLIS, MAX_QUEUED_BYTES, MAX_RECONNECT_DELAY_MILLIS);

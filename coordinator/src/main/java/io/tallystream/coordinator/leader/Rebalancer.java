@@ -13,6 +13,7 @@ import java.util.TreeMap;
 final class Rebalancer {
   private static final long INTERVAL_MILLIS = 500;
   private static final long MOVE_TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_SOURCE_COUNT = 16;
   private static final long SETTLE_MILLIS = 2_000;
 
   /** Below this mean, differences in input bytes per batch are noise. */
@@ -99,16 +100,16 @@ final class Rebalancer {
     Comparator<WorkerView> byLoad =
         Comparator.comparingDouble(worker -> loads.getOrDefault(worker, 0.0));
     List<WorkerView> targets = workers.listEligible();
-    List<WorkerView> sources = new ArrayList<>(loads.keySet());
+    // Only the most loaded workers are sources, which keeps a round linear in the worker count.
+    Comparator<WorkerView> byUrgency =
+        Comparator.comparing((WorkerView worker) -> !worker.isEligible()).thenComparing(byLoad);
+    List<WorkerView> sources =
+        new ArrayList<>(
+            loads.keySet().stream().sorted(byUrgency.reversed()).limit(MAX_SOURCE_COUNT).toList());
     while (movesByPartition.size() < Math.max(1, partitionCount / 16)
         && !sources.isEmpty()
         && !targets.isEmpty()) {
-      WorkerView source =
-          sources.stream()
-              .max(
-                  Comparator.comparing((WorkerView worker) -> !worker.isEligible())
-                      .thenComparing(byLoad))
-              .orElseThrow();
+      WorkerView source = sources.stream().max(byUrgency).orElseThrow();
       // The lightest worker may already run every partition that a draining one has left.
       WorkerView target =
           targets.stream()

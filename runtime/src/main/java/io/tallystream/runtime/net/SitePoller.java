@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Neither scheduling nor shutdown has a result.
 final class SitePoller {
-  static final int MAX_WAKING_CONNECTIONS = 128;
+  static final int MAX_WAKING_CONNECTIONS = 16;
 
   /** Bounds the time for which a storm of handshakes or backlogs keeps node traffic waiting. */
   private static final int MAX_EVENTS_PER_POLL = 128;
