@@ -91,7 +91,7 @@ public final class FieldValues {
           case DIGITS -> parseDigits(text, start, end);
           case DATE -> LocalDate.parse(new String(text, start, end - start)).toEpochDay();
           case TIMESTAMP ->
-              end - start > 4 && text[start + 4] == '-'
+              Timestamps.startsWithDate(text, start, end)
                   ? Timestamps.parseEpochMillis(text, start, end)
                   : parseInteger(text, start, end);
           case INTEGER, STRING -> parseInteger(text, start, end);

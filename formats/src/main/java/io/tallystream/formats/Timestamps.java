@@ -8,25 +8,45 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
 import java.util.Locale;
 
 /** Parses ISO 8601 timestamps that have an offset. */
 final class Timestamps {
+  private static final int BASIC_DATE_LENGTH = "20260131".length();
   private static final int DATE_LENGTH = "2026-01-31".length();
   private static final int DATE_TIME_LENGTH = "2026-01-31T23:59:59".length();
   private static final int OFFSET_LENGTH = "+01:00".length();
 
-  /** Accepts the offsets Z, +01, +0100 and +01:00. */
-  private static final DateTimeFormatter GENERAL_FORMAT =
-      new DateTimeFormatterBuilder()
-          .parseCaseInsensitive()
-          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-          .parseLenient()
-          .appendOffset("+HH", "Z")
-          .toFormatter(Locale.ROOT)
-          .withResolverStyle(ResolverStyle.STRICT);
+  private static final DateTimeFormatter EXTENDED_FORMAT =
+      createFormat(DateTimeFormatter.ISO_LOCAL_DATE_TIME);
+  private static final DateTimeFormatter BASIC_FORMAT =
+      createFormat(
+          new DateTimeFormatterBuilder()
+              .appendValue(ChronoField.YEAR, 4)
+              .appendPattern("MMdd'T'HHmm[ss")
+              .optionalStart()
+              .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
+              .toFormatter(Locale.ROOT));
 
   private Timestamps() {}
+
+  /** Appends an offset, written as Z, +01, +0100 or +01:00. */
+  private static DateTimeFormatter createFormat(DateTimeFormatter localFormat) {
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .append(localFormat)
+        .parseLenient()
+        .appendOffset("+HH", "Z")
+        .toFormatter(Locale.ROOT)
+        .withResolverStyle(ResolverStyle.STRICT);
+  }
+
+  /** Returns whether {@code [start, end)} starts like {@code 2026-} or {@code 20260131T}. */
+  static boolean startsWithDate(char[] text, int start, int end) {
+    return end - start > BASIC_DATE_LENGTH
+        && (text[start + 4] == '-' || text[start + BASIC_DATE_LENGTH] == 'T');
+  }
 
   /**
    * Parses {@code [start, end)}, dropping digits below a millisecond. RFC 3339's layout bypasses
@@ -49,7 +69,8 @@ final class Timestamps {
       }
     }
     String general = new String(text, start, end - start).replace(' ', 'T').replace(',', '.');
-    return OffsetDateTime.parse(general, GENERAL_FORMAT).toInstant().toEpochMilli();
+    DateTimeFormatter format = text[start + 4] == '-' ? EXTENDED_FORMAT : BASIC_FORMAT;
+    return OffsetDateTime.parse(general, format).toInstant().toEpochMilli();
   }
 
   private static boolean hasDateTimeSeparators(char[] text, int start) {

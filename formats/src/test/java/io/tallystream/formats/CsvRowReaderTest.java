@@ -41,6 +41,8 @@ class CsvRowReaderTest {
         "Usage report, January\n\n" + CLEAN.replace(',', ';'),
         "\"Usage\" report for 5\" tablets\n" + CLEAN,
         "Volume\n" + CLEAN,
+        HEADER + "007,20260131T235959Z,12\n",
+        HEADER + "007,20260201T005959.000+0100,12\n",
         "VOLUME,Event Time,\"Subscriber_Id\"\n\"12\",1769903999000,007\n",
         "subscriber_id,event_time,volume,rating_group\n007,2026-02-01 00:59:59+01,12,\n",
         "x,subscriber_id,event_time,volume,rating_group,day,note\n\"a\nb\",007,1769903999000,12,,,\n");
@@ -79,6 +81,7 @@ class CsvRowReaderTest {
             "line 2: subscriber_id=\"2.62011E+14\" must be 1 to 18 digits; scientific notation"),
         arguments(HEADER + "1234567890123456789,0,1", "line 2: subscriber_id="),
         arguments(HEADER + "1,2026-01-31T23:59:59,1", "line 2: event_time=\"2026-01-31T23:59:59\""),
+        arguments(HEADER + "1,20260131T235959,1", "line 2: event_time="),
         arguments(HEADER + "1,2026-02-30T00:00:00Z,1", "line 2: event_time="),
         arguments(noteHeader + "1,0,1,\"unclosed\n1,0,1,\n", "line 2: invalid CSV"),
         arguments(HEADER + "1,0," + "1".repeat(2 << 20), "line 2: invalid CSV"));
