@@ -45,6 +45,28 @@ class RepairTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void findsAllCorruptionBeforeFullyReplicated(long seed) {
+    shape.setWorkerCount(3).putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 30_000);
+    startCluster(seed);
+    for (SimulatedNode worker : cluster.listNodes(Role.WORKER)) {
+      ActiveFault outage = faults.killNodes(List.of(worker));
+      recordDamage(worker);
+      for (int flipCount = 0; flipCount < 300; flipCount++) {
+        worker.getHost().getDisk().flipRandomBit(name -> name.startsWith("block-"));
+      }
+      simulator.runFor(DISCONNECT_MILLIS);
+      outage.endFault();
+      simulator.runFor(1);
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+      long damageCount = getCount("block_log_damage_total");
+      simulator.runFor(7_000);
+      assertThat(getCount("block_log_damage_total")).isPositive().isEqualTo(damageCount);
+      cluster.getDamagedDomains().clear();
+    }
+    run.finishRun();
+  }
+
+  @SeededTest
   void replacesWorkersThatNeverReturn(long seed) {
     startCluster(seed);
     for (int round = 0; round < 4; round++) {

@@ -40,6 +40,7 @@ final class Repairer {
   private long stableRoundCount;
   private int copyCount;
   private boolean complete;
+  private boolean verified;
 
   Repairer(
       LeaderContext context,
@@ -54,10 +55,11 @@ final class Repairer {
   }
 
   /**
-   * Returns whether every worker is live and, since the last change of that, nothing lacked a copy.
+   * Returns whether every worker is live and has verified the data that it recovered and, since the
+   * last change of that, nothing lacked a copy.
    */
   boolean isComplete() {
-    return hasAllCopies() && workers.countUnreachable() == 0;
+    return hasAllCopies() && verified && workers.countUnreachable() == 0;
   }
 
   /** Returns whether eligible workers hold every copy of the data that the leader knows of. */
@@ -83,6 +85,9 @@ final class Repairer {
     roundNumber++;
     copyCount = workers.getAchievableCopyCount();
     complete = true;
+    verified =
+        workers.getWorkers().stream()
+            .noneMatch(worker -> worker.live && worker.report.getStorage().getUnverified());
     Map<SegmentId, Long> ends = new HashMap<>();
     for (SegmentView segment : blocks.getSegments()) {
       ends.put(segment.id, repairSegment(segment));

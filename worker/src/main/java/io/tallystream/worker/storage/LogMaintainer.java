@@ -22,9 +22,10 @@ final class LogMaintainer {
   /** Compaction starts when pinned bytes exceed the live bytes plus this many files. */
   private static final int TOLERATED_FILE_COUNT = 2;
 
-  // Recovery does not read summarized files, so the first pass covers them early and fast.
-  private static final long FIRST_SCRUB_DELAY_MILLIS = 5_000;
-  private static final int FIRST_SCRUB_SPEED_FACTOR = 8;
+  // Recovery does not read summarized files, so the first pass starts at once. It accelerates to
+  // the default repair rate when the recovery of partitions no longer competes for the disk.
+  private static final long FIRST_SCRUB_SLOW_MILLIS = 5_000;
+  private static final int FIRST_SCRUB_SPEED_FACTOR = 32;
 
   private final WorkerContext context;
   private final RecordStore store;
@@ -35,7 +36,8 @@ final class LogMaintainer {
   private final Metric scrubbedBytes;
   private final Deque<Long> scrubFileIds = new ArrayDeque<>();
   private final Deque<StoredRecord> scrubRecords = new ArrayDeque<>();
-  private int scrubSpeedFactor = FIRST_SCRUB_SPEED_FACTOR;
+  private final long scrubAccelerationMillis;
+  private boolean hasUnverifiedRecords;
   private long scrubCreditBytes;
   private long nextScrubMillis;
   private boolean compacting;
@@ -50,14 +52,23 @@ final class LogMaintainer {
     scrubBytesPerStep =
         context.getScaledSetting(StorageSettings.SCRUB_BYTES_PER_SECOND) * STEP_MILLIS / 1_000;
     scrubIntervalMillis = context.getSetting(StorageSettings.SCRUB_INTERVAL_MILLIS);
+    scrubAccelerationMillis = context.getMonotonicMillis() + FIRST_SCRUB_SLOW_MILLIS;
+    hasUnverifiedRecords = scrubBytesPerStep > 0 && store.getLiveBytes() > 0;
     nextScrubMillis =
-        context.getMonotonicMillis() + Math.min(scrubIntervalMillis, FIRST_SCRUB_DELAY_MILLIS);
-    scrubFileIds.addAll(store.getFiles().listFileIds());
+        context.getMonotonicMillis() + (hasUnverifiedRecords ? 0 : scrubIntervalMillis);
+    if (hasUnverifiedRecords) {
+      scrubFileIds.addAll(store.getFiles().listFileIds());
+    }
     compactionCount =
         context.getMetric(
             store.getName() + "_log_compactions_total", "Files whose live records were moved.");
     scrubbedBytes =
         context.getMetric(store.getName() + "_log_scrubbed_bytes_total", "Bytes reread by scrub.");
+  }
+
+  /** Returns whether the scrub has yet to read records that were stored before this start. */
+  boolean hasUnverifiedRecords() {
+    return hasUnverifiedRecords;
   }
 
   /** Does a bounded amount of work, and frees all that it can if {@code diskSpace} is short. */
@@ -105,7 +116,10 @@ final class LogMaintainer {
       scrubFileIds.addAll(store.getFiles().listFileIds());
     }
     List<StoredRecord> records = new ArrayList<>();
-    scrubCreditBytes = Math.min(scrubCreditBytes, 0) + scrubSpeedFactor * scrubBytesPerStep;
+    boolean accelerated =
+        hasUnverifiedRecords && context.getMonotonicMillis() >= scrubAccelerationMillis;
+    int speedFactor = accelerated ? FIRST_SCRUB_SPEED_FACTOR : 1;
+    scrubCreditBytes = Math.min(scrubCreditBytes, 0) + speedFactor * scrubBytesPerStep;
     while (scrubCreditBytes > 0 && !(scrubRecords.isEmpty() && scrubFileIds.isEmpty())) {
       StoredRecord record = scrubRecords.poll();
       if (record == null) {
@@ -116,13 +130,16 @@ final class LogMaintainer {
         scrubbedBytes.add(record.getStoredBytes());
       }
     }
+    scrubbing = true;
+    readRecords(records, payloads -> finishScrubStep());
+  }
+
+  /** Runs after the store has dropped the records that the step found damaged. */
+  private void finishScrubStep() {
+    scrubbing = false;
     if (scrubRecords.isEmpty() && scrubFileIds.isEmpty()) {
       nextScrubMillis = context.getMonotonicMillis() + scrubIntervalMillis;
-      scrubSpeedFactor = 1;
-    }
-    if (!records.isEmpty()) {
-      scrubbing = true;
-      readRecords(records, payloads -> scrubbing = false);
+      hasUnverifiedRecords = false;
     }
   }
 

@@ -113,6 +113,7 @@ public final class StorageService implements WorkerStorage {
         .addAllCheckpoints(checkpoints.listCheckpoints())
         .addAllRunPages(runPages.createPages(orders.getRunRequestsList()))
         .setLogUsagePercent(diskSpace.getUsagePercent())
+        .setUnverified(maintainers.stream().anyMatch(LogMaintainer::hasUnverifiedRecords))
         .build();
   }
 
