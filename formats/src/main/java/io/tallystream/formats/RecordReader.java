@@ -28,7 +28,7 @@ public final class RecordReader {
   /** Rows {@code firstRow} onwards of a chunk, with consecutive sequences of one stream. */
   public record Run(long siteId, long streamId, long firstSequence, int firstRow, int rowCount) {}
 
-  /** Records in the input schema, ordered by id, and runs that cover each row once. */
+  /** Records in the input schema, grouped by stream, and runs that cover each row once. */
   public record Chunk(Columns records, List<Run> runs) {}
 
   private final Schema inputSchema;

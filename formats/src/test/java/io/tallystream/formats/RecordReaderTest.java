@@ -44,6 +44,29 @@ class RecordReaderTest {
   }
 
   @Test
+  void keepsRecordsAfterSequenceRestartInLaterRuns() throws IOException {
+    String file =
+        """
+        site_id,stream_id,sequence,event_time
+        1,1,1,11
+        1,1,0,10
+        2,1,0,12
+        1,1,0,20
+        1,1,1,21
+        1,1,2,22
+        """;
+    Schema schema = Schema.of(Field.ofTimestamp("event_time"));
+    RecordReader reader =
+        new RecordReader(TextFormat.CSV, new ByteArrayInputStream(file.getBytes(UTF_8)), schema);
+
+    Chunk chunk = reader.readChunk(100, 100);
+
+    assertThat(chunk.runs())
+        .containsExactly(new Run(1, 1, 0, 0, 2), new Run(1, 1, 0, 2, 3), new Run(2, 1, 0, 5, 1));
+    assertThat(chunk.records().getColumn(0)).containsExactly(10, 11, 20, 21, 22, 12);
+  }
+
+  @Test
   void groupsInterleavedRecordsIntoBoundedRuns() throws IOException {
     String file =
         """
