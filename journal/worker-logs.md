@@ -62,4 +62,4 @@ summary of its live records, 30 to 35 bytes each, and recovery reads only the su
 A small real cluster (4 workers, 2 MB files, 250,000 records/s) whose nodes were all killed stalled for 3.2 s and stayed exact; the full size was not timed.
 
 The price is that damage in a finished file is no longer found at start-up. Reads verify the checksum and the key, and the first scrub
-pass starts after 5 s at eight times the normal rate.
+pass started after 5 s at eight times the normal rate. [promise-check.md](promise-check.md) says why it now starts at once.

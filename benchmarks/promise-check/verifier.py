@@ -1,0 +1,145 @@
+"""Checks a history against the promises. Each violation starts with the promise's name."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from history import MAX_INT64, MAX_VOLUME_BYTES, History, Record, RecordId, get_record_key
+
+
+def list_manifest_ids(manifest: dict) -> list[RecordId]:
+    return [
+        (run["site_id"], run["stream_id"], run["first_sequence"] + offset)
+        for run in manifest["runs"]
+        for offset in range(run["count"])
+    ]
+
+
+def check_monotonic_reads(history: History) -> Iterator[str]:
+    """No read may show less than a read of any shard that ended before it started."""
+    finished_reads = sorted(history.visibility_reads, key=lambda read: read.end_time)
+    finished_count = 0
+    highest_read = None
+    for read in sorted(history.visibility_reads):
+        while finished_reads[finished_count].end_time < read.start_time:
+            finished_read = finished_reads[finished_count]
+            if highest_read is None or finished_read.min_batch > highest_read.min_batch:
+                highest_read = finished_read
+            finished_count += 1
+        if highest_read and read.max_batch < highest_read.min_batch:
+            yield f"monotonic: {read} follows {highest_read}"
+
+
+def check_immutable_batches(history: History) -> Iterator[str]:
+    for name in ("manifests", "changed_rows", "rejects"):
+        for batch, versions in getattr(history, name).items():
+            if len(versions) > 1:
+                first, second = versions[:2]
+                if name == "manifests":
+                    first, second = first.items(), second.items()
+                difference = next((pair for pair in zip(first, second) if pair[0] != pair[1]), None)
+                yield f"immutable: {name} of batch={batch} changed: {difference}"
+
+
+class LedgerModel:
+    """Applies the manifests in order to the records that were sent."""
+
+    def __init__(self, history: History):
+        self.history = history
+        self.totals: dict[tuple, tuple] = {}
+        self.batches_by_id: dict[RecordId, int] = {}
+        self.reported_conflicts: set[Record] = set()
+
+    def check_manifest(self, batch: int, manifest: dict, reject_count: int) -> Iterator[str]:
+        actual = {name: manifest[name] for name in ("batch", "record_count", "rejected_count")}
+        expected = {
+            "batch": batch,
+            "record_count": sum(run["count"] for run in manifest["runs"]),
+            "rejected_count": reject_count,
+        }
+        if actual != expected:
+            yield f"manifest: actual={actual}, expected={expected}"
+        partitions = sorted(entry["partition"] for entry in manifest["partitions"])
+        if partitions != list(range(self.history.partition_count)):
+            yield f"atomic: batch={batch} does not list each partition once"
+
+    def apply_batch(self, batch: int) -> Iterator[str]:
+        history = self.history
+        manifest = history.manifests[batch][0]
+        rejects = history.rejects[batch][0]
+        self.reported_conflicts.update(r for r, reason in rejects if reason == "sequence_conflict")
+        rejects = [reject for reject in rejects if reject[1] != "sequence_conflict"]
+        yield from self.check_manifest(batch, manifest, len(rejects))
+        reasons = dict(rejects)
+        changed_totals = {}
+        overflowed_records = []
+        for record_id in list_manifest_ids(manifest):
+            if record_id in self.batches_by_id:
+                yield f"once: id={record_id} is in batches {self.batches_by_id[record_id]}, {batch}"
+            self.batches_by_id[record_id] = batch
+            record = history.sent_records.get(record_id)
+            if record is None:
+                yield f"sent: id={record_id} in batch={batch} was refused or never sent"
+                continue
+            reason = reasons.pop(record, None)
+            if max(record.uplink_bytes, record.downlink_bytes) > MAX_VOLUME_BYTES:
+                if reason is None:
+                    yield f"rejects: {record} is missing from the rejects of batch={batch}"
+            elif reason is not None:
+                overflowed_records.append(record)
+            else:
+                key = get_record_key(history.job, record)
+                changed_totals[key] = self.totals[key] = self.add_record(record)
+        for record in overflowed_records:
+            if max(self.add_record(record)) <= MAX_INT64:
+                yield f"rejects: batch={batch} rejected the billable {record}"
+        for record in reasons:
+            yield f"rejects: {record} is not a record of batch={batch}"
+        if any(max(totals) > MAX_INT64 for totals in changed_totals.values()):
+            yield f"rejects: batch={batch} billed a record that overflows a total"
+        for rows in history.changed_rows.get(batch, []):
+            if rows != sorted(changed_totals.items()):
+                difference = sorted(set(rows) ^ set(changed_totals.items()))[:4]
+                yield f"atomic: rows of batch={batch} differ from the model in {difference}"
+        if sum(entry["row_count"] for entry in manifest["partitions"]) != len(changed_totals):
+            yield f"manifest: row_count of batch={batch} does not sum to {len(changed_totals)}"
+
+    def add_record(self, record: Record) -> tuple[int, int, int]:
+        """Returns the totals of the record's key, as they would be with the record billed."""
+        key = get_record_key(self.history.job, record)
+        uplink_bytes, downlink_bytes, record_count = self.totals.get(key, (0, 0, 0))
+        return (
+            uplink_bytes + record.uplink_bytes,
+            downlink_bytes + record.downlink_bytes,
+            record_count + 1,
+        )
+
+    def check_batches(self) -> Iterator[str]:
+        history = self.history
+        reads_by_batch = defaultdict(set)
+        for read in history.totals_reads:
+            reads_by_batch[read.batch].add(read)
+        for batch in range(max(read.min_batch for read in history.visibility_reads) + 1):
+            if batch > 0:
+                if batch not in history.manifests or batch not in history.rejects:
+                    yield f"prefix: batch={batch} is visible, but lacks its manifest or rejects"
+                    return
+                yield from self.apply_batch(batch)
+            for read in reads_by_batch[batch]:
+                rows = [r for r in self.totals.items() if read.subscriber_id in (None, r[0][0])]
+                if (read.row_count, read.digest) != (len(rows), hash(frozenset(rows))):
+                    yield f"prefix: {read} differs from the {len(rows)} rows of the model"
+        if lost_ids := history.acknowledged_ids - self.batches_by_id.keys():
+            yield f"saved: {len(lost_ids)} acknowledged records are in no batch: {min(lost_ids)}"
+        for record in history.conflicting_records - self.reported_conflicts:
+            yield f"conflict: {record} reused an id and was dropped silently"
+        for record in self.reported_conflicts - history.conflicting_records:
+            yield f"conflict: the resend {record} was reported as a conflict"
+
+
+def find_violations(history: History) -> list[str]:
+    return [
+        *(f"response: {error}" for error in history.response_errors),
+        *check_monotonic_reads(history),
+        *check_immutable_batches(history),
+        *LedgerModel(history).check_batches(),
+    ]

@@ -1,0 +1,74 @@
+# The independent promise check
+
+A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, and three smaller defects that are now fixed.
+
+The checker is [`benchmarks/promise-check`](../benchmarks/promise-check/README.md). It is Python, so that it cannot share a codec or a
+mistake with the product. Its author did not write the product, and read its source only to diagnose and fix findings.
+
+## The promises
+
+| Promise | Stated in | How the record is checked |
+|---|---|---|
+| Every acknowledged record is in exactly one batch | requirements | Manifests are expanded to ids. They are disjoint and cover the acknowledged ids. |
+| Unacknowledged input is billed at most once, refused input never | requirements, interface | A tenth of the requests are never retried. Requests with one bad line carry valid records with ids of their own. |
+| Each (batch, partition) is visible once, all or nothing | requirements | Every answer about a batch, from every shard at any time, is identical, winning attempts included. Its rows equal the model's. |
+| Totals are a gap-free prefix | requirements | Every scan and lookup equals the model at its `Tally-Batch`. |
+| The visible batch never decreases, across shards and restarts | interface | Each answer, 404 included, bounds the visible batch. None may be below an answer that ended before it started. |
+| Resends are harmless, however cut and wherever sent | `protocol.md` | Overlapping resends go to other workers, mixed with new records and ahead of originals. None may be reported as a conflict. |
+| Unbillable records are rejected with their fields; neighbours are billed | interface | Volumes of 2^50, 2^50 + 1 and 2^63 − 1, and 8,200 records of 2^50 for one subscriber, of which exactly 9 must be rejected. |
+| A reused id is reported | `guarantees.md` | Ten ids are reused at each fault. |
+| A node may start on an old, empty, missing or corrupt disk; the next may follow at `fully_replicated` | interface, `runbook.md` | Each state for each role, and every disk in turn, with and without input. |
+| Manifests and rejects survive a shard's disk; only earlier rows may answer 410 | `ledger.md` | Every batch is read again from every shard at the end. |
+| Workers' state is right, not only the ledger | | One more record per key. |
+| A changed partition count is refused; empty coordinators stop with an alarm, and restoring their disks resumes | `cli.md`, `runbook.md` | Both, at the end of each run, followed by one more record per key again. |
+| Names, flags, status codes, headers, types, error texts and CSV forms | interface | The `http` and `commands` checks. |
+
+Most records are acknowledged only once, because a feed that resends freely repairs the loss that it should expose.
+
+The verifier can fail: the `verifier` check falsifies a real history in nine ways and requires the matching violation for each.
+The `http` check exits with 1 on commit f342bf5, with findings 1 and 3.
+
+## Findings
+
+**1. Ids reused within one request or file were dropped silently.** A file held sequences 0 to 9, and then 0 to 9 again with a later
+event time. All 20 records were acknowledged, 10 were billed, and only 1 was rejected as `sequence_conflict`. Sorting by id had made the
+runs `[0 old]`, `[0 new, 1 old]`, `[1 new, 2 old]`, and so on. The second raised the interval's event time, and the other nine conflicts then
+looked like resends. Reuse in separate requests, which the fault check sends, was always reported; this case came from a manual probe.
+
+The first idea was to send all first occurrences before all repeats. It fails when the restarted sequence runs past the old one, since
+those new ids are first occurrences with a later time. `RunGrouper` now never moves a row across a restart of its stream. It does so only
+for a stream in which one id has two timestamps, so a shuffled file with plain duplicates keeps its long runs.
+
+**2. `fully_replicated` was true while corrupt copies still counted.** Recovery trusts the summaries of finished files, and the scrub started
+after 5 s. The runbook's rule, to discard the next disk once `fully_replicated` is true, was therefore unsafe after a start on a corrupt
+disk. In the simulator it was true when 10 of 89 damaged blocks had been found. This came from reading `guarantees.md` against
+`runbook.md`. One attempt to turn it into a loss on real processes (`--faults overwrite`, 3 workers, old code) lost nothing.
+
+A worker now reports `unverified` until its first scrub pass ends, which keeps `fully_replicated` false. The pass starts at once, at the normal
+rate, and after 5 s runs at 32 times that, which equals the default repair rate. Verifying during recovery was rejected, since summaries exist to
+avoid that ([worker-logs.md](worker-logs.md)). The cost, computed and not measured: a worker with a 2.5 GB log delays `fully_replicated` by up to
+25 s. Ingest and publication do not wait for the pass.
+
+**3. `20260101T000000Z` was refused** with a message that asked for ISO 8601 with an offset. The basic format is now accepted.
+
+## Seen and left
+
+- A reused id whose event time is not later than its interval's is taken for a resend. `guarantees.md` says so.
+- A manifest's `rejected_count` leaves out conflicts, which `/rejects` lists and `conflict_count` counts.
+- An unknown column is refused when `rating_group` is absent, even if the names are not alike. `files.md` says so.
+- The checker does not cover network partitions, power loss, failing writes, the binary protocol, TLS or PostgreSQL. One
+  partition is injected through `tally bench`, whose own checker judges it.
+
+The checker had one bug of its own: two interface cases shared a record id, which looked like 1 record lost out of 600,000.
+
+## Runs
+
+On a shared 32-core VM at a load of 20 to 60. Records are the acknowledged ones; reads are the answers that bound the visible batch.
+
+| Commit | Check, seed | Workers, shards, partitions | Records | Batches | Reads | Result |
+|---|---|---|---|---|---|---|
+| 2241d96 | `faults`, 1 | 4, 2, 64 | 531,310 | 138 | 9,508 | pass |
+| 2241d96 | `idle-faults`, 2 | 3, 1, 1000 | 12,800 | 6 | 103 | pass |
+| 2241d96 | `commands`, `verifier`, 1 | | | | | pass |
+| f342bf5 | `faults`, 3 | 3, 1, 1000 | 405,000 | 188 | 6,440 | pass |
+| f342bf5 | `faults --faults overwrite`, 5 | 3, 1, 1000 | 171,253 | 38 | 1,628 | pass |
