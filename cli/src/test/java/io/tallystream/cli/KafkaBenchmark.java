@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,9 @@ class KafkaBenchmark {
   /** With 1, records have no ids. Otherwise a message holds that many of one site, with ids. */
   private static final int RECORDS_PER_MESSAGE = Integer.getInteger("kafka.recordsPerMessage", 1);
 
+  /** Starts the source only after the producers have ended, which gives its greatest rate. */
+  private static final boolean BACKLOG = Boolean.getBoolean("kafka.backlog");
+
   private final LongAdder producedMessages = new LongAdder();
 
   @Test
@@ -41,13 +45,18 @@ class KafkaBenchmark {
     try (KafkaFixture kafka = new KafkaFixture(directory)) {
       kafka.cluster.createClusterWithDefaults("--workers", 4);
       kafka.broker.createTopic(TOPIC, PARTITION_COUNT, Map.of());
+      List<Future<UsageTotals>> parts = List.of();
+      if (BACKLOG) {
+        parts = startProducers(producers, kafka.broker);
+        for (Future<UsageTotals> part : parts) {
+          part.get();
+        }
+      }
       Process source = kafka.startSource(TOPIC, "--consumers", CONSUMER_COUNT);
       kafka.waitForMetric(source, "partition_assignments_total", PARTITION_COUNT);
       long startNanos = System.nanoTime();
-      List<Future<UsageTotals>> parts = new ArrayList<>();
-      for (int index = 0; index < PRODUCER_COUNT; index++) {
-        int producerIndex = index;
-        parts.add(producers.submit(() -> produceRecords(kafka.broker, producerIndex, startNanos)));
+      if (!BACKLOG) {
+        parts = startProducers(producers, kafka.broker);
       }
       long acknowledgedCount = 0;
       while (!parts.stream().allMatch(Future::isDone)
@@ -72,6 +81,14 @@ class KafkaBenchmark {
     } finally {
       producers.shutdownNow();
     }
+  }
+
+  private List<Future<UsageTotals>> startProducers(
+      ExecutorService producers, TemporaryBroker broker) {
+    long startNanos = System.nanoTime();
+    return IntStream.range(0, PRODUCER_COUNT)
+        .mapToObj(index -> producers.submit(() -> produceRecords(broker, index, startNanos)))
+        .toList();
   }
 
   private UsageTotals produceRecords(TemporaryBroker broker, int producerIndex, long startNanos) {
