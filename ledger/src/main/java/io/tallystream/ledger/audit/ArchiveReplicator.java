@@ -76,6 +76,7 @@ public final class ArchiveReplicator {
     otherDomainHosts =
         hosts.stream().filter(host -> !host.node.domain().equals(shard.domain())).toList();
     localPosition = local.store().getPosition();
+    local.store().limitExpiry(0);
     missingBatch =
         environment
             .getMetrics()
@@ -125,6 +126,7 @@ public final class ArchiveReplicator {
   /** Starts whatever work is due. It is called periodically and after every publish. */
   public void advanceCopies(long currentPublishedBatch) {
     publishedBatch = currentPublishedBatch;
+    local.store().limitExpiry(getArchivedBatch());
     // Recording drops the pages of a partly fetched batch, and fails if the sink's copy is damaged.
     boolean fetching = hosts.stream().anyMatch(this::canFetchFrom);
     if (!recording && !fetching && localPosition.getBatch() < publishedBatch) {

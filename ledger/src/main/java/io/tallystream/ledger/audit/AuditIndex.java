@@ -68,10 +68,10 @@ final class AuditIndex {
   }
 
   /** Returns the next checkpoint if the trail is over its limits, and otherwise the first batch. */
-  long findRetainedBatch(long retentionBytes) {
+  long findRetainedBatch(long retentionBytes, long maxBatch) {
     Long next = checkpointBatches.higher(firstBatch);
     boolean overLimit = expirableBytes > retentionBytes || lastBatch - firstBatch > MAX_BATCH_COUNT;
-    return overLimit && next != null ? next : firstBatch;
+    return overLimit && next != null && next <= maxBatch ? next : firstBatch;
   }
 
   private static long sumExpirableBytes(List<StoredAuditItem> items) {

@@ -47,6 +47,7 @@ public final class AuditStore implements Closeable {
   private AuditIndex index = new AuditIndex();
   private AuditPosition position;
   private boolean erased;
+  private volatile long maxFirstBatch = Long.MAX_VALUE;
 
   private AuditStore(StoreContext context, int shardIndex, long retentionBytes, Resources resources)
       throws IOException {
@@ -75,6 +76,14 @@ public final class AuditStore implements Closeable {
       throws IOException {
     return Resources.openWith(
         resources -> new AuditStore(context, shardIndex, retentionBytes, resources));
+  }
+
+  /**
+   * Keeps every batch after {@code archivedBatch} whatever its size. A copy that skips expired
+   * batches cannot continue until it has the whole next checkpoint, which only this store may have.
+   */
+  void limitExpiry(long archivedBatch) {
+    maxFirstBatch = archivedBatch;
   }
 
   /** Returns the position at which the next page must start; its batch is durable. */
@@ -199,7 +208,8 @@ public final class AuditStore implements Closeable {
     long previousFirstBatch = index.getFirstBatch();
     AuditIndexUpdate update =
         AuditIndexUpdate.newBuilder()
-            .setFirstBatch(Math.max(minFirstBatch, index.findRetainedBatch(retentionBytes)))
+            .setFirstBatch(
+                Math.max(minFirstBatch, index.findRetainedBatch(retentionBytes, maxFirstBatch)))
             .setLastBatch(lastBatch)
             .addAllAddedItems(
                 pendingItems.stream().filter(item -> item.getBatch() <= lastBatch).toList())
