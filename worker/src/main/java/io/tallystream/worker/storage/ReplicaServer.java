@@ -31,7 +31,7 @@ final class ReplicaServer {
   }
 
   void handleBlock(String sender, ReplicateBlock message) {
-    if (!hasCapacity()) {
+    if (!acceptsBlocksFrom(sender)) {
       refusalCount.increment();
       sendStatus(sender, ReplicaStatus.newBuilder().setAvailable(false));
       return;
@@ -51,13 +51,18 @@ final class ReplicaServer {
   }
 
   void handleProbe(String sender) {
-    boolean available = hasCapacity() && blocks.getStore().getSyncLagMillis() <= maxSyncLagMillis;
+    boolean available =
+        acceptsBlocksFrom(sender) && blocks.getStore().getSyncLagMillis() <= maxSyncLagMillis;
     sendStatus(sender, ReplicaStatus.newBuilder().setAvailable(available));
   }
 
-  /** A leaving worker refuses, because a writer that lost its disk may not know that it leaves. */
-  private boolean hasCapacity() {
+  /**
+   * A copy on a leaving worker must not count toward an acknowledgement. Either end refuses,
+   * because the other may have lost its disk or its link to the leader, and not know.
+   */
+  private boolean acceptsBlocksFrom(String writer) {
     return !context.roster().isDraining()
+        && !context.roster().isLeaving(writer)
         && diskSpace.canAcceptReplica()
         && blocks.getStore().getUnsyncedBytes() < maxUnsyncedBytes;
   }

@@ -7,6 +7,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.log.AtomicFiles;
 import io.tallystream.runtime.log.CorruptDataException;
@@ -33,6 +34,7 @@ public final class Roster {
   private final Messenger messenger;
   private final List<Runnable> listeners = new ArrayList<>();
   private List<NodeSpec> activeWorkers;
+  private List<String> leavingWorkerNames = List.of();
   private long version;
   private boolean draining;
   private boolean writing;
@@ -71,6 +73,11 @@ public final class Roster {
     }
   }
 
+  /** Returns whether {@code workerName} is draining or removed. */
+  boolean isLeaving(String workerName) {
+    return leavingWorkerNames.contains(workerName);
+  }
+
   List<NodeSpec> getActiveWorkers() {
     return activeWorkers;
   }
@@ -84,6 +91,11 @@ public final class Roster {
     version = membership.getVersion();
     activeWorkers = Members.listActiveWorkers(cluster, membership);
     draining = activeWorkers.stream().noneMatch(worker -> worker.name().equals(ownName));
+    leavingWorkerNames =
+        membership.getWorkersList().stream()
+            .filter(member -> member.getState() != WorkerMember.State.ACTIVE)
+            .map(WorkerMember::getName)
+            .toList();
     Members.addPeers(membership, messenger);
     listeners.forEach(Runnable::run);
   }
