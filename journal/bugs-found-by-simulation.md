@@ -1,6 +1,6 @@
 # Bugs found by simulation
 
-The simulator found no wrong total, but three ways to hold fewer good copies than promised and eight ways to stop for ever, most of them in states that no hand-written test had built.
+The simulator found no wrong total, but three ways to hold fewer good copies than promised and nine ways to stop for ever, most of them in states that no hand-written test had built.
 
 Seeds refer to the sources of the time and no longer reproduce. Rates are failures per seeds run.
 Each fix was a change to the product; no check was relaxed.
@@ -43,6 +43,9 @@ ingest after a restart without a leader.
 
 Seed 257207, in the same run, showed that this was not enough: the writer's disk was rolled back to
 before the membership. A draining worker now also refuses replicas, so both sides would have to forget.
+Seed 354938 was the mirror image: the *removed* worker was cut off from the leader, never learned of
+its drain, and went on acknowledging with its own disk as one of two copies. Workers now refuse the
+blocks of a leaving writer too.
 
 ## Stops that never end
 
@@ -55,6 +58,7 @@ before the membership. A draining worker now also refuses replicas, so both side
 | 1 in 4,000 | A receiver refused input for ever. | Only a timer tick ended its stalled state, and ticks were scheduled only for pending blocks and suspected peers. The last pending block expired in a tick that still counted as stalled. | It ticks while it is stalled. |
 | 1 in 100,000 | The logs filled and nothing was released. | A shard fetched a batch of its audit trail in two pages, and in between tried to record the same batch from its sink, whose record was damaged. Each failure dropped the first page. | It does not record while a coordinator's copy is ahead. |
 | 1 in 100,000 | A site stopped sending for ever. | After a timeout, the client returns to the old connection if that answers first. It did not restart its timer there, and the receiver then lost power without a reset. | Returning starts the timer. |
+| 1 in 100,000 | Nothing was released, and rejects answered 503. | With a tiny retention, a shard expired batches that its coordinators lacked. They skipped ahead and had only the first page of the next checkpoint when the shard was wiped; no copy could continue. | A shard expires only archived batches. |
 | scripted | A reseed waited without an error when every copy of the audit trail was gone. | No alarm existed for it. | The shard reports its longest copy, and the leader names the missing batches. |
 
 For the broken link, two other designs were considered and not built. A leader that resigns whenever a
@@ -86,5 +90,11 @@ checksums, and both are now bounded.
   300 ms, which then outlasted the fault by five minutes. A task now lasts at most 10 s. The seed does
   show a limit that remains: the leader asks only a segment's live writer for the runs of its newest
   blocks, so a writer whose compute pool hangs delays those of them that are not cached.
+- A worker stayed unreachable, 1 in 100,000, for the same reason: a recovery of hundreds of tiny files
+  began on a slow disk, and all its latencies were drawn at that instant. They have the same cap now.
+- "Missing rows", 1 in 20,000, after seeds were given up to 2,000 subscribers. The engine spreads the
+  final rows of a partition with over 1,024 keys over several batches by design, and the models of
+  `period-totals` and windows expect them at once. Those two jobs keep at most 60 subscribers, so the
+  spread sweep is covered only by the engine's own tests.
 - The audit failed to read a listed block once recovery began to trust file summaries. It now reads
   every copy and counts only the intact ones, which is stricter than before.

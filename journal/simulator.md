@@ -35,8 +35,9 @@ frame was considered and dropped: recycled files keep stale copies, which would 
   the paths that recover from two things at once.
 
 Planted bugs show where the search is thin. Most are caught within 30 seeds; a missing restart gate,
-a release before the archive and a premature `fully_replicated` took 666, 809 and 940. Faults that
-interrupt elections, repairs and reseeds were added after that measurement.
+a release before the archive and a premature `fully_replicated` took 666, 809 and 940. After faults that
+interrupt elections, repairs and reseeds were added, among other changes, they took 77, 1,495 and 30. Each
+figure is a single first hit, so only the order of magnitude means anything.
 
 ## Cost
 

@@ -190,7 +190,8 @@ public final class SimulatedDisk {
   }
 
   long drawLatencyMicros() {
-    return getRemainingStallMicros() + simulator.drawLogUniform(50, 3_000) * slowdownFactor;
+    int factor = simulator.blockedMicros < SimulatedProcess.MAX_TASK_MICROS ? slowdownFactor : 1;
+    return getRemainingStallMicros() + simulator.drawLogUniform(50, 3_000) * factor;
   }
 
   long getRemainingStallMicros() {

@@ -15,7 +15,7 @@ final class SimulatedProcess implements NodeEnvironment {
   private static final double STRAGGLER_PROBABILITY = 0.005;
 
   /** Keeps a task from outlasting by minutes the slowdown during which it started. */
-  private static final long MAX_TASK_MICROS = 10_000_000;
+  static final long MAX_TASK_MICROS = 10_000_000;
 
   private final Simulator simulator;
   private final SimulatedHost host;

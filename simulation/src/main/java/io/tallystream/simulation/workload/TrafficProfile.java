@@ -21,11 +21,14 @@ public record TrafficProfile(
     double restartProbability,
     double poisonProbability,
     boolean overflowing) {
-  public static TrafficProfile drawProfile(Simulator simulator, long batchIntervalMillis) {
+  public static TrafficProfile drawProfile(
+      Simulator simulator, long batchIntervalMillis, boolean allowManySubscribers) {
     RandomGenerator random = simulator.getRandom();
     return new TrafficProfile(
         random.nextInt(1, 5),
-        (int) simulator.drawLogUniform(1, simulator.drawChance(0.05) ? 2_000 : 60),
+        (int)
+            simulator.drawLogUniform(
+                1, allowManySubscribers && simulator.drawChance(0.1) ? 2_000 : 60),
         (int) simulator.drawLogUniform(1, 24),
         random.nextLong(batchIntervalMillis / 3, batchIntervalMillis + 1),
         drawProbability(random, 0.4),
