@@ -93,7 +93,6 @@ class ClusterLifecycleIT {
   }
 
   private void pauseNode(String nodeName) {
-    long pid = cluster.openCluster().findProcess(nodeName).orElseThrow().pid();
-    Tally.runProcess(new ProcessBuilder("sh", "-c", "kill -STOP " + pid)).requireSuccess();
+    Tally.sendSignal("STOP", cluster.openCluster().findProcess(nodeName).orElseThrow());
   }
 }

@@ -1,7 +1,7 @@
 package io.tallystream.cli;
 
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
-import static io.tallystream.cli.KafkaFixture.sendSignal;
+import static io.tallystream.cli.Tally.sendSignal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.cluster.LocalCluster;

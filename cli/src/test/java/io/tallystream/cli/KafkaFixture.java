@@ -28,11 +28,6 @@ final class KafkaFixture implements AutoCloseable {
     cluster = new ClusterFixture(directory.resolve("cluster"));
   }
 
-  static void sendSignal(String signal, ProcessHandle process) {
-    Tally.runProcess(new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + process.pid()))
-        .requireSuccess();
-  }
-
   /** Starts a source in the background. */
   Process startSource(String topic, Object... options) throws IOException {
     String name = "source-" + sources.size();

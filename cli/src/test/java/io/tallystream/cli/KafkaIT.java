@@ -126,11 +126,11 @@ class KafkaIT {
     assertRecordCount("4", 5);
 
     // The paused source keeps position 5, which the new topic passes.
-    KafkaFixture.sendSignal("STOP", source.toHandle());
+    Tally.sendSignal("STOP", source.toHandle());
     kafka.broker.admin.deleteTopics(List.of("recreated")).all().get();
     kafka.broker.createTopic("recreated", 1, Map.of());
     sendRecords("recreated", "4", 8);
-    KafkaFixture.sendSignal("CONT", source.toHandle());
+    Tally.sendSignal("CONT", source.toHandle());
 
     assertRecordCount("4", 13);
     kafka.waitForMetric(source, "deleted_topics_total", 1);
@@ -197,7 +197,7 @@ class KafkaIT {
         List.of("worker-0", "worker-1").stream()
             .map(name -> kafka.cluster.openCluster().findProcess(name).orElseThrow())
             .toList();
-    workers.forEach(worker -> KafkaFixture.sendSignal("STOP", worker));
+    workers.forEach(worker -> Tally.sendSignal("STOP", worker));
     try {
       sendRecords("unacknowledged", "7", 3);
       kafka.waitForMetric(source, "lag_offsets", 3);
@@ -206,7 +206,7 @@ class KafkaIT {
       source.waitFor();
       assertThat(readCommittedOffset("unacknowledged")).isEqualTo(1);
     } finally {
-      workers.forEach(worker -> KafkaFixture.sendSignal("CONT", worker));
+      workers.forEach(worker -> Tally.sendSignal("CONT", worker));
     }
     kafka.runUntilCaughtUp("unacknowledged", "--group", "unacknowledged").requireSuccess();
     assertRecordCount("7", 4);

@@ -31,9 +31,9 @@ class PythonClientIT {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       cluster.createCluster();
       ProcessHandle firstWorker = cluster.openCluster().findProcess("worker-0").orElseThrow();
-      KafkaFixture.sendSignal("STOP", firstWorker);
+      Tally.sendSignal("STOP", firstWorker);
       Tally.Result sent = runClient(cluster, RECORD.formatted(1).repeat(2500), "--site-id=7");
-      KafkaFixture.sendSignal("CONT", firstWorker);
+      Tally.sendSignal("CONT", firstWorker);
       Tally.Result refused = runClient(cluster, RECORD.formatted(-1), "--site-id=7");
 
       assertThat(sent.requireSuccess()).isEqualTo("2500 records acknowledged\n");

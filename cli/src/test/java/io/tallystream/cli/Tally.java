@@ -37,6 +37,11 @@ final class Tally {
     return runProcess(new ProcessBuilder("sh", "-c", "command -v " + program)).exitCode() == 0;
   }
 
+  static void sendSignal(String signal, ProcessHandle process) {
+    runProcess(new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + process.pid()))
+        .requireSuccess();
+  }
+
   static Result runTally(Object... arguments) {
     return runProcess(createProcess(arguments));
   }
