@@ -191,7 +191,8 @@ public final class LocalCluster {
         command.addAll(
             NodeCommand.createCommand(
                 config, node, sizing, launchOptions.jvmOptions().apply(node)));
-        processes.startProcess(node.name(), command);
+        // Among hundreds of workers, an equal share would starve the leader and the ledger.
+        processes.startProcess(node.name(), command, sizing.isLean(node.role()));
       }
     } catch (IOException failure) {
       throw new ClusterException("cannot write %s: %s".formatted(runDirectory, failure), failure);

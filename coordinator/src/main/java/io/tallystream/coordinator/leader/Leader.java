@@ -177,7 +177,7 @@ public final class Leader {
     if (!reconcileScheduled) {
       reconcileScheduled = true;
       context.schedule(
-          2,
+          2 + workers.getWorkers().size() / 25,
           () -> {
             reconcileScheduled = false;
             reconcile();

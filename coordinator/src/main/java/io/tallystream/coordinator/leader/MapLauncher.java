@@ -24,9 +24,8 @@ final class MapLauncher {
   }
 
   /**
-   * Tells the mappers to send their ranges to {@code targets}. A retry goes directly and repeats
-   * the routes, since either a relay or the routes may be what was lost. Returns whether the
-   * sections go through relays.
+   * Tells the mappers to send their ranges to {@code targets}. A retry repeats the routes, which
+   * may be what was lost. Returns whether the sections go through relays.
    */
   boolean launchMaps(
       BatchHeader header,
@@ -38,9 +37,7 @@ final class MapLauncher {
     }
     long relayWorkerCount = context.getSetting(CoordinatorSettings.RELAY_WORKER_COUNT);
     boolean relayed =
-        !retry
-            && destinations.size() >= relayWorkerCount
-            && rangesByMapper.size() >= relayWorkerCount / 2;
+        destinations.size() >= relayWorkerCount && rangesByMapper.size() >= relayWorkerCount / 2;
     int[] rangeCountsByColumn = new int[(int) Math.ceil(Math.sqrt(destinations.size()))];
     int mapperIndex = 0;
     for (List<PlanRange> ranges : rangesByMapper.values()) {

@@ -11,7 +11,6 @@ import io.tallystream.protocol.proto.ReceivedRanges;
 import io.tallystream.protocol.proto.RecordLookup;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -151,7 +150,11 @@ final class MapScheduler {
     long timeoutMillis =
         Math.max(timelines.getStragglerTimeoutMillis(), workers.getTimeoutMillis())
             << Math.min(launch.retryCount, MAX_BACKOFF_EXPONENT);
-    boolean relayFailed = launch.relayed && workers.getLastFailureMillis() > launch.launchMillis;
+    boolean relayFailed =
+        launch.relayed
+            && launch.retryCount == 0
+            && workers.getLastFailureMillis() > launch.launchMillis
+            && elapsedMillis >= workers.getPollIntervalMillis();
     if (orphanedRanges.isEmpty() && elapsedMillis < timeoutMillis && !relayFailed) {
       return;
     }
@@ -171,16 +174,16 @@ final class MapScheduler {
     if (waiting.isEmpty() || (elapsedMillis < timeoutMillis && !relayFailed)) {
       return;
     }
-    // Workers that lack the same ranges share a launch, so that no worker is sent what it has.
-    Map<BitSet, List<Attempt>> waitingByRanges = new LinkedHashMap<>();
-    for (Attempt attempt : waiting) {
-      BitSet missingRanges = findMissingRanges(attempt.worker, batch, launch.mappers.length);
-      missingRanges.andNot(orphanedRanges);
-      waitingByRanges.computeIfAbsent(missingRanges, key -> new ArrayList<>()).add(attempt);
-    }
+    // One launch serves all, since a launch per set of missing ranges could take workers² messages.
+    BitSet missingRanges = new BitSet();
+    waiting.stream()
+        .map(attempt -> attempt.worker)
+        .distinct()
+        .forEach(
+            worker -> missingRanges.or(findMissingRanges(worker, batch, launch.mappers.length)));
+    missingRanges.andNot(orphanedRanges);
     boolean anyMapperBusy =
-        waitingByRanges.keySet().stream()
-            .flatMapToInt(BitSet::stream)
+        missingRanges.stream()
             .mapToObj(rangeIndex -> launch.mappers[rangeIndex])
             .anyMatch(mapper -> mapper != null && mapper.report.getPendingMapCount() > 0);
     if (!anyMapperBusy
@@ -188,8 +191,7 @@ final class MapScheduler {
         || elapsedMillis >= BUSY_MAPPER_TIMEOUT_FACTOR * timeoutMillis) {
       launch.retryCount++;
       launch.relayed = false;
-      waitingByRanges.forEach(
-          (ranges, targets) -> launchRanges(plan, launch, ranges, targets, true));
+      launchRanges(plan, launch, missingRanges, waiting, true);
     }
   }
 

@@ -140,7 +140,8 @@ final class WorkerRegistry {
               worker.peakDelayMillis,
               (double)
                   Math.min(
-                      MAX_DELAY_MILLIS, context.getMonotonicMillis() - worker.awaitedSinceMillis));
+                      Math.max(MAX_DELAY_MILLIS, 3 * getPollIntervalMillis()),
+                      context.getMonotonicMillis() - worker.awaitedSinceMillis));
     }
     worker.awaitedSinceMillis = context.getMonotonicMillis();
     worker.report = report;

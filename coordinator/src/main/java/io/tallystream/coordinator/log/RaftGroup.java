@@ -32,7 +32,9 @@ record RaftGroup(String localName, List<String> memberNames, long leaderTimeoutM
     return new RaftGroup(
         localName,
         spec.getNodes(Role.COORDINATOR).stream().map(NodeSpec::name).toList(),
-        spec.getSetting(MetadataLogSettings.LEADER_TIMEOUT_MILLIS));
+        Math.max(
+            spec.getSetting(MetadataLogSettings.LEADER_TIMEOUT_MILLIS),
+            2L * spec.getNodes(Role.WORKER).size()));
   }
 
   static String getName(RaftEndpoint endpoint) {
