@@ -3,7 +3,7 @@
 The simulator found no wrong total, but three ways to hold fewer good copies than promised and nine ways to stop for ever, most of them in states that no hand-written test had built.
 
 Seeds refer to the sources of the time and no longer reproduce. Rates are failures per seeds run.
-Each fix was a change to the product; no check was relaxed.
+Each bug was fixed in the product. The last section lists the changes to the simulator itself.
 
 ## Fewer good copies than promised
 
@@ -96,5 +96,8 @@ checksums, and both are now bounded.
   final rows of a partition with over 1,024 keys over several batches by design, and the models of
   `period-totals` and windows expect them at once. Those two jobs keep at most 60 subscribers, so the
   spread sweep is covered only by the engine's own tests.
+- A backlog missed the liveness timeout, 1 in 100,000, while 6 batches a second were being published.
+  The seed capped a batch at 46 records and sent several times what that allows. No fixed time suits
+  every backlog, so each 5,000 records now have the 120 s. For a smaller backlog nothing changes.
 - The audit failed to read a listed block once recovery began to trust file summaries. It now reads
   every copy and counts only the intact ones, which is stricter than before.

@@ -13,7 +13,6 @@ import io.tallystream.simulation.model.UsageTotalsModel;
 import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.simulation.workload.JobOperator;
-import io.tallystream.simulation.workload.SentRecord;
 import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.simulation.workload.Workload;
 import java.util.SortedMap;
@@ -29,6 +28,7 @@ public final class SimulationRun {
 
   private static final long MAX_FAULT_PHASE_MILLIS = 90_000;
   private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
+  private static final long BACKLOG_SLICE_RECORDS = 5_000;
   private static final long POLL_INTERVAL_MILLIS = 100;
 
   private final Simulator simulator;
@@ -165,11 +165,18 @@ public final class SimulationRun {
     waitUntil(
         "all records to be acknowledged",
         () -> workload.getHistory().getUnacknowledgedCount() == 0);
-    waitUntil(
-        "all acknowledged records to be planned",
-        () -> workload.getHistory().streamRecords().allMatch(SentRecord::isPlanned));
+    // Capped batches may need any time for a backlog, so each slice of it has its own timeout.
+    for (long count = countUnplannedRecords(); count > 0; count = countUnplannedRecords()) {
+      long expectedCount = Math.max(0, count - BACKLOG_SLICE_RECORDS);
+      waitUntil(
+          "all acknowledged records to be planned", () -> countUnplannedRecords() <= expectedCount);
+    }
     waitUntil(
         "all batches to be published", () -> getPublishedBatch() == history.getPlannedBatch());
+  }
+
+  long countUnplannedRecords() {
+    return workload.getHistory().streamRecords().filter(record -> !record.isPlanned()).count();
   }
 
   private String describeState() {

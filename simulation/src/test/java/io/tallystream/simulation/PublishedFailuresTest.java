@@ -184,11 +184,13 @@ class PublishedFailuresTest extends ScenarioTestBase {
     startCluster(1);
     ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
     simulator.runFor(600_000);
-    assertThat(countUnplannedRecords()).isGreaterThan(15_000);
+    assertThat(run.countUnplannedRecords()).isGreaterThan(15_000);
     outage.endFault();
-    for (long lag = countUnplannedRecords(); lag > maxRunCount; lag = countUnplannedRecords()) {
+    for (long lag = run.countUnplannedRecords();
+        lag > maxRunCount;
+        lag = run.countUnplannedRecords()) {
       run.waitForBatches(10);
-      assertThat(countUnplannedRecords()).isLessThan(lag);
+      assertThat(run.countUnplannedRecords()).isLessThan(lag);
     }
     run.finishRun();
     for (long batch = 1; batch <= run.getPublishedBatch(); batch++) {
@@ -357,9 +359,5 @@ class PublishedFailuresTest extends ScenarioTestBase {
     waitForAlarm("sequence_conflict");
     run.finishRun();
     assertThat(run.getWorkload().getHistory().getConflicts()).isNotEmpty();
-  }
-
-  private long countUnplannedRecords() {
-    return run.getWorkload().getHistory().streamRecords().filter(each -> !each.isPlanned()).count();
   }
 }
