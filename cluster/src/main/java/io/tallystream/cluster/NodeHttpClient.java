@@ -28,12 +28,16 @@ public final class NodeHttpClient {
   /** The first handshake of a command also loads the JDK's TLS classes. */
   private static final int TLS_TIMEOUT_MILLIS = 2000;
 
+  /** Hundreds of concurrent TLS handshakes share the CPU until all of them time out. */
+  private static final int MAX_CONCURRENT_REQUESTS = 32;
+
   private final ClusterConfig config;
   private final Principal.Kind credentialKind;
   private final int timeoutMillis;
   private @Nullable SSLSocketFactory socketFactory;
   private final Executor executor =
-      Executors.newCachedThreadPool(
+      Executors.newFixedThreadPool(
+          MAX_CONCURRENT_REQUESTS,
           task -> {
             Thread thread = new Thread(task, "node-query");
             thread.setDaemon(true);
@@ -74,12 +78,19 @@ public final class NodeHttpClient {
   List<CompletableFuture<Optional<JsonNode>>> startQueries(List<NodeSpec> nodes, String path) {
     config.readClientCredential(credentialKind); // Reports an unusable file on this thread.
     return nodes.stream()
-        .map(
-            node ->
-                CompletableFuture.supplyAsync(() -> fetchText(node, path), executor)
-                    .completeOnTimeout(Optional.empty(), timeoutMillis, TimeUnit.MILLISECONDS)
-                    .thenApply(body -> body.flatMap(NodeHttpClient::parseBody)))
+        .map(node -> startQuery(node, path))
+        .map(query -> query.thenApply(body -> body.flatMap(NodeHttpClient::parseBody)))
         .toList();
+  }
+
+  /** The timeout excludes the time in the executor's queue. */
+  private CompletableFuture<Optional<String>> startQuery(NodeSpec node, String path) {
+    CompletableFuture<Optional<String>> body = new CompletableFuture<>();
+    executor.execute(
+        () ->
+            body.completeOnTimeout(Optional.empty(), timeoutMillis, TimeUnit.MILLISECONDS)
+                .complete(fetchText(node, path)));
+    return body;
   }
 
   /** Returns the body of a 200 response. */

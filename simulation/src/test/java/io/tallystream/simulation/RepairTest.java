@@ -121,6 +121,19 @@ class RepairTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void releasesLogWhileCoordinatorIsDown(long seed) {
+    startCluster(seed);
+    run.waitUntil("a first release", () -> run.getHistory().getReleasedBatch() > 0);
+    ActiveFault outage = faults.killNodes(List.of(getLeader()));
+    // Longer than the timeout after which a shard considers the coordinator's archive unreachable.
+    simulator.runFor(5_000);
+    long publishedBatch = run.getPublishedBatch();
+    run.waitUntil("a later release", () -> run.getHistory().getReleasedBatch() > publishedBatch);
+    outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
   void recoversRelaysOfLargeCluster(long seed) {
     shape
         .setWorkerCount(50)

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class MapScheduler {
   private static final int MAX_BACKOFF_EXPONENT = 3;
 
+  /** The base timeout already grows with load, and its backoff alone could reach 24 s. */
+  private static final long MAX_BACKOFF_MILLIS = 6_000;
+
   /** A mapper that reports queued tasks is slow rather than lost, so it gets this many timeouts. */
   private static final int BUSY_MAPPER_TIMEOUT_FACTOR = 3;
 
@@ -147,9 +150,7 @@ final class MapScheduler {
       }
     }
     long elapsedMillis = context.getMonotonicMillis() - launch.launchMillis;
-    long timeoutMillis =
-        Math.max(timelines.getStragglerTimeoutMillis(), workers.getTimeoutMillis())
-            << Math.min(launch.retryCount, MAX_BACKOFF_EXPONENT);
+    long timeoutMillis = getRetryTimeoutMillis(launch);
     boolean relayFailed =
         launch.relayed
             && launch.retryCount == 0
@@ -193,6 +194,12 @@ final class MapScheduler {
       launch.relayed = false;
       launchRanges(plan, launch, missingRanges, waiting, true);
     }
+  }
+
+  private long getRetryTimeoutMillis(Launch launch) {
+    long baseMillis = Math.max(timelines.getStragglerTimeoutMillis(), workers.getTimeoutMillis());
+    long backoffMillis = baseMillis << Math.min(launch.retryCount, MAX_BACKOFF_EXPONENT);
+    return Math.max(baseMillis, Math.min(backoffMillis, MAX_BACKOFF_MILLIS));
   }
 
   private static BitSet findMissingRanges(WorkerView worker, long batch, int rangeCount) {

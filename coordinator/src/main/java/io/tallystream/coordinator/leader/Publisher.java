@@ -53,18 +53,20 @@ final class Publisher {
     return fencedAll;
   }
 
-  /**
-   * Returns whether every shard is reachable and has the published batch, and every coordinator has
-   * archived the batches that can no longer be recomputed.
-   */
+  /** Returns whether every shard is reachable and has the published batch. */
   boolean isLedgerCaughtUp() {
     return shards.getShards().stream()
         .allMatch(
             shard ->
                 shards.isReachable(shard)
                     && !shard.status.getReseeding()
-                    && shard.status.getPublishedBatch() >= publishedBatch
-                    && shard.status.getFullyArchivedBatch() >= metadata.getReleasedBatch());
+                    && shard.status.getPublishedBatch() >= publishedBatch);
+  }
+
+  /** Returns whether every coordinator has archived the batches that cannot be recomputed. */
+  boolean isFullyArchived() {
+    return shards.getShards().stream()
+        .allMatch(shard -> shard.status.getFullyArchivedBatch() >= metadata.getReleasedBatch());
   }
 
   /** Returns whether the commits that {@code shard} lacks cannot be recomputed from lineage. */

@@ -40,6 +40,7 @@ record StatusReporter(
     boolean fullyReplicated =
         repairer.isComplete()
             && publisher.isLedgerCaughtUp()
+            && publisher.isFullyArchived()
             && context.getLogStatus().laggingMembers().isEmpty()
             && hasAllPartitions();
     List<WorkerStatus> workerStatuses =

@@ -105,7 +105,6 @@ public final class ArchiveReplicator {
             .orElse(majorityBatch));
   }
 
-  /** Returns the last batch that every coordinator holds; 0 while one of them does not answer. */
   /** Returns the last batch of the longest copy, or empty unless every coordinator answers. */
   public OptionalLong findLongestCopyBatch() {
     if (!hosts.stream().allMatch(host -> host.responsive)) {
@@ -116,6 +115,7 @@ public final class ArchiveReplicator {
         .max();
   }
 
+  /** Returns the last batch that every coordinator holds; 0 while one of them does not answer. */
   public long getFullyArchivedBatch() {
     return hosts.stream()
         .mapToLong(host -> host.responsive ? host.position.getBatch() : 0)
