@@ -1,6 +1,6 @@
 # Bugs found by simulation
 
-The simulator found no wrong total, but three ways to hold fewer good copies than promised and nine ways to stop for ever, most of them in states that no hand-written test had built.
+The simulator found no wrong total, but three ways to hold fewer good copies than promised and ten ways to stop for ever, most of them in states that no hand-written test had built.
 
 Seeds refer to the sources of the time and no longer reproduce. Rates are failures per seeds run.
 Each bug was fixed in the product. The last section lists the changes to the simulator itself.
@@ -59,6 +59,7 @@ blocks of a leaving writer too.
 | 1 in 100,000 | The logs filled and nothing was released. | A shard fetched a batch of its audit trail in two pages, and in between tried to record the same batch from its sink, whose record was damaged. Each failure dropped the first page. | It does not record while a coordinator's copy is ahead. |
 | 1 in 100,000 | A site stopped sending for ever. | After a timeout, the client returns to the old connection if that answers first. It did not restart its timer there, and the receiver then lost power without a reset. | Returning starts the timer. |
 | 1 in 100,000 | Nothing was released, and rejects answered 503. | With a tiny retention, a shard expired batches that its coordinators lacked. They skipped ahead and had only the first page of the next checkpoint when the shard was wiped; no copy could continue. | A shard expires only archived batches. |
+| 1 in 100,000 | One partition never committed again. | A recovering attempt recomputed a published batch and asked for the fields of its rejected records. The batch was released meanwhile, so nobody answered; but the attempt had applied later batches, so it did not count as outdated. | An attempt with an unconfirmed output of a released batch is restarted. |
 | scripted | A reseed waited without an error when every copy of the audit trail was gone. | No alarm existed for it. | The shard reports its longest copy, and the leader names the missing batches. |
 
 For the broken link, two other designs were considered and not built. A leader that resigns whenever a

@@ -105,7 +105,15 @@ final class AttemptScheduler {
     }
     return commitsLost
         || attempt.spec.getGeneration() != status.getGeneration()
-        || attempt.getAppliedBatch() < context.metadata.getReleasedBatch();
+        || needsReleasedBatch(attempt);
+  }
+
+  /** An unconfirmed output may still need its rejected records, which a release deletes. */
+  private boolean needsReleasedBatch(Attempt attempt) {
+    long releasedBatch = context.metadata.getReleasedBatch();
+    long committedBatch = attempt.progress.getCommittedBatch();
+    return attempt.getAppliedBatch() < releasedBatch
+        || (committedBatch >= 0 && committedBatch < releasedBatch);
   }
 
   /** Removes attempts once enough preferred ones have passed the point at which any was added. */
