@@ -191,8 +191,7 @@ public final class LocalCluster {
         command.addAll(
             NodeCommand.createCommand(
                 config, node, sizing, launchOptions.jvmOptions().apply(node)));
-        // Among hundreds of workers, an equal share would starve the leader and the ledger.
-        processes.startProcess(node.name(), command, sizing.isLean(node.role()));
+        processes.startProcess(node.name(), command);
       }
     } catch (IOException failure) {
       throw new ClusterException("cannot write %s: %s".formatted(runDirectory, failure), failure);

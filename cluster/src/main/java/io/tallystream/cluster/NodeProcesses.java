@@ -19,11 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Starts background processes and finds them again through {@code run/NAME.pid}. Thread-safe. */
 final class NodeProcesses {
   /** Starts a new session, so that the terminal's signals do not reach the node. */
-  /** Linux may schedule by session first, so the new session's priority is lowered too. */
-  private static final List<String> LOW_PRIORITY_PREFIX =
-      List.of(
-          "sh", "-c", "echo 15 2>/dev/null >/proc/self/autogroup; exec nice -n 15 \"$@\"", "sh");
-
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private static final int LOG_TAIL_BYTES = 64 << 10;
@@ -65,14 +60,9 @@ final class NodeProcesses {
     }
   }
 
-  /**
-   * Starts a process; a {@code lowPriority} one yields the CPU to the other nodes of a busy
-   * machine.
-   */
-  void startProcess(String nodeName, List<String> command, boolean lowPriority) {
+  void startProcess(String nodeName, List<String> command) {
     List<String> detachedCommand = new ArrayList<>(command);
     if (Files.isExecutable(SETSID)) {
-      detachedCommand.addAll(0, lowPriority ? LOW_PRIORITY_PREFIX : List.of());
       detachedCommand.add(0, SETSID.toString());
     }
     try {
