@@ -1,6 +1,6 @@
 # The independent promise check
 
-A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, and three smaller defects that are now fixed.
+A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, and four smaller defects that are now fixed.
 
 The checker is [`benchmarks/promise-check`](../benchmarks/promise-check/README.md). It is Python, so that it cannot share a codec or a
 mistake with the product. Its author did not write the product, and read its source only to diagnose and fix findings.
@@ -51,6 +51,13 @@ avoid that ([worker-logs.md](worker-logs.md)). The cost, computed and not measur
 
 **3. `20260101T000000Z` was refused** with a message that asked for ISO 8601 with an offset. The basic format is now accepted.
 
+**4. With several shards, lost row history answered 200 and a truncated body instead of 410.** After one of three shards was rebuilt, the
+rows of an old batch began to stream from a shard that still had them, and the connection closed when the rebuilt shard answered. A
+client treats that as transient and retries without end, as the checker did for 120 s (seed 4). On that data, 11 to 356 of about 1,100 batches
+were affected, depending on the shard that was asked. The machine's load was above 500, and the first guess was slowness, but the timeout expired exactly on time, which
+a slow pass would not have done. Shards that expire history at different batches share the cause. A scan now holds back its first page until every
+shard has answered once. The checker's retries could have hidden a rare truncation, so its final pass now reports any.
+
 ## Seen and left
 
 - A reused id whose event time is not later than its interval's is taken for a resend. `guarantees.md` says so.
@@ -63,7 +70,7 @@ The checker had one bug of its own: two interface cases shared a record id, whic
 
 ## Runs
 
-On a shared 32-core VM at a load of 20 to 60. Records are the acknowledged ones; reads are the answers that bound the visible batch.
+On a shared 32-core VM at a load of 20 to 60, and above 400 for part of seed 4. Records are the acknowledged ones; reads are the answers that bound the visible batch.
 
 | Commit | Check, seed | Workers, shards, partitions | Records | Batches | Reads | Result |
 |---|---|---|---|---|---|---|
@@ -72,3 +79,4 @@ On a shared 32-core VM at a load of 20 to 60. Records are the acknowledged ones;
 | 2241d96 | `commands`, `verifier`, 1 | | | | | pass |
 | f342bf5 | `faults`, 3 | 3, 1, 1000 | 405,000 | 188 | 6,440 | pass |
 | f342bf5 | `faults --faults overwrite`, 5 | 3, 1, 1000 | 171,253 | 38 | 1,628 | pass |
+| e4d07f2 | `faults`, 4, `period-totals`, 200 ms batches and checkpoints | 5, 3, 16 | 395,320 | 1,185 | 23,741 | **fail**: finding 4; totals exact |

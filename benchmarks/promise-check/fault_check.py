@@ -77,11 +77,13 @@ class RecordedRun:
         wait_until("every acknowledged record to be visible", is_complete)
 
     def reread_ledger(self) -> None:
-        """Reads the totals and every batch from every shard."""
+        """Reads the totals and every batch from every shard, while no fault is active."""
         for reader in self.readers:
             wait_until("the totals", reader.read_totals)
             reader.next_batch = 1
+            reader.allows_truncation = False
             wait_until("all batches", reader.read_new_batches)
+            reader.allows_truncation = True
 
     def send_probes(self) -> None:
         """Sends one more record per key, which exposes wrong state in the workers."""

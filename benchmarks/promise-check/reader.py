@@ -22,6 +22,7 @@ class ShardReader:
         self.visible_batch = 0
         self.next_batch = 1
         self.epoch = 0
+        self.allows_truncation = True
 
     def read_path(self, path: str, batch: int | None = None) -> Response:
         """Sends a GET, and records the bounds that the response implies for the visible batch."""
@@ -38,7 +39,9 @@ class ShardReader:
             bounds = (0, batch - 1)
         else:
             is_lost = path.endswith("/rows") and batch <= self.history.last_lost_batch
-            if response.status not in (0, 503) and not (response.status == 410 and is_lost):
+            is_truncated = response.status == 0 and response.body.startswith(b"IncompleteRead")
+            is_allowed = response.status in (0, 503) or (response.status == 410 and is_lost)
+            if not is_allowed or (is_truncated and not self.allows_truncation):
                 message = f"GET {path}: {response.status} {response.body[:200]}"
                 self.history.response_errors.append(message)
             return response

@@ -95,6 +95,35 @@ class RecoveryTest {
   }
 
   @Test
+  void rowsThatOneShardLostAreGoneBeforeTheFirstPage() {
+    LedgerFixture ledger = new LedgerFixture(1, 2, Map.of());
+    ledger.publishThrough(6);
+    ledger.awaitStatus(1, status -> status.getFullyArchivedBatch() == 6);
+    replaceDisk(ledger.getHost("ledger-1"));
+    ledger.sendDiscard(1, ledger.fenceShard(1).getGeneration(), true);
+    ledger.seedPartition(1, 6);
+    ledger.seedPartition(3, 6);
+    ledger.simulator.runFor(20_000);
+    ledger.sendPublish(1, ledger.job.getManifest(6));
+    ledger.publishThrough(7);
+
+    for (long batch = 1; batch <= 6; batch++) {
+      RowQuery query = RowQuery.selectChangedRows(batch);
+      LedgerFixture.Answer<Optional<Integer>> firstPage =
+          ledger.runRead(
+              0,
+              reader ->
+                  (onPage, onFailure) ->
+                      reader.openScan(
+                          query,
+                          (schema, chunks) -> chunks.size(),
+                          scan -> scan.readPage(onPage, onFailure),
+                          onFailure));
+      assertThat(firstPage.failure().map(ReadFailure::kind)).contains(ReadFailure.Kind.GONE);
+    }
+  }
+
+  @Test
   void archivedBatchNeedsAMajorityOfCoordinators() {
     LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
     ledger.getHost("coordinator-1").killProcess();

@@ -15,15 +15,20 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one query as of one batch, in no particular order. A few partitions are read and
- * encoded ahead of the consumer, in parallel, so memory is bounded whatever the result's size.
+ * encoded ahead of the consumer, in parallel, so memory is bounded whatever the result's size. No
+ * page is delivered before every shard has answered once, so a batch that only some shards retain
+ * fails while the response can still get a status code.
  *
  * @param <T> the form of a page
  */
@@ -58,6 +63,7 @@ public final class RowScan<T> {
   private final EventLoop.@Nullable Timer pinTimer;
   private final Deque<PackedRows> chunks = new ArrayDeque<>();
   private final Deque<T> pages = new ArrayDeque<>();
+  private final Set<Integer> unansweredShards;
   private int partitionsPerQuery = 1;
   private int queryCount;
   private int encodingCount;
@@ -89,6 +95,8 @@ public final class RowScan<T> {
     if (pins) {
       pinBatch();
     }
+    unansweredShards = new TreeSet<>(plan.partitionsByShard().keySet());
+    unansweredShards.forEach(this::sendQuery);
   }
 
   public long getBatch() {
@@ -125,7 +133,8 @@ public final class RowScan<T> {
 
   private void advanceScan() {
     Consumer<Optional<T>> consumer = pageConsumer;
-    if (!closed && consumer != null && (failure != null || !pages.isEmpty() || isExhausted())) {
+    boolean hasPage = !pages.isEmpty() && unansweredShards.isEmpty();
+    if (!closed && consumer != null && (failure != null || hasPage || isExhausted())) {
       pageConsumer = null;
       if (failure != null) {
         close();
@@ -158,8 +167,11 @@ public final class RowScan<T> {
         Collections.max(
             plan.partitionsByShard().entrySet(),
             Comparator.comparingInt(entry -> entry.getValue().size()));
-    int shardIndex = next.getKey();
-    Deque<Integer> partitions = next.getValue();
+    sendQuery(next.getKey());
+  }
+
+  private void sendQuery(int shardIndex) {
+    Deque<Integer> partitions = Objects.requireNonNull(plan.partitionsByShard().get(shardIndex));
     ShardQuery.Builder query = plan.query().toBuilder();
     while (!partitions.isEmpty() && query.getPartitionsCount() < partitionsPerQuery) {
       query.addPartitions(partitions.removeFirst());
@@ -176,6 +188,7 @@ public final class RowScan<T> {
 
   private void handleResult(int shardIndex, ShardResult result) {
     queryCount--;
+    unansweredShards.remove(shardIndex);
     if (result.getOutcome() != ShardResult.Outcome.FOUND) {
       failure = ReadFailure.createForShard(shardIndex, getBatch(), result);
     }
