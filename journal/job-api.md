@@ -68,3 +68,9 @@ My first plan was to fail the task on a mismatch. But a plan fixes its job versi
 ## What the simulator found
 
 Half of the random seeds run `period-totals` or a windowed job, with an operator who loads tables, closes periods and upgrades code, against a second implementation. The first 200 seeds passed, with 506 upgrades planned, 157 refused and 1,236 JAR fetches. Writing the model did expose one flaw: a key that changed and became final in one batch was listed twice among that batch's rows, so a reader could have taken an adjustment twice.
+
+## `period-totals` on the full workload
+
+At `94e414a`, `period-totals.json` (90 million subscribers, three rating groups, 60 s) ran beside `tuvara.json` on one 32-core
+machine: 4.14 against 3.25 cores, 1.27×, both exact, visible p99 1,456 ms, 18 GB resident. One run each. The sweep sends each
+subscriber once, so the state held far fewer than the 270 million possible keys.

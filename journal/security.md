@@ -67,3 +67,8 @@ presents the same gateway certificate, which makes handshakes cheaper than real 
 A declared length reserves nothing: buffers grow with the bytes that arrive. At first a full HTTP budget refused the newest request, which let one stalled
 16 MiB upload lock out every small one. Now the larger unfinished upload is refused. `LimitsIT` stalls 200 large frames and uploads
 on a worker with a 96 MiB heap, and expects it to keep acknowledging.
+
+## The full workload
+
+At `94e414a`, the full Tuvara workload (90 million subscribers, 120 s) ran with and without TLS at the same time on one
+32-core machine, beside a third run: 3.72 against 3.25 cores, 1.14×, both exact. One run each.
