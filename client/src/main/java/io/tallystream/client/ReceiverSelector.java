@@ -1,15 +1,18 @@
 package io.tallystream.client;
 
 import io.tallystream.runtime.Endpoint;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Chooses the receiver to use. Each client has a home receiver; after a failure it tries the others
- * in a cycle from a random index, which spreads the clients of a failed receiver over the rest.
+ * in random order. That spreads the clients of a failed receiver over the rest, and avoids one
+ * timeout per member of a failed domain, whose receivers are usually adjacent in the list.
  */
 final class ReceiverSelector {
   private static final long FIRST_BACKOFF_MILLIS = 20;
@@ -20,6 +23,7 @@ final class ReceiverSelector {
 
   private List<Endpoint> receivers;
   private final RandomGenerator random;
+  private final BitSet failedIndexes = new BitSet();
   private int homeIndex;
   private int currentIndex;
   private int consecutiveFailureCount;
@@ -50,6 +54,7 @@ final class ReceiverSelector {
 
   void recordSuccess() {
     consecutiveFailureCount = 0;
+    failedIndexes.clear();
     if (isAtHome()) {
       homeFailureCount = 0;
     }
@@ -69,10 +74,7 @@ final class ReceiverSelector {
       homeIndex = preferredIndex;
       currentIndex = preferredIndex;
     } else {
-      int otherCount = receivers.size() - 1;
-      int skippedCount =
-          consecutiveFailureCount == 0 && otherCount > 0 ? random.nextInt(otherCount) : 0;
-      currentIndex = (currentIndex + 1 + skippedCount) % receivers.size();
+      currentIndex = drawUntriedIndex();
     }
     int doublingCount = Math.min(consecutiveFailureCount++, MAX_DOUBLING_COUNT + 1) - 1;
     return doublingCount < 0
@@ -83,6 +85,18 @@ final class ReceiverSelector {
   /** Returns the delay before the next return home, which grows while returns keep failing. */
   long drawRebalanceDelay(long intervalMillis) {
     return addJitter(intervalMillis << Math.max(0, homeFailureCount - 1));
+  }
+
+  /** Returns a random receiver that has not failed since the last success or full round. */
+  private int drawUntriedIndex() {
+    failedIndexes.set(currentIndex);
+    if (failedIndexes.cardinality() == receivers.size()) {
+      failedIndexes.clear();
+      failedIndexes.set(currentIndex);
+    }
+    int[] candidates =
+        IntStream.range(0, receivers.size()).filter(index -> !failedIndexes.get(index)).toArray();
+    return candidates.length == 0 ? currentIndex : candidates[random.nextInt(candidates.length)];
   }
 
   /**
