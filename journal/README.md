@@ -26,6 +26,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [One write-ahead log that can tell damage from a torn tail](record-log.md) | Every store shares a log whose file names carry a salt and whose headers carry the synced offset; it overwrites recycled files through the page cache, because direct I/O gained nothing. |
 | [Recovery stays pure lineage, with a standby behind a setting](recovery.md) | Replaying up to 30 s of lineage on the survivors fits the stall budget at 2 million records/s, so the default pays nothing per batch for recovery. |
 | [A receiver replaces its replicas by itself, on a ring](replica-replacement.md) | Peers are the next workers on a ring of alternating failure domains, and timeouts are counted in timer ticks and stretched by the observed commit latency. |
+| [Scaling on separate machines](scaling-on-separate-machines.md) | 300 worker machines stayed exact through the loss of the leader and a failure domain and exposed four bugs; 32 workers reached 5.1 times the throughput of 4, against a target of 6.4. |
 | [Every credential is a client certificate](security.md) | One mechanism, mutual TLS with the role in the certificate, covers nodes, 40,000 sites and operators on all three ports, for 1.14 to 1.15 times the CPU of plaintext. |
 | [The simulator](simulator.md) | The whole cluster runs on one thread behind `NodeEnvironment`, and durability is checked by recovering copies of the synced bytes, because waiting for a lost record needs too many coincidences. |
 | [Site sockets are polled at an interval and bypass Netty's channels](site-socket-polling.md) | Reading a frame and acknowledging it costs about 24 µs, against 18 for a bare C loop; most of it is cache misses in the kernel, on a connection that is used once a second. |
