@@ -9,7 +9,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Preliminary study: hardware limits](preliminary-roofline-study.md) | Costs of the primitives, measured with small Java 17 programs before any pipeline existed, and the roofline summed from them. |
 | [The baseline](baseline.md) | The tag `baseline` marks commit `0b6a6b10d690218be0705a7c56e243b43c1bf98b`, the first that was seen to hold the whole Tuvara workload exactly with a visible p99 under 2 s. |
 | [Blocks are tracked as interval sets, with one segment per worker start](block-intervals.md) | Replacing "a cursor per segment, and replicas are contiguous" by plain sets of blocks removed three special cases and one source of duplicates. |
-| [Bugs found by simulation](bugs-found-by-simulation.md) | The simulator found no wrong total, but three ways to hold fewer good copies than promised and eight ways to stop for ever, most of them in states that no hand-written test had built. |
+| [Bugs found by simulation](bugs-found-by-simulation.md) | The simulator found no wrong total, but three ways to hold fewer good copies than promised and ten ways to stop for ever, most of them in states that no hand-written test had built. |
 | [Starting many JVMs](class-data-archive.md) | A class data archive made by a one-batch training run cuts a worker's start-up CPU by 43%, and saves memory only once archive relocation is turned off. |
 | [When a site leaves its receiver](client-failover.md) | A site tries another receiver after 400 ms of silence but keeps the first connection and accepts its late answers, because closing it made 40,000 sites collapse a cluster that was only briefly slow. |
 | [The dashboard's data](dashboard.md) | Followers forward the dashboard's request to the leader over the node protocol, and workers report their own stage times, because polls were too coarse to draw a batch. |

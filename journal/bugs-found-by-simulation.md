@@ -102,3 +102,19 @@ checksums, and both are now bounded.
   every backlog, so each 5,000 records now have the 120 s. For a smaller backlog nothing changes.
 - The audit failed to read a listed block once recovery began to trust file summaries. It now reads
   every copy and counts only the intact ones, which is stricter than before.
+
+## Runs of 100,000 seeds
+
+Each run used new seeds, and the sources changed in between.
+
+| First seed | Failed | Product bugs among them | Note |
+|---:|---:|---:|---|
+| 100,001 | 2 | 2 | |
+| 200,001 | 3 | 3 | First with HTTP ingest and interrupted recoveries. |
+| 300,001 | 8 | 2 | Five were the models' assumption about final rows. |
+| 400,001 | 2 | 1 | |
+| 500,001 | | | Stopped early, to include the fix for the previous run. |
+| 600,001 | 0 | 0 | Commit 52ef818 with the change of 86be6e8. |
+
+Every complete run but the last found something new, so one clean run does not show that no bug of
+this rarity is left. [simulation-coverage.txt](simulation-coverage.txt) has the last run's counts.
