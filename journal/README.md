@@ -32,3 +32,4 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Site sockets are polled at an interval and bypass Netty's channels](site-socket-polling.md) | Reading a frame and acknowledging it costs about 24 µs, against 18 for a bare C loop; most of it is cache misses in the kernel, on a connection that is used once a second. |
 | [Reading CSV and JSON Lines](text-input.md) | One reader serves HTTP and `tally send`; it accepts harmless differences in how a file was saved, refuses whatever could change a bill, and `send` parses once into a spool. |
 | [Blocks and checkpoints share one record store, and copies are pulled](worker-logs.md) | One small layer of deletable records over the write-ahead log serves both kinds of data, and one paged fetch serves new checkpoints, repair and single-copy tails. |
+| [The targets, measured against the baseline](target-measurements.md) | On an idle machine the latency, stall, backlog and restart targets held in every run, the CPU target was missed by 41%, and the CPU gain over the baseline was within the noise. |

@@ -1,0 +1,62 @@
+# The targets, measured against the baseline
+
+On an idle machine the latency, stall, backlog and restart targets held in every run, the CPU target was missed by 41%, and the CPU gain over the baseline was within the noise.
+
+[docs/performance.md](../docs/performance.md) has the commands and the hardware. Runs are listed in the order in which
+they ran; each series had a fresh virtual machine. Every run was exact and valid, and no node exited by itself.
+
+## Reference workload: `0b6a6b1` (baseline) against `6caf3e2`
+
+Each run acknowledged 210 million records and checked 90 million keys. All wrote 110 bytes per record.
+
+| run | cores: workers + ledger + coordinators | records per CPU-s | acknowledgement p50, p99, ms | visible p50, p99, maximum, ms | longest stall, ms | peak memory, GB |
+|---|---|---|---|---|---|---|
+| baseline 1 | 2.636 + 0.452 + 0.209 = 3.297 | 606,870 | 17, 34 | 756, 1,271, 1,373 | 1,099 | 11.5 |
+| current 1 | 2.296 + 0.285 + 0.178 = 2.759 | 725,199 | 16, 46 | 678, 1,184, 1,228 | 1,065 | 11.2 |
+| baseline 2 | 2.425 + 0.325 + 0.190 = 2.939 | 680,866 | 17, 49 | 676, 1,174, 1,251 | 1,053 | 10.9 |
+| current 2 | 2.558 + 0.318 + 0.204 = 3.080 | 649,623 | 17, 38 | 689, 1,175, 1,266 | 1,069 | 11.2 |
+| baseline 3 | 2.466 + 0.336 + 0.190 = 2.993 | 668,493 | 17, 44 | 690, 1,185, 1,218 | 1,031 | 11.2 |
+| current 3 | 2.346 + 0.286 + 0.186 = 2.818 | 710,072 | 17, 37 | 644, 1,143, 1,191 | 1,029 | 11.1 |
+
+The medians differ by 0.18 cores and the baseline's own range is 0.36, so this is not a gain.
+
+The baseline took 2.54 cores on a *loaded* machine over 120 s ([baseline.md](baseline.md)), less than any run here. Two
+possible causes were not separated: 60 s gives the JIT compiler's early work more weight, and a busy machine handles more
+frames per wake-up.
+
+## Faults: `0b6a6b1` against `844f68f`
+
+Each run acknowledged 319 million records. Stalls are in ms; in parentheses, the seconds from the end of the fault until
+every earlier record was visible.
+
+| fault | baseline 1 | current 1 | baseline 2 | current 2 | baseline 3 | current 3 |
+|---|---|---|---|---|---|---|
+| kill worker | 1,444 (0.4) | 1,032 (1.0) | 1,032 (1.1) | 1,378 (0.5) | 1,008 (1.1) | 1,297 (0.7) |
+| kill leader | 1,083 (0.4) | 1,015 (0.2) | 1,065 (0.2) | 1,036 (0.2) | 1,070 (0.2) | 1,019 (0.2) |
+| pause worker | 1,652 (0.3) | 1,668 (0.2) | 1,537 (0.2) | 1,794 (0.3) | 1,612 (0.2) | 1,663 (0.2) |
+| pause leader | 1,847 (0.9) | 1,548 (0.6) | 1,479 (0.6) | 1,518 (0.6) | 1,502 (0.6) | 1,502 (0.6) |
+| isolate worker | 1,034 (0.9) | 1,202 (0.6) | 1,172 (0.6) | 1,249 (0.6) | 1,171 (0.6) | 1,234 (0.6) |
+| isolate leader | 1,051 (0.7) | 1,139 (0.5) | 1,106 (0.6) | 1,013 (0.6) | 1,075 (0.6) | 1,021 (0.5) |
+| pause all coordinators for 30 s | 32,590 (19.4) | 31,535 (2.0) | 31,345 (2.4) | 31,366 (2.2) | 31,325 (2.4) | 31,382 (2.2) |
+| restart every node | 14,554 (13.0) | 8,576 (7.9) | 8,781 (7.9) | 8,171 (7.3) | 8,648 (7.9) | 9,206 (8.6) |
+| cores over the run | 5.42 | 4.48 | 4.34 | 4.49 | 4.31 | 4.57 |
+| acknowledgement p99, ms | 1,946 | 1,388 | 1,487 | 967 | 1,212 | 1,721 |
+| longest acknowledgement gap, ms | 1,400 | 990 | 1,330 | 1,010 | 1,270 | 1,020 |
+| peak memory, GB | 28.2 | 24.1 | 21.5 | 20.7 | 21.3 | 21.4 |
+| rejected writes: duplicate, stale epoch | 14,692, 1 | 3,495, 1 | 4,285, 2 | 3,050, 1 | 4,763, 2 | 3,032, 1 |
+
+- The baseline's first run had not cleared its backlog when the restart came 10 s later, so its last two faults overlap.
+  The first run of a series is also the first to touch the virtual machine's memory, which is slow, and it was always the
+  baseline's. Its worst figures therefore do not show that the current version is better.
+- The current version's stalls after a worker fault are slightly longer in the median (by 56 to 265 ms), and after a
+  pause or an isolation in every run. The cause was not investigated.
+- The visible p99 of these runs, 25.5 to 25.7 s (35.9 s in the first), is the 30 s without a leader: the default
+  `settle_s` excludes only 5 s of it.
+- The acknowledgement p99 of 1 to 2 s is outside those 5 s windows. It presumably comes from the end of the restart,
+  but the runs did not record when the slow acknowledgements occurred.
+- A first attempt at this series ran nothing, because the machine had no `nft`; `tally bench` refused it with that reason.
+
+## Not measured
+
+Stalls at 10 million records/s, the rolling pause, forced speculation, sites reconnecting at once and 100 ms batches
+were not part of either series.
