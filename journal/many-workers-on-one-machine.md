@@ -1,6 +1,6 @@
 # Hundreds of workers on one machine
 
-300 worker processes carry the Tuvara rate within the latency target but on about 12 cores rather than 8; 1,000 nodes start in time and then do not keep up.
+300 worker processes carry the Tuvara rate exactly, but on about 12 cores rather than 8; 1,000 nodes start in time and then do not keep up.
 
 All runs were on one 32-core machine that other work was also using, one run each.
 
@@ -9,6 +9,11 @@ All runs were on one 32-core machine that other work was also using, one run eac
 20 million keys, 40,000 sites, 2 million records/s for 32 s after warm-up, relay grid on: exact, visible p99 1,476 ms,
 acknowledgement p99 287 ms, a killed worker stalled the ledger 1,109 ms, 34 GB resident, **12.1 cores** (workers 11.4,
 coordinators 0.43, ledger 0.29).
+
+With 90 million keys and 100 s measured (`5fac323`, machine load 130 to 150, feed lag 262 ms and so formally invalid): exact,
+12.2 cores, visible p99 1,861 ms, stalls of 1,207 and 1,867 ms for a killed and a paused worker and 3,682 and 2,917 ms for the
+leader, with 7 elections where 3 were due and 507 partition moves. An earlier attempt at it was ended by its wrapper's timeout
+just before the report. The 10-minute run was not made.
 
 A worker cost about 0.04 cores: 64% in its event loop, 14% compute, 11% the block log and 10% the JIT compiler, which had not
 finished after a minute because each method runs so rarely. Nothing in the event loop stands out (waking up and
