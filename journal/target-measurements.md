@@ -60,3 +60,13 @@ every earlier record was visible.
 
 Stalls at 10 million records/s, the rolling pause, forced speculation, sites reconnecting at once and 100 ms batches
 were not part of either series.
+
+## Three more rows, on a busy machine
+
+One run each at `5fac323`, 30 s of sweep and 45 s measured, all three at once at a load of 60 to 150. All were exact.
+
+| run | cores | acknowledgement p99 | visible p99 over the run | other |
+|---|---|---|---|---|
+| rolling pause | 4.64 | 111 ms | 3,263 ms | 8 pauses, 1,000 partition recoveries, stalls of 1,156 to 2,337 ms; the feed lagged by 180 ms |
+| 5% standby | 3.42 | 98 ms | 1,354 ms | 4,088 duplicate writes rejected; a plain run under similar load took 3.25 cores |
+| 100 ms batches | 3.95 | 96 ms | 496 ms | median 199 ms |
