@@ -70,7 +70,7 @@ The checker had one bug of its own: two interface cases shared a record id, whic
 
 ## Runs
 
-On a shared 32-core VM at a load of 20 to 60, and above 400 for part of seed 4. Records are the acknowledged ones; reads are the answers that bound the visible batch.
+On a shared 32-core VM at a load of 20 to 400, and higher for part of seed 4. Records are the acknowledged ones; reads are the answers that bound the visible batch.
 
 | Commit | Check, seed | Workers, shards, partitions | Records | Batches | Reads | Result |
 |---|---|---|---|---|---|---|
@@ -80,3 +80,14 @@ On a shared 32-core VM at a load of 20 to 60, and above 400 for part of seed 4. 
 | f342bf5 | `faults`, 3 | 3, 1, 1000 | 405,000 | 188 | 6,440 | pass |
 | f342bf5 | `faults --faults overwrite`, 5 | 3, 1, 1000 | 171,253 | 38 | 1,628 | pass |
 | e4d07f2 | `faults`, 4, `period-totals`, 200 ms batches and checkpoints | 5, 3, 16 | 395,320 | 1,185 | 23,741 | **fail**: finding 4; totals exact |
+| 25f88c3 | `idle-faults`, 6, `period-totals` | 4, 3, 64 | 12,456 | 6 | 175 | pass |
+| 25f88c3 | `idle-faults`, 7 | 2, 2, 64 | 11,631 | 10 | 191 | pass |
+| 25f88c3 | `http`, `commands`, `verifier`, 9 | | | | | pass |
+| 25f88c3 | `faults`, 10 | 4, 3, 64 | | | | **no verdict** |
+| 25f88c3 | `faults --faults "disk of ledger"`, 11 | 4, 3, 64 | 96,924 | 34 | 1,891 | pass |
+
+On 25f88c3, the data directories of seed 4 answered 410 from every shard for the 979 lost batches, with no truncation. Seed 4 itself was not run again.
+
+Seed 10 was the repeat after the last fixes, at a load above 70. The cluster recovered from all 27 faults and from the wiped coordinators, and
+every acknowledged record became visible. An outer limit of 450 s then ended the checker during its last read, before it compared totals, so
+the run says nothing about them. The shorter seed 11 followed. The whole fault schedule has therefore not passed on 25f88c3 or later.
