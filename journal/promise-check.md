@@ -90,4 +90,7 @@ On 25f88c3, the data directories of seed 4 answered 410 from every shard for the
 
 Seed 10 was the repeat after the last fixes, at a load above 70. The cluster recovered from all 27 faults and from the wiped coordinators, and
 every acknowledged record became visible. An outer limit of 450 s then ended the checker during its last read, before it compared totals, so
-the run says nothing about them. The shorter seed 11 followed. The whole fault schedule has therefore not passed on 25f88c3 or later.
+the run says nothing about them. The shorter seed 11 followed.
+
+Seed 10 was then run to its end on 73f09cf, on an idle machine, with 3 shards and the whole fault schedule: 776,807 acknowledged records,
+193 batches and 18,731 reads. It passed.
