@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodeCpus a CPU list for {@code taskset}, or the empty string; likewise {@code feedCpus}
  * @param feedProcessCount the number of feed processes, or 0 to derive it from the traffic
  * @param timelineMetrics selects the node metrics of the report's timeline
+ * @param timelineFile receives each point of the timeline at once as a JSON line, unless null
  */
 public record BenchmarkOptions(
     @Nullable Path existingCluster,
@@ -32,7 +33,8 @@ public record BenchmarkOptions(
     int feedProcessCount,
     List<String> nodeJvmOptions,
     @Nullable Path profileDirectory,
-    Pattern timelineMetrics) {
+    Pattern timelineMetrics,
+    @Nullable Path timelineFile) {
   public static final String DEFAULT_TIMELINE_METRICS = "lineage";
 
   /** Returns the options of a plain run on a new cluster. */
@@ -50,6 +52,7 @@ public record BenchmarkOptions(
         0,
         List.of(),
         null,
-        Pattern.compile(DEFAULT_TIMELINE_METRICS));
+        Pattern.compile(DEFAULT_TIMELINE_METRICS),
+        null);
   }
 }

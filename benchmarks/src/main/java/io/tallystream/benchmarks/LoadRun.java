@@ -100,7 +100,8 @@ final class LoadRun {
       tasks.startTask("ledger manifests", observer::readManifests);
       ProcessSampler processes = new ProcessSampler(cluster, feed.listPids());
       tasks.startTask("process sampling", () -> processes.runSampling(model, clock));
-      MetricsSampler metrics = new MetricsSampler(cluster, processes, options.timelineMetrics());
+      MetricsSampler metrics =
+          new MetricsSampler(cluster, processes, options.timelineMetrics(), options.timelineFile());
       tasks.startTask(
           "metric sampling", () -> metrics.runSampling(clock, model.getLastEventMillis()));
       LedgerReadLoad reads = new LedgerReadLoad(ledger, ledgerReads, model, clock, violations);

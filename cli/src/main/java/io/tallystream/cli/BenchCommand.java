@@ -108,6 +108,12 @@ final class BenchCommand implements Callable<Integer> {
       description = "The node metrics to report over time. Default: ${DEFAULT-VALUE}.")
   private Pattern timelineMetrics = Pattern.compile(BenchmarkOptions.DEFAULT_TIMELINE_METRICS);
 
+  @Option(
+      names = "--timeline-file",
+      paramLabel = "FILE",
+      description = "Append the timeline here during the run, as JSON Lines.")
+  private @Nullable Path timelineFile;
+
   @Option(names = "--keep-logs", description = "Keep the nodes' logs after a run without failures.")
   private boolean keepLogs;
 
@@ -128,7 +134,8 @@ final class BenchCommand implements Callable<Integer> {
             feedProcessCount,
             nodeJvmOptions,
             profileDirectory,
-            timelineMetrics);
+            timelineMetrics,
+            timelineFile);
     CommandLine commandLine = command.commandLine();
     try {
       if (Benchmark.needsNamespace(workload, options) && !NetworkNamespace.isInside()) {

@@ -6,11 +6,15 @@ import io.tallystream.benchmarks.check.LedgerClient;
 import io.tallystream.benchmarks.feed.RunClock;
 import io.tallystream.benchmarks.system.ClusterUnderTest;
 import io.tallystream.benchmarks.system.Directories;
+import io.tallystream.cluster.Json;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,13 +23,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Samples the nodes' metrics and disk use: counters are summed, and chosen gauges form a timeline.
  */
 public final class MetricsSampler {
   private static final long MIN_INTERVAL_MILLIS = 5000;
-  private static final long MAX_TIMELINE_POINTS = 200;
+  private static final long MAX_TIMELINE_POINTS = 240;
   private static final int TIMEOUT_MILLIS = 300;
 
   /** In a larger cluster the workers are read only at the end, since each read costs them CPU. */
@@ -37,14 +42,20 @@ public final class MetricsSampler {
   private final ClusterUnderTest cluster;
   private final ProcessSampler processes;
   private final Pattern timelineNames;
+  private final @Nullable Path timelineFile;
   private final Map<String, Long> lastCountsByNodeAndSeries = new HashMap<>();
   private final Map<String, Long> counterTotals = new TreeMap<>();
   private final List<Map<String, Long>> timeline = new ArrayList<>();
 
-  public MetricsSampler(ClusterUnderTest cluster, ProcessSampler processes, Pattern timelineNames) {
+  public MetricsSampler(
+      ClusterUnderTest cluster,
+      ProcessSampler processes,
+      Pattern timelineNames,
+      @Nullable Path timelineFile) {
     this.cluster = cluster;
     this.processes = processes;
     this.timelineNames = timelineNames;
+    this.timelineFile = timelineFile;
   }
 
   /** Samples until interrupted. */
@@ -56,12 +67,18 @@ public final class MetricsSampler {
     }
   }
 
-  /** Adds a point to the timeline, with each chosen metric's maximum over the nodes. */
+  /**
+   * Adds a point to the timeline, with each role's resource use and its maximum of each chosen
+   * metric.
+   */
   public synchronized void sampleNodes(long timeMillis, boolean includeWorkers) throws IOException {
     Map<String, Long> point = new LinkedHashMap<>();
     point.put("at_s", timeMillis / 1000);
-    point.put("rss_bytes", processes.getRssBytes());
     for (NodeSpec node : cluster.getSpec().nodes()) {
+      String role = ClusterConfig.formatRole(node.role());
+      processes
+          .readResources(node)
+          .forEach((name, value) -> point.merge(role + "_" + name, value, Long::sum));
       if (cluster.findLocalCluster().isPresent()) {
         long diskBytes =
             Directories.listFileSizes(cluster.getConfig().getDataDirectory(node.name()))
@@ -69,13 +86,20 @@ public final class MetricsSampler {
                 .stream()
                 .mapToLong(Long::longValue)
                 .sum();
-        point.merge(ClusterConfig.formatRole(node.role()) + "_disk_bytes", diskBytes, Long::sum);
+        point.merge(role + "_disk_bytes", diskBytes, Long::sum);
       }
       if (includeWorkers || node.role() != Role.WORKER) {
         readMetrics(node, point);
       }
     }
     timeline.add(point);
+    if (timelineFile != null) {
+      Files.writeString(
+          timelineFile,
+          Json.formatJson(point) + "\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+    }
   }
 
   /** Returns the counters that are not 0, summed over nodes and over their restarts. */
@@ -107,7 +131,7 @@ public final class MetricsSampler {
         }
       }
       if (timelineNames.matcher(name).find()) {
-        point.merge(name, value, Math::max);
+        point.merge(ClusterConfig.formatRole(node.role()) + "_" + name, value, Math::max);
       }
     }
   }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -34,7 +35,6 @@ public final class ProcessSampler {
   private final Map<String, Long> peakRssByRole = new TreeMap<>();
   private boolean measuring;
   private long writtenBytes;
-  private long rssBytes;
   private long peakRssBytes;
 
   public ProcessSampler(ClusterUnderTest cluster, List<Long> feedPids) {
@@ -63,9 +63,7 @@ public final class ProcessSampler {
 
   /** Accounts for the node's use since its last sample, and returns its resident bytes. */
   public synchronized long sampleNode(NodeSpec node) {
-    return cluster
-        .findLocalCluster()
-        .flatMap(local -> local.findProcess(node.name()))
+    return findProcess(node)
         .map(process -> sampleProcess(ClusterConfig.formatRole(node.role()), process))
         .orElse(0L);
   }
@@ -79,9 +77,20 @@ public final class ProcessSampler {
     return writtenBytes;
   }
 
-  /** Returns the latest sum of the nodes' resident bytes. */
-  public synchronized long getRssBytes() {
-    return rssBytes;
+  /**
+   * Returns the resident bytes, threads and file descriptors of a node that runs on this machine.
+   */
+  public Map<String, Long> readResources(NodeSpec node) {
+    Map<String, Long> resources = new TreeMap<>();
+    findProcess(node)
+        .ifPresent(
+            process -> {
+              resources.put("rss_bytes", readRssBytes(process));
+              resources.put("threads", readProcValue(process, "status", "Threads:"));
+              String[] descriptors = getProcFile(process, "fd").toFile().list();
+              resources.put("descriptors", descriptors == null ? 0L : descriptors.length);
+            });
+    return resources;
   }
 
   public synchronized long getPeakRssBytes() {
@@ -101,7 +110,7 @@ public final class ProcessSampler {
         pid -> ProcessHandle.of(pid).ifPresent(feed -> sampleProcess(FEED_GROUP, feed)));
     sampleProcess(CHECKER_GROUP, ProcessHandle.current());
     rssByRole.forEach((role, bytes) -> peakRssByRole.merge(role, bytes, Math::max));
-    rssBytes = rssByRole.values().stream().mapToLong(Long::longValue).sum();
+    long rssBytes = rssByRole.values().stream().mapToLong(Long::longValue).sum();
     peakRssBytes = Math.max(peakRssBytes, rssBytes);
     measuring = nextIntervalMeasured;
   }
@@ -121,12 +130,24 @@ public final class ProcessSampler {
         writtenBytes += current.writtenBytes() - last.writtenBytes();
       }
     }
+    return readRssBytes(process);
+  }
+
+  private Optional<ProcessHandle> findProcess(NodeSpec node) {
+    return cluster.findLocalCluster().flatMap(local -> local.findProcess(node.name()));
+  }
+
+  private static long readRssBytes(ProcessHandle process) {
     return 1024 * readProcValue(process, "status", "VmRSS:");
+  }
+
+  private static Path getProcFile(ProcessHandle process, String fileName) {
+    return Path.of("/proc", Long.toString(process.pid()), fileName);
   }
 
   private static long readProcValue(ProcessHandle process, String fileName, String label) {
     try {
-      return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), fileName)).stream()
+      return Files.readAllLines(getProcFile(process, fileName)).stream()
           .filter(line -> line.startsWith(label))
           .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
           .sum();
