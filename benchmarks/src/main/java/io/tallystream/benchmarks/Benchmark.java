@@ -127,6 +127,9 @@ public final class Benchmark {
     if (existingCluster != null) {
       return ClusterUnderTest.openCluster(existingCluster, launchOptions);
     }
+    if (options.feedLogs() != null) {
+      throw new ConfigurationException("--feed-log requires --cluster");
+    }
     ClusterShape shape = workload.cluster();
     ClusterTemplate template =
         new ClusterTemplate()
@@ -165,20 +168,27 @@ public final class Benchmark {
 
     Traffic traffic = workload.traffic();
     Traffic probe = traffic.createProbe();
-    long firstEventTime =
-        traffic.eventTimeStartMillis() != 0
-            ? traffic.eventTimeStartMillis()
-            : System.currentTimeMillis();
+    DistributedFeed.Logs feedLogs = options.feedLogs();
+    RunPlan plan =
+        feedLogs != null
+            ? feedLogs.feed().createPlan(workload)
+            : createPlan(traffic, faults, traffic.getFirstEventTime(System.currentTimeMillis()));
+    long firstEventTime = plan.eventTimeStartMillis();
     long probeEventTime = firstEventTime + traffic.getDurationMillis();
     TotalsChecker checker =
         createChecker(firstEventTime, probeEventTime + probe.getDurationMillis(), initialStatus);
 
-    LoadRun.Observations run = runLoad(traffic, faults, firstEventTime, workload.ledgerReads());
+    LoadRun.Observations run =
+        feedLogs != null
+            ? createRun(plan)
+                .observeDistributedLoad(feedLogs, workload.ledgerReads(), waitForLedger())
+            : createRun(plan).runLoad(workload.ledgerReads(), waitForLedger());
     List<Reconciliation> reconciliations = new ArrayList<>(List.of(reconcileRun(run, checker)));
     if (workload.finalProbe()) {
       progress.logMessage("Sending one more record for every key...");
       LoadRun.Observations probeRun =
-          runLoad(probe, List.of(), probeEventTime, new LedgerReads(0, 0));
+          createRun(createPlan(probe, List.of(), probeEventTime))
+              .runLoad(new LedgerReads(0, 0), waitForLedger());
       reconciliations.add(reconcileRun(probeRun, checker));
       if (probeRun.scheduledRecords() != reconciliations.get(1).acknowledgedRecords()) {
         violations.addViolation("the final probe was not acknowledged in full");
@@ -210,14 +220,13 @@ public final class Benchmark {
     return checker;
   }
 
-  private LoadRun.Observations runLoad(
-      Traffic traffic, List<Fault> faults, long firstEventTime, LedgerReads reads)
-      throws IOException, InterruptedException {
+  private static RunPlan createPlan(Traffic traffic, List<Fault> faults, long firstEventTime) {
     long firstStreamId = ThreadLocalRandom.current().nextLong(STREAM_ID_BOUND);
-    TrafficModel model =
-        new TrafficModel(new RunPlan(traffic, faults, firstStreamId, firstEventTime));
-    return new LoadRun(cluster, ledger, options, progress, model, violations)
-        .runLoad(reads, waitForLedger());
+    return new RunPlan(traffic, faults, firstStreamId, firstEventTime);
+  }
+
+  private LoadRun createRun(RunPlan plan) {
+    return new LoadRun(cluster, ledger, options, progress, new TrafficModel(plan), violations);
   }
 
   private Reconciliation reconcileRun(LoadRun.Observations run, @Nullable TotalsChecker checker)
@@ -274,7 +283,7 @@ public final class Benchmark {
     boolean applicable =
         switch (fault.action()) {
           case DISCONNECT_SITES -> true;
-          case KILL, PAUSE -> cluster.findLocalCluster().isPresent();
+          case KILL, PAUSE -> cluster.findLocalCluster().isPresent() && options.feedLogs() == null;
           default -> false;
         };
     if (!applicable) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     ledger
  * @param nodeCpus a CPU list for {@code taskset}, or the empty string; likewise {@code feedCpus}
  * @param feedProcessCount the number of feed processes, or 0 to derive it from the traffic
+ * @param feedLogs the logs of a feed on other machines, or null to run the feed here
  * @param timelineMetrics selects the node metrics of the report's timeline
  * @param timelineFile receives each point of the timeline at once as a JSON line, unless null
  */
@@ -31,6 +32,7 @@ public record BenchmarkOptions(
     String nodeCpus,
     String feedCpus,
     int feedProcessCount,
+    DistributedFeed.@Nullable Logs feedLogs,
     List<String> nodeJvmOptions,
     @Nullable Path profileDirectory,
     Pattern timelineMetrics,
@@ -50,6 +52,7 @@ public record BenchmarkOptions(
         "",
         "",
         0,
+        null,
         List.of(),
         null,
         Pattern.compile(DEFAULT_TIMELINE_METRICS),

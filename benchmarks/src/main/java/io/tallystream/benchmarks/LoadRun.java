@@ -9,6 +9,9 @@ import io.tallystream.benchmarks.fault.FaultInjector;
 import io.tallystream.benchmarks.fault.FaultOutcome;
 import io.tallystream.benchmarks.fault.NodeControl;
 import io.tallystream.benchmarks.feed.FeedLog;
+import io.tallystream.benchmarks.feed.FeedLogFiles;
+import io.tallystream.benchmarks.feed.FeedOutput;
+import io.tallystream.benchmarks.feed.FeedPart;
 import io.tallystream.benchmarks.feed.FeedProcesses;
 import io.tallystream.benchmarks.feed.RunClock;
 import io.tallystream.benchmarks.measure.MetricsSampler;
@@ -16,14 +19,10 @@ import io.tallystream.benchmarks.measure.ProcessSampler;
 import io.tallystream.benchmarks.measure.Profiler;
 import io.tallystream.benchmarks.system.BackgroundTasks;
 import io.tallystream.benchmarks.system.ClusterUnderTest;
-import io.tallystream.benchmarks.system.Commands;
 import io.tallystream.benchmarks.traffic.RecordRange;
 import io.tallystream.benchmarks.traffic.TrafficModel;
-import io.tallystream.benchmarks.workload.Traffic;
 import io.tallystream.benchmarks.workload.Workload.LedgerReads;
 import io.tallystream.cluster.LocalCluster;
-import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +59,9 @@ final class LoadRun {
   /** The same, if some manifests were unavailable and so cannot show that all is visible. */
   private static final long QUIESCENCE_MILLIS = 15_000;
 
+  /** How long after the last phase the logs of a distributed feed may take to appear. */
+  private static final long FEED_LOG_TIMEOUT_MILLIS = 900_000;
+
   private final ClusterUnderTest cluster;
   private final LedgerClient ledger;
   private final BenchmarkOptions options;
@@ -86,19 +88,45 @@ final class LoadRun {
     nextProgressMillis = progress.intervalMillis();
   }
 
+  /** Runs the feed on this machine. */
   Observations runLoad(LedgerReads ledgerReads, LedgerClient.Status initialStatus)
       throws IOException, InterruptedException {
-    try (FeedProcesses feed = new FeedProcesses();
-        BackgroundTasks tasks = new BackgroundTasks()) {
-      connectSites(feed);
+    try (FeedProcesses feed = new FeedProcesses()) {
+      progress.logMessage("Connecting %,d sites...".formatted(model.getTraffic().siteCount()));
+      feed.connectSites(
+          model.getPlan(), FeedPart.WHOLE, cluster, options.feedProcessCount(), options.feedCpus());
       long startEpochMillis = System.currentTimeMillis() + START_DELAY_MILLIS;
-      RunClock clock = new RunClock(startEpochMillis);
       feed.startSending(startEpochMillis);
+      return observeLoad(
+          feed, feed.listPids(), new RunClock(startEpochMillis), ledgerReads, initialStatus);
+    }
+  }
 
+  /** Observes the load of a feed on other machines. */
+  Observations observeDistributedLoad(
+      DistributedFeed.Logs logs, LedgerReads ledgerReads, LedgerClient.Status initialStatus)
+      throws IOException, InterruptedException {
+    RunClock clock = logs.feed().createClock("the checker was ready");
+    progress.logMessage(
+        "Waiting for the feed, which starts at %s...".formatted(logs.feed().startTime()));
+    long deadlineMillis = model.getLastEventMillis() + FEED_LOG_TIMEOUT_MILLIS;
+    FeedOutput feed =
+        new FeedLogFiles(model.getPlan(), logs.files(), () -> clock.getMillis() > deadlineMillis);
+    return observeLoad(feed, List.of(), clock, ledgerReads, initialStatus);
+  }
+
+  private Observations observeLoad(
+      FeedOutput feed,
+      List<Long> feedPids,
+      RunClock clock,
+      LedgerReads ledgerReads,
+      LedgerClient.Status initialStatus)
+      throws IOException, InterruptedException {
+    try (BackgroundTasks tasks = new BackgroundTasks()) {
       LedgerObserver observer = new LedgerObserver(ledger, initialStatus, audit, violations, clock);
       tasks.startTask("ledger status", observer::pollStatus);
       tasks.startTask("ledger manifests", observer::readManifests);
-      ProcessSampler processes = new ProcessSampler(cluster, feed.listPids());
+      ProcessSampler processes = new ProcessSampler(cluster, feedPids);
       tasks.startTask("process sampling", () -> processes.runSampling(model, clock));
       MetricsSampler metrics =
           new MetricsSampler(cluster, processes, options.timelineMetrics(), options.timelineFile());
@@ -120,7 +148,7 @@ final class LoadRun {
       return new Observations(
           model,
           feed.listLogs(),
-          feed.getScheduledRecords(),
+          feed.listLogs().stream().mapToLong(FeedLog::countScheduledRecords).sum(),
           audit,
           observer.getVisibleBatch(),
           observer.getRejectedWrites(),
@@ -136,21 +164,6 @@ final class LoadRun {
     return logs.stream().flatMap(log -> log.acknowledgedRanges().stream()).toList();
   }
 
-  private void connectSites(FeedProcesses feed) throws IOException, InterruptedException {
-    Traffic traffic = model.getTraffic();
-    progress.logMessage("Connecting %,d sites...".formatted(traffic.siteCount()));
-    boolean http = traffic.transport() == Traffic.Transport.HTTP;
-    feed.connectSites(
-        model.getPlan(),
-        cluster.listEndpoints(
-            Role.WORKER, http ? NodeSpec::getHttpEndpoint : NodeSpec::getSiteEndpoint),
-        cluster.findGatewayFile(),
-        options.feedProcessCount() > 0
-            ? options.feedProcessCount()
-            : FeedProcesses.computeProcessCount(traffic),
-        Commands.createPinningPrefix(options.feedCpus()));
-  }
-
   private static void startReads(LedgerReadLoad reads, BackgroundTasks tasks) {
     for (int index = 0; index < LedgerReadLoad.LOOKUP_THREAD_COUNT; index++) {
       int threadIndex = index;
@@ -160,7 +173,7 @@ final class LoadRun {
   }
 
   private void waitUntilVisible(
-      RunClock clock, FeedProcesses feed, LedgerObserver observer, BackgroundTasks tasks)
+      RunClock clock, FeedOutput feed, LedgerObserver observer, BackgroundTasks tasks)
       throws IOException, InterruptedException {
     List<RecordRange> acknowledged = listRanges(feed.listLogs());
     long startMillis = clock.getMillis();
@@ -177,7 +190,7 @@ final class LoadRun {
   }
 
   private void pollOnce(
-      RunClock clock, FeedProcesses feed, LedgerObserver observer, BackgroundTasks tasks)
+      RunClock clock, FeedOutput feed, LedgerObserver observer, BackgroundTasks tasks)
       throws IOException, InterruptedException {
     Thread.sleep(POLL_MILLIS);
     tasks.checkFailure();
@@ -187,13 +200,9 @@ final class LoadRun {
     }
   }
 
-  private void logCounts(RunClock clock, FeedProcesses feed, LedgerObserver observer) {
+  private void logCounts(RunClock clock, FeedOutput feed, LedgerObserver observer) {
     progress.logCounts(
-        clock.getMillis(),
-        feed.getScheduledRecords(),
-        feed.getAcknowledgedRecords(),
-        audit.getVisibleRecords(),
-        observer.getVisibleBatch());
+        clock.getMillis(), feed, audit.getVisibleRecords(), observer.getVisibleBatch());
   }
 
   /** The tasks that need the node processes on this machine. */

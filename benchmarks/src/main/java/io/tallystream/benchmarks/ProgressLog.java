@@ -1,5 +1,6 @@
 package io.tallystream.benchmarks;
 
+import io.tallystream.benchmarks.feed.FeedOutput;
 import java.io.PrintWriter;
 
 /** Prints a run's events, and its record counts at a fixed interval. Thread-safe. */
@@ -13,10 +14,18 @@ public record ProgressLog(PrintWriter output, long intervalMillis) {
     logMessage("%6.1f s  %s".formatted(Math.max(0, timeMillis) / 1000.0, event));
   }
 
-  void logCounts(long timeMillis, long sent, long acknowledged, long visible, long visibleBatch) {
+  void logCounts(long timeMillis, FeedOutput feed, long visibleRecords, long visibleBatch) {
     logEvent(
         timeMillis,
-        "sent %,13d  acknowledged %,13d  visible %,13d  batch %d"
-            .formatted(sent, acknowledged, visible, visibleBatch));
+        "%svisible %,13d  batch %d".formatted(formatCounts(feed), visibleRecords, visibleBatch));
+  }
+
+  /** Returns the counts that {@code feed} knows, each followed by a separator. */
+  static String formatCounts(FeedOutput feed) {
+    StringBuilder text = new StringBuilder();
+    feed.findScheduledRecords().ifPresent(count -> text.append("sent %,13d  ".formatted(count)));
+    feed.findAcknowledgedRecords()
+        .ifPresent(count -> text.append("acknowledged %,13d  ".formatted(count)));
+    return text.toString();
   }
 }

@@ -9,6 +9,7 @@ import io.tallystream.benchmarks.feed.FeedLog;
 import io.tallystream.benchmarks.measure.ProcessSampler;
 import io.tallystream.benchmarks.measure.ProgressAnalysis;
 import io.tallystream.benchmarks.measure.ProgressAnalysis.Stall;
+import io.tallystream.benchmarks.traffic.SendSchedule;
 import io.tallystream.benchmarks.workload.Fault;
 import io.tallystream.benchmarks.workload.Traffic.Phase;
 import io.tallystream.benchmarks.workload.Workload;
@@ -16,6 +17,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.Role;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class ReportBuilder {
   /** A run is invalid if the feed handled more than 1% of its records later than this. */
   private static final long MAX_FEED_LAG_MILLIS = 250;
+
+  private static final int LISTED_STALL_COUNT = 10;
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -56,6 +60,8 @@ final class ReportBuilder {
     addCounts(checks);
     addResourceFigures();
     addLatencyFigures();
+    addPhases();
+    addLongestStalls();
     addFaults();
     figures.put("cluster_start_s", roundFigure(startTime.toMillis() / 1000.0));
     checkLimits();
@@ -143,6 +149,39 @@ final class ReportBuilder {
     putPercentile("lookup_p99_ms", run.reads().getLookupLatencies(), 99);
     figures.put("ledger_scans", run.reads().getScanCount());
     figures.put("failed_ledger_reads", run.reads().getFailedReadCount());
+  }
+
+  private void addPhases() {
+    SendSchedule schedule = run.model().getSchedule();
+    ArrayNode phases = figures.putArray("phases");
+    for (int index = 0; index < schedule.getPhaseCount(); index++) {
+      Histogram latencies = run.audit().getPhaseLatencies(index);
+      phases
+          .addObject()
+          .put(
+              "offered_records_per_s",
+              Math.round(workload.traffic().phases().get(index).getRecordsPerSecond()))
+          .put(
+              "visible_records_per_s",
+              analysis.computeVisibleRate(
+                  schedule.getPhaseStartMillis(index), schedule.getPhaseStartMillis(index + 1)))
+          .put("visible_p50_ms", findPercentile(latencies, 50))
+          .put("visible_p99_ms", findPercentile(latencies, 99));
+    }
+  }
+
+  /** These show the effect of faults and procedures that the benchmark did not apply itself. */
+  private void addLongestStalls() {
+    ArrayNode longestStalls = figures.putArray("longest_stalls");
+    stalls.stream()
+        .sorted(Comparator.comparingLong(Stall::getDurationMillis).reversed())
+        .limit(LISTED_STALL_COUNT)
+        .forEach(
+            stall ->
+                longestStalls
+                    .addObject()
+                    .put("at_s", stall.startMillis() / 1000.0)
+                    .put("stall_ms", stall.getDurationMillis()));
   }
 
   private void addFaults() {
@@ -250,11 +289,13 @@ final class ReportBuilder {
   }
 
   private void putPercentile(String name, Histogram histogram, double percentile) {
-    figures.put(
-        name,
-        histogram.getTotalCount() == 0
-            ? null
-            : Long.valueOf(histogram.getValueAtPercentile(percentile)));
+    figures.put(name, findPercentile(histogram, percentile));
+  }
+
+  private static @Nullable Long findPercentile(Histogram histogram, double percentile) {
+    return histogram.getTotalCount() == 0
+        ? null
+        : Long.valueOf(histogram.getValueAtPercentile(percentile));
   }
 
   private void putValue(String name, Object value) {

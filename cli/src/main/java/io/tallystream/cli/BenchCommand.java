@@ -2,16 +2,15 @@ package io.tallystream.cli;
 
 import io.tallystream.benchmarks.Benchmark;
 import io.tallystream.benchmarks.BenchmarkOptions;
+import io.tallystream.benchmarks.DistributedFeed;
 import io.tallystream.benchmarks.ProgressLog;
 import io.tallystream.benchmarks.Report;
 import io.tallystream.benchmarks.system.NetworkNamespace;
 import io.tallystream.benchmarks.workload.Workload;
-import io.tallystream.benchmarks.workload.WorkloadParser;
 import io.tallystream.cluster.Json;
-import io.tallystream.cluster.config.ConfigurationException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +19,11 @@ import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code tally bench}. */
@@ -39,26 +38,35 @@ import picocli.CommandLine.Spec;
       "  tally bench benchmarks/workloads/tuvara.json --json --override '{\"workers\": 16}'"
     })
 final class BenchCommand implements Callable<Integer> {
-  private static final long PROGRESS_INTERVAL_MILLIS = 5000;
+  /** The options that replace the local feed by {@code tally feed} on other machines. */
+  private static final class FeedLogOptions {
+    @Option(
+        names = "--feed-log",
+        required = true,
+        paramLabel = "FILE",
+        description =
+            "Send nothing, and check the output of tally feed that will appear here; once per part.")
+    List<Path> files;
+
+    @Option(
+        names = "--start-at",
+        required = true,
+        paramLabel = "TIME",
+        description = "The start time that tally feed was given.")
+    Instant startTime;
+  }
 
   @Spec private CommandSpec command;
   @Mixin private RunOptions runOptions;
   @Mixin private LedgerOptions ledgerOptions;
 
-  @Parameters(paramLabel = "WORKLOAD.json", description = "See docs/benchmarking.md.")
-  private Path workloadFile;
+  @Mixin private WorkloadOptions workloadOptions;
 
   @Option(
       names = {"--cluster", "--directory", "-d"},
       paramLabel = "PATH",
       description = "Use a running cluster: its directory, or its configuration file.")
   private @Nullable Path existingCluster;
-
-  @Option(
-      names = "--override",
-      paramLabel = "JSON",
-      description = "Fields that replace the file's.")
-  private List<String> overrides = new ArrayList<>();
 
   @Option(
       names = "--set",
@@ -87,8 +95,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--feed-cpus", paramLabel = "LIST", description = "CPUs of the feed.")
   private String feedCpus = "";
 
-  @Option(names = "--feed-processes", paramLabel = "N", description = "Default: by sites and rate.")
-  private int feedProcessCount;
+  @ArgGroup(exclusive = false)
+  private @Nullable FeedLogOptions feedLogOptions;
 
   @Option(
       names = "--jvm-option",
@@ -131,7 +139,11 @@ final class BenchCommand implements Callable<Integer> {
             jobOptions,
             nodeCpus,
             feedCpus,
-            feedProcessCount,
+            workloadOptions.feedProcessCount,
+            feedLogOptions == null
+                ? null
+                : new DistributedFeed.Logs(
+                    new DistributedFeed(feedLogOptions.startTime), feedLogOptions.files),
             nodeJvmOptions,
             profileDirectory,
             timelineMetrics,
@@ -145,7 +157,9 @@ final class BenchCommand implements Callable<Integer> {
       }
       Report report =
           Benchmark.runWorkload(
-              workload, options, new ProgressLog(commandLine.getErr(), PROGRESS_INTERVAL_MILLIS));
+              workload,
+              options,
+              new ProgressLog(commandLine.getErr(), WorkloadOptions.PROGRESS_INTERVAL_MILLIS));
       commandLine.getOut().println(runOptions.json ? report.figures() : report.formatText(true));
       return report.isPassed() ? ExitCode.SUCCESS : ExitCode.FAILURE;
     } catch (InterruptedException terminated) {
@@ -154,7 +168,7 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Workload readWorkload() throws IOException {
-    List<String> allOverrides = new ArrayList<>(overrides);
+    List<String> allOverrides = new ArrayList<>();
     allOverrides.add(Json.formatJson(Map.of("settings", settings)));
     if (ledgerShardCount != null) {
       allOverrides.add(Json.formatJson(Map.of("ledger_shards", ledgerShardCount)));
@@ -162,10 +176,6 @@ final class BenchCommand implements Callable<Integer> {
     if (finalProbe) {
       allOverrides.add(Json.formatJson(Map.of("final_probe", true)));
     }
-    try {
-      return WorkloadParser.parseWorkload(Files.readString(workloadFile), allOverrides);
-    } catch (IllegalArgumentException invalid) {
-      throw new ConfigurationException(workloadFile + ": " + invalid.getMessage());
-    }
+    return workloadOptions.readWorkload(allOverrides);
   }
 }

@@ -48,6 +48,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       JobCommand.class,
       PeriodCommand.class,
       BenchCommand.class,
+      FeedCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class TallyCommand {

@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.Json;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,45 @@ class BenchIT {
     assertThat(report.path("missed_limits").toString()).contains("visible_p50_ms");
     assertThat(report.path("ignored_fields").toString()).isEqualTo("[\"colour\"]");
     assertThat(result.errors()).contains("colour");
+  }
+
+  @Test
+  void checksLogsOfDistributedFeed() throws IOException {
+    Path workload =
+        writeWorkload(
+            3,
+            "\"faults\": [{\"at_s\": 1, \"action\": \"disconnect_sites\", \"duration_s\": 1, \"source_restart\": true}]");
+    try (ClusterFixture cluster = new ClusterFixture(workDirectory.resolve("cluster"))) {
+      cluster.createCluster();
+      List<Object> common =
+          List.of(
+              workload,
+              "--cluster",
+              cluster.directory,
+              "--start-at",
+              Instant.now().plusSeconds(15));
+      List<Object> bench = new ArrayList<>(List.of("bench", "--json"));
+      bench.addAll(common);
+      for (int part = 0; part < 2; part++) {
+        Path log = directory.resolve("feed-" + part + ".json");
+        List<Object> feed =
+            new ArrayList<>(
+                List.of("feed", "--part", part, "--parts", 2, "--feed-processes", part + 1));
+        feed.addAll(common);
+        Tally.createProcess(feed.toArray())
+            .redirectOutput(log.toFile())
+            .redirectError(Redirect.INHERIT)
+            .start();
+        bench.addAll(List.of("--feed-log", log));
+      }
+      Tally.Result result = Tally.runTally(bench.toArray());
+      assertThat(result.output()).as(result.errors()).isNotEmpty();
+      JsonNode report = Json.parseJson(result.output());
+      assertThat(report.path("exact").asBoolean()).as(result.toString()).isTrue();
+      assertThat(report.path("sent_records").asLong()).isEqualTo(30_000);
+      assertThat(report.path("acknowledged_records").asLong()).isEqualTo(30_000);
+      assertThat(report.at("/phases/0/visible_p99_ms").asLong()).isPositive();
+    }
   }
 
   @ParameterizedTest

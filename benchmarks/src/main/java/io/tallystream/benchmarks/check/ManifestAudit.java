@@ -29,6 +29,7 @@ public final class ManifestAudit {
   private final IntervalSet[] visibleBySite;
   private final Histogram steadyLatencies = FeedLog.createHistogram();
   private final Histogram measuredLatencies = FeedLog.createHistogram();
+  private final Histogram[] latenciesByPhase;
   private final List<VisibleBatch> batches = new ArrayList<>();
   private volatile long visibleRecords;
   private long repeatedRecords;
@@ -41,6 +42,8 @@ public final class ManifestAudit {
     this.model = model;
     this.partitionCount = partitionCount;
     this.violations = violations;
+    latenciesByPhase = new Histogram[model.getSchedule().getPhaseCount()];
+    Arrays.setAll(latenciesByPhase, phase -> FeedLog.createHistogram());
     visibleBySite = new IntervalSet[model.getTraffic().siteCount()];
     Arrays.setAll(visibleBySite, site -> new IntervalSet());
   }
@@ -138,6 +141,11 @@ public final class ManifestAudit {
     return measuredLatencies.copy();
   }
 
+  /** Returns the latencies of all records that were scheduled in {@code phase}. */
+  public synchronized Histogram getPhaseLatencies(int phase) {
+    return latenciesByPhase[phase].copy();
+  }
+
   private void checkStructure(BatchManifest manifest) {
     long runTotal = manifest.runs().stream().mapToLong(BatchManifest.Run::count).sum();
     if (runTotal != manifest.recordCount()) {
@@ -197,6 +205,8 @@ public final class ManifestAudit {
     oldestScheduledMillis = Math.min(oldestScheduledMillis, scheduledMillis);
     // A retransmit that is ahead of its original can be visible before the scheduled send.
     long latencyMillis = Math.max(0, visibleMillis - scheduledMillis);
+    latenciesByPhase[model.getSchedule().findPhase(scheduledMillis)].recordValueWithCount(
+        latencyMillis, recordCount);
     if (model.isMeasured(scheduledMillis)) {
       measuredLatencies.recordValueWithCount(latencyMillis, recordCount);
     }

@@ -85,17 +85,17 @@ final class Feed {
     schedule = model.getSchedule();
     recorder = new FeedRecorder(model);
     frameBuilder = new FrameBuilder(model);
-    random = new Random(model.getTraffic().seed() * config.processCount() + config.processIndex());
+    random = new Random(model.getTraffic().seed() * config.part().count() + config.part().index());
     sitesInSendOrder =
         IntStream.range(0, model.getTraffic().siteCount())
-            .filter(site -> site % config.processCount() == config.processIndex())
+            .filter(config.part()::containsSite)
             .mapToObj(Site::new)
             .sorted(Comparator.comparingInt(site -> schedule.getSlot(site.index)))
             .toList();
     retransmitters =
         IntStream.range(0, model.getTraffic().retransmitShare() > 0 ? RETRANSMITTER_COUNT : 0)
             .mapToObj(
-                index -> senderFactory.apply(config.processIndex() * RETRANSMITTER_COUNT + index))
+                index -> senderFactory.apply(config.part().index() * RETRANSMITTER_COUNT + index))
             .toList();
     retransmittedRecords =
         environment

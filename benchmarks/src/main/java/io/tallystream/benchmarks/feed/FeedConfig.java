@@ -6,14 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The input of one feed process, which simulates every {@code processCount}th site.
+ * The input of one feed process, which simulates the sites of {@code part}.
  *
  * @param receivers the workers' endpoints for the plan's transport
  * @param credentialFile a gateway's credential, or null without TLS
  */
 record FeedConfig(
-    RunPlan plan,
-    List<Endpoint> receivers,
-    @Nullable String credentialFile,
-    int processIndex,
-    int processCount) {}
+    RunPlan plan, List<Endpoint> receivers, @Nullable String credentialFile, FeedPart part) {}

@@ -30,6 +30,10 @@ public record FeedLog(
     return new Histogram(3);
   }
 
+  public long countScheduledRecords() {
+    return Arrays.stream(scheduledByBucket).sum();
+  }
+
   public static Histogram decodeHistogram(byte[] encoded) {
     return Histogram.decodeFromByteBuffer(ByteBuffer.wrap(encoded), 0);
   }

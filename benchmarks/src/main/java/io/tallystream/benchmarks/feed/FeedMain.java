@@ -77,7 +77,7 @@ public final class FeedMain {
     }
     ClientOptions defaults =
         ClientOptions.forReceivers(config.receivers()).withSchema(UsageRecord.SCHEMA);
-    int sitesPerProcess = (traffic.siteCount() - 1) / config.processCount() + 1;
+    int sitesPerProcess = config.part().countSites(traffic.siteCount());
     ClientOptions options =
         defaults.withMaxPendingBytes(
             Math.min(defaults.maxPendingBytes(), MAX_PENDING_BYTES_PER_PROCESS / sitesPerProcess));

@@ -5,21 +5,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tallystream.benchmarks.system.ClusterUnderTest;
 import io.tallystream.benchmarks.system.Commands;
 import io.tallystream.benchmarks.traffic.RunPlan;
 import io.tallystream.benchmarks.workload.Traffic;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the feed's processes and collects their output. */
-public final class FeedProcesses implements AutoCloseable {
+public final class FeedProcesses implements FeedOutput, AutoCloseable {
   static final ObjectMapper MAPPER =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
@@ -45,8 +49,8 @@ public final class FeedProcesses implements AutoCloseable {
 
   private final List<Child> children = new CopyOnWriteArrayList<>();
 
-  /** Returns the number of single-threaded processes that {@code traffic} needs. */
-  public static int computeProcessCount(Traffic traffic) {
+  /** Returns the number of single-threaded processes that {@code part} of {@code traffic} needs. */
+  private static int computeProcessCount(Traffic traffic, FeedPart part) {
     double recordsPerSecond = traffic.getPeakRecordsPerSecond();
     double framesPerSecond =
         Math.min(recordsPerSecond, traffic.siteCount() * 1000.0 / traffic.frameIntervalMillis());
@@ -57,7 +61,7 @@ public final class FeedProcesses implements AutoCloseable {
     if (traffic.transport() == Traffic.Transport.HTTP) {
       load *= HTTP_COST_FACTOR;
     }
-    return (int) Math.ceil(Math.max(load, traffic.siteCount() / SITES_PER_PROCESS));
+    return (int) Math.ceil(Math.max(load, traffic.siteCount() / SITES_PER_PROCESS) / part.count());
   }
 
   static String encodeJson(Object value) {
@@ -68,19 +72,28 @@ public final class FeedProcesses implements AutoCloseable {
     }
   }
 
-  /** Starts the processes, and returns when their sites are connected. */
+  /**
+   * Starts the processes of {@code part}, and returns when their sites are connected.
+   *
+   * @param requestedCount the number of processes, or 0 to derive it from the traffic
+   * @param cpus a CPU list for {@code taskset}, or the empty string
+   */
   public void connectSites(
-      RunPlan plan,
-      List<Endpoint> receivers,
-      @Nullable String credentialFile,
-      int requestedCount,
-      List<String> commandPrefix)
+      RunPlan plan, FeedPart part, ClusterUnderTest cluster, int requestedCount, String cpus)
       throws IOException, InterruptedException {
+    Traffic traffic = plan.traffic();
+    boolean http = traffic.transport() == Traffic.Transport.HTTP;
+    List<Endpoint> receivers =
+        cluster.listEndpoints(
+            Role.WORKER, http ? NodeSpec::getHttpEndpoint : NodeSpec::getSiteEndpoint);
     // Linux shares the CPUs equally between sessions, and each node has its own.
     List<String> command = new ArrayList<>(Commands.createSessionPrefix());
-    command.addAll(commandPrefix);
+    command.addAll(Commands.createPinningPrefix(cpus));
     command.addAll(Commands.createJavaCommand(FeedMain.class, JVM_OPTIONS));
-    int processCount = Math.min(requestedCount, plan.traffic().siteCount());
+    int processCount =
+        Math.min(
+            requestedCount > 0 ? requestedCount : computeProcessCount(traffic, part),
+            part.countSites(traffic.siteCount()));
     for (int index = 0; index < processCount; index++) {
       Child child =
           new Child(
@@ -90,7 +103,13 @@ public final class FeedProcesses implements AutoCloseable {
       reader.setDaemon(true);
       reader.start();
       writeLine(
-          child, encodeJson(new FeedConfig(plan, receivers, credentialFile, index, processCount)));
+          child,
+          encodeJson(
+              new FeedConfig(
+                  plan,
+                  receivers,
+                  cluster.findGatewayFile(),
+                  part.subdividePart(index, processCount))));
     }
     while (children.stream().anyMatch(child -> child.lastMessage == null)) {
       checkProcesses();
@@ -108,21 +127,23 @@ public final class FeedProcesses implements AutoCloseable {
     return children.stream().map(child -> child.process.pid()).toList();
   }
 
-  public long getScheduledRecords() {
-    return sumMessages(FeedMessage::scheduledRecords);
+  @Override
+  public OptionalLong findScheduledRecords() {
+    return OptionalLong.of(sumMessages(FeedMessage::scheduledRecords));
   }
 
-  public long getAcknowledgedRecords() {
-    return sumMessages(FeedMessage::acknowledgedRecords);
+  @Override
+  public OptionalLong findAcknowledgedRecords() {
+    return OptionalLong.of(sumMessages(FeedMessage::acknowledgedRecords));
   }
 
-  /** Returns whether every process has output its log. Throws if one has failed. */
+  @Override
   public boolean isFinished() throws IOException {
     checkProcesses();
     return listLogs().size() == children.size();
   }
 
-  /** Returns the logs of the processes that have finished. */
+  @Override
   public List<FeedLog> listLogs() {
     List<FeedLog> logs = new ArrayList<>();
     for (Child child : children) {

@@ -46,6 +46,29 @@ public final class ProgressAnalysis {
     return recordCount;
   }
 
+  /**
+   * Returns the records per second from the first to the last batch that became visible in the
+   * given time.
+   */
+  public long computeVisibleRate(long fromMillis, long toMillis) {
+    List<VisibleBatch> included =
+        batches.stream()
+            .filter(
+                batch -> batch.visibleMillis() >= fromMillis && batch.visibleMillis() < toMillis)
+            .toList();
+    if (included.isEmpty()) {
+      return 0;
+    }
+    long firstMillis = included.get(0).visibleMillis();
+    long spanMillis = included.get(included.size() - 1).visibleMillis() - firstMillis;
+    long recordCount =
+        included.stream()
+            .filter(batch -> batch.visibleMillis() > firstMillis)
+            .mapToLong(VisibleBatch::recordCount)
+            .sum();
+    return recordCount * 1000 / Math.max(1, spanMillis);
+  }
+
   /** Returns the time before each batch in which acknowledged records were not visible. */
   public List<Stall> listVisibilityStalls() {
     List<Stall> stalls = new ArrayList<>();

@@ -66,6 +66,11 @@ public final class ClusterUnderTest implements AutoCloseable {
     return new ClusterUnderTest(local.getConfig(), local, null);
   }
 
+  /** Opens a cluster whose nodes the caller never starts. */
+  public static ClusterUnderTest openCluster(Path path) {
+    return openCluster(path, new LaunchOptions(node -> List.of(), node -> List.of()));
+  }
+
   /** Returns the sockets with which to read the ledger and metrics, or null without TLS. */
   public synchronized @Nullable SSLSocketFactory getReaderTls() {
     Credential credential =

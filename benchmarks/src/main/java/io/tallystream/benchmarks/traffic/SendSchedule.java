@@ -52,6 +52,15 @@ public final class SendSchedule {
     return phaseStartMillis[phase];
   }
 
+  /** Returns the phase that contains {@code timeMillis}, or the phase count after the last one. */
+  public int findPhase(long timeMillis) {
+    int phase = 0;
+    while (phase < phases.size() && timeMillis >= phaseStartMillis[phase + 1]) {
+      phase++;
+    }
+    return phase;
+  }
+
   public long getRoundCount(int phase) {
     return roundCounts[phase];
   }

@@ -92,12 +92,10 @@ public final class TrafficModel {
 
   /** Returns whether {@code timeMillis} is in a phase that is not a warm-up. */
   public boolean isMeasured(long timeMillis) {
-    for (int phase = 0; phase < schedule.getPhaseCount(); phase++) {
-      if (timeMillis < schedule.getPhaseStartMillis(phase + 1)) {
-        return timeMillis >= 0 && !getTraffic().phases().get(phase).warmup();
-      }
-    }
-    return false;
+    int phase = schedule.findPhase(timeMillis);
+    return timeMillis >= 0
+        && phase < schedule.getPhaseCount()
+        && !getTraffic().phases().get(phase).warmup();
   }
 
   /** Returns whether a frame scheduled at {@code timeMillis} counts in the limited percentiles. */

@@ -62,6 +62,11 @@ public record Traffic(
     return phases.stream().mapToDouble(Phase::getRecordsPerSecond).max().orElse(0);
   }
 
+  /** Returns the first record's event time in a run that starts at {@code startEpochMillis}. */
+  public long getFirstEventTime(long startEpochMillis) {
+    return eventTimeStartMillis != 0 ? eventTimeStartMillis : startEpochMillis;
+  }
+
   /** Returns traffic that sends exactly one record for each subscriber and rating group. */
   public Traffic createProbe() {
     long keyCount = (long) subscribers.count() * subscribers.ratingGroupCount();
