@@ -5,22 +5,37 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PlanRange;
-import io.tallystream.protocol.proto.RelayColumn;
+import io.tallystream.protocol.proto.RelayOrder;
 import io.tallystream.protocol.proto.Routes;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Sends one launch message per worker. Routes are sent only when they change. */
+/**
+ * Chooses between the direct shuffle and the relay grid, and sends one launch message per worker.
+ * Routes are sent only when they change.
+ */
 final class MapLauncher {
-  private final LeaderContext context;
-  private List<Attempt> routedTargets = List.of();
-  private List<WorkerView> destinations = List.of();
-  private Routes routes = Routes.getDefaultInstance();
-  private long routesVersion;
+  /** Rows are shortened so that a relay carries at most this many records of one launch. */
+  private static final long MAX_RELAY_RECORDS = 1 << 20;
 
-  MapLauncher(LeaderContext context) {
+  private static final int MIN_ROW_LENGTH = 2;
+
+  private final LeaderContext context;
+  private final WorkerRegistry workers;
+  private List<Attempt> routedTargets = List.of();
+  private Map<WorkerView, Routes.Destination.Builder> destinations = Map.of();
+  private Routes routes = Routes.getDefaultInstance();
+  private int routedRowLength;
+  private long routesVersion;
+  private long launchNumber;
+
+  MapLauncher(LeaderContext context, WorkerRegistry workers) {
     this.context = context;
+    this.workers = workers;
   }
 
   /**
@@ -32,36 +47,37 @@ final class MapLauncher {
       Map<WorkerView, List<PlanRange>> rangesByMapper,
       List<Attempt> targets,
       boolean retry) {
-    if (retry || !targets.equals(routedTargets)) {
-      updateRoutes(targets);
+    boolean targetsChanged = !targets.equals(routedTargets);
+    if (targetsChanged) {
+      updateDestinations(targets);
     }
-    long relayWorkerCount = context.getSetting(CoordinatorSettings.RELAY_WORKER_COUNT);
-    boolean relayed =
-        destinations.size() >= relayWorkerCount && rangesByMapper.size() >= relayWorkerCount / 2;
-    int[] rangeCountsByColumn = new int[(int) Math.ceil(Math.sqrt(destinations.size()))];
-    int mapperIndex = 0;
-    for (List<PlanRange> ranges : rangesByMapper.values()) {
-      rangeCountsByColumn[mapperIndex++ % rangeCountsByColumn.length] += ranges.size();
+    int rowLength = chooseRowLength(rangesByMapper);
+    if (retry || targetsChanged || rowLength != routedRowLength) {
+      updateRoutes(rowLength);
     }
-    mapperIndex = 0;
-    for (Map.Entry<WorkerView, List<PlanRange>> entry : rangesByMapper.entrySet()) {
-      WorkerView mapper = entry.getKey();
-      BatchLaunch.Builder launch =
-          BatchLaunch.newBuilder().addAllRanges(entry.getValue()).setRoutesVersion(routesVersion);
-      if (mapper.sentRoutesVersion != routesVersion) {
-        mapper.sentRoutesVersion = routesVersion;
-        launch.setRoutes(routes);
+    boolean relayed = rowLength >= MIN_ROW_LENGTH;
+    RelayOrder.Builder relay =
+        RelayOrder.newBuilder()
+            .setLaunchNumber(++launchNumber)
+            .setLaunchRangeCount(countRanges(rangesByMapper.keySet(), rangesByMapper));
+    for (List<WorkerView> row : listRows(rangesByMapper.keySet(), rowLength)) {
+      // A destination row uses its first worker, so that the two tasks do not share one.
+      relay
+          .setRelay(row.get(row.size() - 1).name)
+          .setRowRangeCount(countRanges(row, rangesByMapper));
+      for (WorkerView mapper : row) {
+        BatchLaunch.Builder launch =
+            BatchLaunch.newBuilder()
+                .addAllRanges(rangesByMapper.get(mapper))
+                .setRoutesVersion(routesVersion);
+        if (mapper.sentRoutesVersion != routesVersion) {
+          mapper.sentRoutesVersion = routesVersion;
+          launch.setRoutes(routes);
+        }
+        sendLaunch(mapper, header, relayed ? launch.setRelay(relay) : launch);
       }
-      int column = mapperIndex++ % rangeCountsByColumn.length;
-      if (relayed) {
-        launch.setRelay(
-            RelayColumn.newBuilder()
-                .setColumnIndex(column)
-                .setRangeCount(rangeCountsByColumn[column]));
-      }
-      sendLaunch(mapper, header, launch);
     }
-    for (WorkerView destination : destinations) {
+    for (WorkerView destination : destinations.keySet()) {
       if (!rangesByMapper.containsKey(destination)) {
         sendLaunch(destination, header, BatchLaunch.newBuilder());
       }
@@ -69,19 +85,71 @@ final class MapLauncher {
     return relayed;
   }
 
-  private void updateRoutes(List<Attempt> targets) {
-    Map<WorkerView, Routes.Destination.Builder> builders = new LinkedHashMap<>();
+  /** Returns 1 for a direct shuffle. */
+  private int chooseRowLength(Map<WorkerView, List<PlanRange>> rangesByMapper) {
+    long relayWorkerCount = context.getSetting(CoordinatorSettings.RELAY_WORKER_COUNT);
+    if (destinations.size() < relayWorkerCount || rangesByMapper.size() < relayWorkerCount / 2) {
+      return 1;
+    }
+    double shuffledRecordCount =
+        (double)
+                rangesByMapper.values().stream()
+                    .flatMap(List::stream)
+                    .mapToLong(PlanRange::getRecordCount)
+                    .sum()
+            * routedTargets.size()
+            / context.cluster.partitionCount();
+    double recordsPerWorker =
+        shuffledRecordCount / Math.min(destinations.size(), rangesByMapper.size());
+    // A power of two keeps the rows, and so the routes, the same while the load varies.
+    int affordableLength =
+        Integer.highestOneBit((int) Math.max(1, MAX_RELAY_RECORDS / Math.max(1, recordsPerWorker)));
+    return Math.min(affordableLength, (int) Math.ceil(Math.sqrt(workers.getWorkers().size())));
+  }
+
+  /**
+   * Groups {@code members} by their rows of the grid. Every worker has its position whether or not
+   * it takes part, so that a failure changes one row and the other rows keep their connections.
+   */
+  private List<List<WorkerView>> listRows(Set<WorkerView> members, int rowLength) {
+    Map<Integer, List<WorkerView>> rowsByIndex = new LinkedHashMap<>();
+    int position = 0;
+    for (WorkerView worker : workers.getWorkers()) {
+      if (members.contains(worker)) {
+        rowsByIndex.computeIfAbsent(position / rowLength, index -> new ArrayList<>()).add(worker);
+      }
+      position++;
+    }
+    return List.copyOf(rowsByIndex.values());
+  }
+
+  private static int countRanges(
+      Collection<WorkerView> mappers, Map<WorkerView, List<PlanRange>> rangesByMapper) {
+    return mappers.stream()
+        .mapToInt(mapper -> rangesByMapper.getOrDefault(mapper, List.of()).size())
+        .sum();
+  }
+
+  private void updateDestinations(List<Attempt> targets) {
+    routedTargets = targets;
+    destinations = new LinkedHashMap<>();
     for (Attempt target : targets) {
-      builders
+      destinations
           .computeIfAbsent(
               target.worker, worker -> Routes.Destination.newBuilder().setWorker(worker.name))
           .addPartitions(target.partition);
     }
+  }
+
+  private void updateRoutes(int rowLength) {
     Routes.Builder builder = Routes.newBuilder();
-    builders.values().forEach(builder::addDestinations);
+    for (List<WorkerView> members : listRows(destinations.keySet(), rowLength)) {
+      Routes.Row.Builder row = Routes.Row.newBuilder();
+      members.forEach(member -> row.addDestinations(destinations.get(member)));
+      builder.addRows(row);
+    }
     routes = builder.build();
-    destinations = List.copyOf(builders.keySet());
-    routedTargets = targets;
+    routedRowLength = rowLength;
     routesVersion++;
   }
 

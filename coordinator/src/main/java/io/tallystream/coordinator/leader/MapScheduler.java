@@ -58,7 +58,7 @@ final class MapScheduler {
     this.blocks = blocks;
     this.timelines = timelines;
     metadata = context.metadata;
-    launcher = new MapLauncher(context);
+    launcher = new MapLauncher(context, workers);
   }
 
   void scheduleMaps() {

@@ -1,74 +1,127 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.api.data.ByteWriter;
+import com.google.protobuf.ByteString;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.RelayOrder;
 import io.tallystream.protocol.proto.RelaySlice;
+import io.tallystream.protocol.proto.Routes;
 import io.tallystream.protocol.proto.Slice;
 import io.tallystream.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * Combines the slices of one column of mappers into one message per destination, which turns N²
- * messages per batch into 2N√N. It keeps nothing: what a failed relay held is mapped again.
+ * Carries the shuffle for one row of the √N × √N grid, which turns N² messages per batch into 3N.
+ * As a source it collects the output of the row's mappers and sends one message to each row. As a
+ * destination it collects those messages and sends one slice to each worker of the row. It stores
+ * nothing: what a failed relay held is mapped again.
  */
 final class Relay {
-  /** How long the slices that have arrived wait for the rest of their column. */
-  private static final long FLUSH_TIMEOUT_MILLIS = 200;
+  /** How long the slices that have arrived at a source wait for the rest. */
+  private static final long SOURCE_TIMEOUT_MILLIS = 200;
 
-  private record Key(long batch, int columnIndex) {}
+  /** Longer, so that what a source sends at its timeout does not wait a second time. */
+  private static final long DESTINATION_TIMEOUT_MILLIS = 300;
+
+  /** How long the count of a launch's forwarded ranges is kept for ranges that come late. */
+  private static final long EXPIRY_MILLIS = 10_000;
+
+  private record Key(long epoch, long launchNumber, boolean source) {}
 
   private static final class Group {
-    final Map<String, ByteWriter> sectionsByDestination = new LinkedHashMap<>();
-    int rangeCount;
+    final List<RelaySlice> slices = new ArrayList<>();
+    int receivedRangeCount;
+    EventLoop.Timer timer = () -> {};
   }
 
   private final ExecutorContext context;
+  private final EventLoop eventLoop;
   private final Map<Key, Group> groups = new HashMap<>();
 
   Relay(ExecutorContext context) {
     this.context = context;
+    eventLoop = context.environment().getEventLoop();
   }
 
   void addSlice(RelaySlice slice) {
-    Key key = new Key(slice.getBatch(), slice.getColumn().getColumnIndex());
-    Group group = groups.computeIfAbsent(key, this::startGroup);
-    for (int index = 0; index < slice.getDestinationsCount(); index++) {
-      group
-          .sectionsByDestination
-          .computeIfAbsent(slice.getDestinations(index), destination -> new ByteWriter(1024))
-          .writeBytes(ByteStrings.toSlice(slice.getSections(index)));
+    if (slice.getPartsCount() == 0) {
+      return;
     }
-    if (++group.rangeCount >= slice.getColumn().getRangeCount()) {
-      flushGroup(key, group);
+    RelayOrder order = slice.getOrder();
+    boolean source = !slice.getParts(0).getRelay().isEmpty();
+    Key key = new Key(slice.getEpoch(), order.getLaunchNumber(), source);
+    Group group = groups.computeIfAbsent(key, absentKey -> new Group());
+    group.slices.add(slice);
+    group.receivedRangeCount += slice.getRangeCount();
+    if (group.receivedRangeCount
+        >= (source ? order.getRowRangeCount() : order.getLaunchRangeCount())) {
+      group.timer.cancel();
+      groups.remove(key);
+      forwardSlices(key, group.slices);
+    } else if (group.slices.size() == 1) {
+      group.timer.cancel();
+      group.timer =
+          eventLoop.schedule(
+              source ? SOURCE_TIMEOUT_MILLIS : DESTINATION_TIMEOUT_MILLIS,
+              () -> forwardIncompleteGroup(key, group));
     }
   }
 
-  private Group startGroup(Key key) {
-    Group group = new Group();
-    EventLoop eventLoop = context.environment().getEventLoop();
-    eventLoop.schedule(FLUSH_TIMEOUT_MILLIS, () -> flushGroup(key, group));
-    return group;
+  private void forwardIncompleteGroup(Key key, Group group) {
+    forwardSlices(key, group.slices);
+    group.slices.clear();
+    group.timer = eventLoop.schedule(EXPIRY_MILLIS, () -> groups.remove(key));
   }
 
-  private void flushGroup(Key key, Group group) {
-    if (groups.remove(key, group)) {
+  private void forwardSlices(Key key, List<RelaySlice> slices) {
+    if (key.source()) {
+      forwardToRows(slices);
+    } else {
+      forwardToWorkers(slices);
+    }
+  }
+
+  private void forwardToRows(List<RelaySlice> slices) {
+    RelaySlice first = slices.get(0);
+    int rangeCount = slices.stream().mapToInt(RelaySlice::getRangeCount).sum();
+    context
+        .getMetric("relayed_ranges_total", "Map outputs that this worker relayed.")
+        .add(rangeCount);
+    for (int index = 0; index < first.getPartsCount(); index++) {
+      RelaySlice.Part part = first.getParts(index);
+      RelaySlice.Builder slice =
+          first.toBuilder()
+              .setRangeCount(rangeCount)
+              .clearParts()
+              .addParts(part.toBuilder().clearRelay().setSections(joinSections(slices, index)));
+      context.messenger().sendMessage(part.getRelay(), Envelope.newBuilder().setRelaySlice(slice));
+    }
+  }
+
+  private void forwardToWorkers(List<RelaySlice> slices) {
+    RelaySlice first = slices.get(0);
+    List<Routes.Destination> destinations =
+        ByteStrings.parseMessage(
+                Routes.Row.parser(), ByteStrings.toSlice(first.getParts(0).getRow()))
+            .getDestinationsList();
+    ByteString[] sections =
+        Sections.splitSections(
+            joinSections(slices, 0),
+            destinations.stream().mapToInt(Routes.Destination::getPartitionsCount).toArray());
+    for (int index = 0; index < sections.length; index++) {
+      Slice.Builder slice =
+          Slice.newBuilder().setBatch(first.getBatch()).setSections(sections[index]);
       context
-          .getMetric("relayed_ranges_total", "Map outputs that this worker relayed.")
-          .add(group.rangeCount);
-      group.sectionsByDestination.forEach(
-          (destination, sections) ->
-              context
-                  .messenger()
-                  .sendMessage(
-                      destination,
-                      Envelope.newBuilder()
-                          .setSlice(
-                              Slice.newBuilder()
-                                  .setBatch(key.batch())
-                                  .setSections(ByteStrings.wrapSlice(sections.asSlice())))));
+          .messenger()
+          .sendMessage(destinations.get(index).getWorker(), Envelope.newBuilder().setSlice(slice));
     }
+  }
+
+  private static ByteString joinSections(List<RelaySlice> slices, int partIndex) {
+    return ByteString.copyFrom(
+        slices.stream().map(slice -> slice.getParts(partIndex).getSections()).toList());
   }
 }

@@ -5,7 +5,7 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.proto.Routes;
+import java.util.Arrays;
 
 /** The encoding of {@code Slice.sections}. Two encodings concatenate to a valid one. */
 final class Sections {
@@ -18,22 +18,42 @@ final class Sections {
 
   private Sections() {}
 
-  /** Encodes the sections of one range that {@code destination} needs. */
+  /** Encodes the sections of one range for {@code partitions}, in that order. */
   static ByteString encodeSections(
-      int rangeIndex, Routes.Destination destination, ByteSlice[] sectionsByPartition) {
+      int rangeIndex, int[] partitions, ByteSlice[] sectionsByPartition) {
     int capacity = 10;
-    for (int index = 0; index < destination.getPartitionsCount(); index++) {
-      capacity += 12 + sectionsByPartition[destination.getPartitions(index)].length();
+    for (int partition : partitions) {
+      capacity += 12 + sectionsByPartition[partition].length();
     }
     ByteWriter output = new ByteWriter(capacity);
-    for (int index = 0; index < destination.getPartitionsCount(); index++) {
-      int partition = destination.getPartitions(index);
+    for (int partition : partitions) {
       output.writeVarLong(rangeIndex);
       output.writeVarLong(partition);
       output.writeVarLong(sectionsByPartition[partition].length());
       output.writeBytes(sectionsByPartition[partition]);
     }
     return ByteStrings.wrapSlice(output.asSlice());
+  }
+
+  /** Deals the sections of {@code encoded} out in turns, {@code sectionCounts[i]} to output i. */
+  static ByteString[] splitSections(ByteString encoded, int[] sectionCounts) {
+    ByteSlice source = ByteStrings.toSlice(encoded);
+    ByteWriter[] outputs = new ByteWriter[sectionCounts.length];
+    Arrays.setAll(outputs, index -> new ByteWriter(source.length() / outputs.length));
+    ByteReader input = new ByteReader(source);
+    for (int index = 0; input.getRemaining() > 0; index = (index + 1) % outputs.length) {
+      int start = source.length() - input.getRemaining();
+      for (int count = 0; count < sectionCounts[index]; count++) {
+        input.readVarLong();
+        input.readVarLong();
+        input.skip(input.readVarLong());
+      }
+      outputs[index].writeBytes(
+          source.slice(start, source.length() - input.getRemaining() - start));
+    }
+    return Arrays.stream(outputs)
+        .map(output -> ByteStrings.wrapSlice(output.asSlice()))
+        .toArray(ByteString[]::new);
   }
 
   static void decodeSections(ByteString encoded, Visitor visitor) {

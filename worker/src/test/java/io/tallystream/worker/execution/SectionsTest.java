@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.protocol.proto.Routes;
 import io.tallystream.simulation.runtime.ByteMutator;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +17,7 @@ class SectionsTest {
     ByteSlice[] sections = {
       ByteSlice.wrap(new byte[200]), ByteSlice.EMPTY, ByteSlice.wrap(new byte[3])
     };
-    Routes.Destination destination =
-        Routes.Destination.newBuilder().addAllPartitions(List.of(0, 1, 2)).build();
-    byte[] valid = Sections.encodeSections(300, destination, sections).toByteArray();
+    byte[] valid = Sections.encodeSections(300, new int[] {0, 1, 2}, sections).toByteArray();
     assertThat(listLengths(valid)).containsExactly(200, 0, 3);
     SplittableRandom random = new SplittableRandom(1);
     int refusalCount = 0;
@@ -33,6 +30,21 @@ class SectionsTest {
       }
     }
     assertThat(refusalCount).isPositive();
+  }
+
+  @Test
+  void splitsConcatenatedRangesByDestination() {
+    ByteSlice[] sections = {
+      ByteSlice.wrap(new byte[200]), ByteSlice.EMPTY, ByteSlice.wrap(new byte[3])
+    };
+    int[] partitions = {2, 0, 1};
+    ByteString[] outputs =
+        Sections.splitSections(
+            Sections.encodeSections(7, partitions, sections)
+                .concat(Sections.encodeSections(300, partitions, sections)),
+            new int[] {1, 2});
+    assertThat(listLengths(outputs[0].toByteArray())).containsExactly(3, 3);
+    assertThat(listLengths(outputs[1].toByteArray())).containsExactly(200, 0, 200, 0);
   }
 
   private static List<Integer> listLengths(byte[] encoded) {

@@ -1,0 +1,97 @@
+package io.tallystream.worker.execution;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.BatchLaunch;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.RelaySlice;
+import io.tallystream.protocol.proto.Routes;
+import io.tallystream.protocol.proto.Slice;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Turns a range's sections into messages, by one version of the routes. Immutable. */
+final class ShuffleRoutes {
+  /** A recipient and the partitions whose sections it needs, in the order that it expects. */
+  private static final class Target {
+    final String worker;
+    final int[] partitions;
+
+    Target(List<Routes.Destination> destinations) {
+      worker = destinations.get(0).getWorker();
+      int partitionCount = 0;
+      for (Routes.Destination destination : destinations) {
+        partitionCount += destination.getPartitionsCount();
+      }
+      partitions = new int[partitionCount];
+      int targetIndex = 0;
+      for (Routes.Destination destination : destinations) {
+        for (int index = 0; index < destination.getPartitionsCount(); index++) {
+          partitions[targetIndex++] = destination.getPartitions(index);
+        }
+      }
+    }
+  }
+
+  private final Routes routes;
+  private final List<Target> rowTargets = new ArrayList<>();
+  private final List<ByteString> encodedRows = new ArrayList<>();
+  private final BitSet partitions = new BitSet();
+
+  ShuffleRoutes(Routes routes) {
+    this.routes = routes;
+    for (Routes.Row row : routes.getRowsList()) {
+      Target target = new Target(row.getDestinationsList());
+      rowTargets.add(target);
+      encodedRows.add(row.toByteString());
+      for (int partition : target.partitions) {
+        partitions.set(partition);
+      }
+    }
+  }
+
+  /** Returns the partitions that have a destination. The caller must not change the set. */
+  BitSet getPartitions() {
+    return partitions;
+  }
+
+  List<Outgoing> createMessages(BatchLaunch launch, int rangeIndex, ByteSlice[] sections) {
+    return launch.hasRelay()
+        ? List.of(createRelaySlice(launch, rangeIndex, sections))
+        : createSlices(launch.getHeader().getBatch(), rangeIndex, sections);
+  }
+
+  private List<Outgoing> createSlices(long batch, int rangeIndex, ByteSlice[] sections) {
+    List<Outgoing> messages = new ArrayList<>();
+    for (Routes.Row row : routes.getRowsList()) {
+      for (Routes.Destination destination : row.getDestinationsList()) {
+        Target target = new Target(List.of(destination));
+        Slice.Builder slice =
+            Slice.newBuilder()
+                .setBatch(batch)
+                .setSections(Sections.encodeSections(rangeIndex, target.partitions, sections));
+        messages.add(new Outgoing(target.worker, Envelope.newBuilder().setSlice(slice)));
+      }
+    }
+    return messages;
+  }
+
+  private Outgoing createRelaySlice(BatchLaunch launch, int rangeIndex, ByteSlice[] sections) {
+    RelaySlice.Builder slice =
+        RelaySlice.newBuilder()
+            .setEpoch(launch.getEpoch())
+            .setBatch(launch.getHeader().getBatch())
+            .setOrder(launch.getRelay())
+            .setRangeCount(1);
+    for (int index = 0; index < rowTargets.size(); index++) {
+      Target target = rowTargets.get(index);
+      slice.addParts(
+          RelaySlice.Part.newBuilder()
+              .setRelay(target.worker)
+              .setRow(encodedRows.get(index))
+              .setSections(Sections.encodeSections(rangeIndex, target.partitions, sections)));
+    }
+    return new Outgoing(launch.getRelay().getRelay(), Envelope.newBuilder().setRelaySlice(slice));
+  }
+}
