@@ -58,16 +58,13 @@ public final class SimulationRun {
   /** Creates the run whose cluster, job and traffic the simulator's seed selects. */
   public static SimulationRun drawRun(Simulator simulator) {
     ClusterShape shape = ClusterShape.drawShape(simulator);
+    TrafficProfile profile = TrafficProfile.drawProfile(simulator, shape);
     JobModel model =
         switch (simulator.getRandom().nextInt(4)) {
-          case 0 -> new PeriodTotalsModel();
-          case 1 -> new WindowedUsageModel();
+          case 0 -> new PeriodTotalsModel(shape.getPartitionCount());
+          case 1 -> new WindowedUsageModel(shape.getPartitionCount());
           default -> new UsageTotalsModel();
         };
-    // The other models expect final rows at once, which holds up to 1,024 keys per partition.
-    TrafficProfile profile =
-        TrafficProfile.drawProfile(
-            simulator, shape.getBatchIntervalMillis(), model instanceof UsageTotalsModel);
     return new SimulationRun(simulator, shape, profile, model);
   }
 
@@ -158,6 +155,7 @@ public final class SimulationRun {
     SortedMap<String, Long> coverage = simulator.getOccurrenceCounts();
     coverage.putAll(cluster.sumCounters());
     coverage.put("published_batches", getPublishedBatch());
+    coverage.put("unfinished_sweep", history.countUnfinishedSweeps());
     return coverage;
   }
 

@@ -19,7 +19,7 @@ class MonthBoundaryTest extends ScenarioTestBase {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void powerLossOfEveryNodeAtMidnightChangesNoInvoice(long seed) {
-    model = new PeriodTotalsModel();
+    model = new PeriodTotalsModel(shape.getPartitionCount());
     startCluster(seed);
     simulator.runFor(MIDNIGHT_MILLIS - simulator.getNowMillis());
     Faults.ActiveFault outage = faults.cutPower(cluster.listNodes());

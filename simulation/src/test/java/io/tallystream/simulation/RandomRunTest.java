@@ -45,6 +45,7 @@ class RandomRunTest {
           "sequence_conflicts_total",
           "speculative_attempts_total",
           "sync_failure",
+          "unfinished_sweep",
           "unsynced_write_at_power_loss",
           "worker_added",
           "worker_removed");

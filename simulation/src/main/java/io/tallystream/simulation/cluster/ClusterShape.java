@@ -55,6 +55,10 @@ public final class ClusterShape {
     return this;
   }
 
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
   public long getBatchIntervalMillis() {
     return batchIntervalMillis;
   }

@@ -77,6 +77,10 @@ public final class BatchHistory {
         .toList();
   }
 
+  public long countUnfinishedSweeps() {
+    return outputs.stream().filter(ExpectedOutput::hasUnfinishedSweep).count();
+  }
+
   public IntervalSet getPlannedBlocks(SegmentId segment) {
     return plannedBlocksBySegment.computeIfAbsent(segment, key -> new IntervalSet());
   }

@@ -13,6 +13,7 @@ public final class ExpectedOutput {
   private final Map<List<Object>, List<Object>> totalsByKey;
   private final Map<List<Object>, List<Object>> changedRowsByKey = new HashMap<>();
   private final List<List<Object>> rejects = new ArrayList<>();
+  private boolean hasUnfinishedSweep;
 
   ExpectedOutput(@Nullable ExpectedOutput previous) {
     totalsByKey = previous == null ? new HashMap<>() : new HashMap<>(previous.totalsByKey);
@@ -30,6 +31,15 @@ public final class ExpectedOutput {
   /** Returns the rejected records as id, usage fields and reason. */
   public List<List<Object>> getRejects() {
     return rejects;
+  }
+
+  /** Returns whether some partition leaves a part of its sweep for final keys to the next batch. */
+  boolean hasUnfinishedSweep() {
+    return hasUnfinishedSweep;
+  }
+
+  void markUnfinishedSweep() {
+    hasUnfinishedSweep = true;
   }
 
   void putRow(List<Object> key, List<?> values) {

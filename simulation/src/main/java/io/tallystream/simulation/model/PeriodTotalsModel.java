@@ -31,9 +31,13 @@ public final class PeriodTotalsModel implements JobModel {
   private static final LocalDate FIRST_CLOSED_DAY = LocalDate.of(2025, 12, 31);
   private static final int[] CYCLE_DAYS = {1, 2, 15, 31};
 
-  private final UsageSums sums = new UsageSums();
+  private final FinalizingSums sums;
   private final Map<Object, Object> cycleDays = new HashMap<>();
   private final Map<Object, Object> stagedCycleDays = new HashMap<>();
+
+  public PeriodTotalsModel(int partitionCount) {
+    sums = new FinalizingSums(getJob().getSchemas(), partitionCount);
+  }
 
   @Override
   public Job getJob() {
@@ -56,7 +60,8 @@ public final class PeriodTotalsModel implements JobModel {
             output);
       }
     }
-    sums.finalizeKeys(key -> (long) key.get(1) <= lastClosedDay, output);
+    long sweepTrigger = lastClosedDay == Long.MIN_VALUE ? 0 : header.getJobVersion().getNumber();
+    sums.finalizeKeys(sweepTrigger, key -> (long) key.get(1) <= lastClosedDay, output);
   }
 
   @Override

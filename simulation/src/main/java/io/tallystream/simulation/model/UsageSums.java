@@ -4,7 +4,7 @@ import io.tallystream.simulation.workload.SentRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Objects;
 
 /** Uplink bytes, downlink bytes and record count by key, with the rules for rejecting a record. */
 final class UsageSums {
@@ -22,28 +22,23 @@ final class UsageSums {
     return tooLarge;
   }
 
-  /** Drops the keys that match, and reports each one's last row. */
-  void finalizeKeys(Predicate<List<Object>> isFinal, ExpectedOutput output) {
-    sumsByKey.forEach(
-        (key, sums) -> {
-          if (isFinal.test(key)) {
-            output.putRow(key, sums);
-          }
-        });
-    sumsByKey.keySet().removeIf(isFinal);
+  /** Drops {@code key}, and returns its sums. */
+  List<Long> removeKey(List<Object> key) {
+    return Objects.requireNonNull(sumsByKey.remove(key));
   }
 
-  /** Adds {@code record} to the row of {@code key}, or rejects it if a sum would overflow. */
-  void addRecord(List<Object> key, SentRecord record, ExpectedOutput output) {
+  /** Adds {@code record} to the row of {@code key}, or rejects an overflow and returns false. */
+  boolean addRecord(List<Object> key, SentRecord record, ExpectedOutput output) {
     List<Long> sums = sumsByKey.getOrDefault(key, List.of(0L, 0L, 0L));
     long uplinkBytes = sums.get(0) + record.getUsage().uplinkBytes();
     long downlinkBytes = sums.get(1) + record.getUsage().downlinkBytes();
     if (uplinkBytes < 0 || downlinkBytes < 0) {
       output.addReject(record, "total_overflow");
-    } else {
-      List<Long> newSums = List.of(uplinkBytes, downlinkBytes, sums.get(2) + 1);
-      sumsByKey.put(key, newSums);
-      output.putRow(key, newSums);
+      return false;
     }
+    List<Long> newSums = List.of(uplinkBytes, downlinkBytes, sums.get(2) + 1);
+    sumsByKey.put(key, newSums);
+    output.putRow(key, newSums);
+    return true;
   }
 }

@@ -42,8 +42,12 @@ public final class WindowedUsageModel implements JobModel {
   private static final long LATENESS_MILLIS = 3_000;
   private static final int GROUP_COUNT = 4;
 
-  private final UsageSums sums = new UsageSums();
+  private final FinalizingSums sums;
   private long leastWatermarkMillis = Long.MIN_VALUE;
+
+  public WindowedUsageModel(int partitionCount) {
+    sums = new FinalizingSums(getJob().getSchemas(), partitionCount);
+  }
 
   @Override
   public Job getJob() {
@@ -81,7 +85,9 @@ public final class WindowedUsageModel implements JobModel {
             List.of(Digits.decodeDigits(usage.subscriberId()), startMillis), record, output);
       }
     }
-    sums.finalizeKeys(key -> isClosed((long) key.get(1), watermarkMillis), output);
+    long sweepTrigger =
+        header.hasWatermarkMillis() ? (watermarkMillis - LATENESS_MILLIS) / WINDOW_MILLIS : 0;
+    sums.finalizeKeys(sweepTrigger, key -> isClosed((long) key.get(1), watermarkMillis), output);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tallystream.simulation.workload;
 
+import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.random.RandomGenerator;
 
@@ -21,14 +22,12 @@ public record TrafficProfile(
     double restartProbability,
     double poisonProbability,
     boolean overflowing) {
-  public static TrafficProfile drawProfile(
-      Simulator simulator, long batchIntervalMillis, boolean allowManySubscribers) {
+  public static TrafficProfile drawProfile(Simulator simulator, ClusterShape shape) {
+    long batchIntervalMillis = shape.getBatchIntervalMillis();
     RandomGenerator random = simulator.getRandom();
     return new TrafficProfile(
         random.nextInt(1, 5),
-        (int)
-            simulator.drawLogUniform(
-                1, allowManySubscribers && simulator.drawChance(0.1) ? 2_000 : 60),
+        drawSubscriberCount(simulator, shape.getPartitionCount()),
         (int) simulator.drawLogUniform(1, 24),
         random.nextLong(batchIntervalMillis / 3, batchIntervalMillis + 1),
         drawProbability(random, 0.4),
@@ -36,6 +35,14 @@ public record TrafficProfile(
         drawProbability(random, 0.05),
         drawProbability(random, 0.05),
         simulator.drawChance(0.03));
+  }
+
+  /** From 1,024 keys in a partition on, its final rows are spread over several batches. */
+  private static int drawSubscriberCount(Simulator simulator, int partitionCount) {
+    if (partitionCount <= 2 && simulator.drawChance(0.15)) {
+      return partitionCount * simulator.getRandom().nextInt(1_000, 3_000);
+    }
+    return (int) simulator.drawLogUniform(1, simulator.drawChance(0.1) ? 2_000 : 60);
   }
 
   private static double drawProbability(RandomGenerator random, double maximum) {
