@@ -28,7 +28,7 @@ public final class SimulationRun {
 
   private static final long MAX_FAULT_PHASE_MILLIS = 90_000;
   private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
-  private static final long BACKLOG_SLICE_RECORDS = 5_000;
+
   private static final long POLL_INTERVAL_MILLIS = 100;
 
   private final Simulator simulator;
@@ -163,12 +163,7 @@ public final class SimulationRun {
     waitUntil(
         "all records to be acknowledged",
         () -> workload.getHistory().getUnacknowledgedCount() == 0);
-    // Capped batches may need any time for a backlog, so each slice of it has its own timeout.
-    for (long count = countUnplannedRecords(); count > 0; count = countUnplannedRecords()) {
-      long expectedCount = Math.max(0, count - BACKLOG_SLICE_RECORDS);
-      waitUntil(
-          "all acknowledged records to be planned", () -> countUnplannedRecords() <= expectedCount);
-    }
+    waitUntil("all acknowledged records to be planned", () -> countUnplannedRecords() == 0);
     waitUntil(
         "all batches to be published", () -> getPublishedBatch() == history.getPlannedBatch());
   }

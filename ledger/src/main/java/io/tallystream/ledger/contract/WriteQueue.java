@@ -58,6 +58,7 @@ public final class WriteQueue {
   private final Deque<Request> dataRequests = new ArrayDeque<>();
   private final List<Request> controlRequests = new ArrayList<>();
   private final Map<String, Long> requestNumbersBySender = new HashMap<>();
+  private final Set<String> refusedSenders = new TreeSet<>();
   private final List<NodeSpec> coordinators;
   private volatile DurableShardState view;
   private long lastFenceMillis;
@@ -124,6 +125,9 @@ public final class WriteQueue {
     if (data ? queuedBytes >= maxQueuedBytes : controlRequests.size() >= MAX_CONTROL_REQUESTS) {
       refusedRequests.increment();
       refuseRequest(messenger, sender, envelope);
+      if (data) {
+        refusedSenders.add(sender);
+      }
     } else if (data) {
       dataRequests.add(
           new Request(
@@ -214,10 +218,24 @@ public final class WriteQueue {
     }
     statusRecipients.forEach(this::sendStatus);
     result.replies().forEach(reply -> sendResponse(messenger, reply));
+    announceCapacity();
     writing = false;
     startGroup();
     if (status.getPublishedBatch() != previous.getPublishedBatch()) {
       onPublished.run();
+    }
+  }
+
+  /** Without this, the shard would idle until the retry delay of each refused worker has passed. */
+  private void announceCapacity() {
+    if (queuedBytes <= maxQueuedBytes / 2) {
+      for (String sender : refusedSenders) {
+        messenger.sendMessage(
+            sender,
+            Envelope.newBuilder()
+                .setCommitResponse(CommitResponse.newBuilder().setHasCapacity(true)));
+      }
+      refusedSenders.clear();
     }
   }
 

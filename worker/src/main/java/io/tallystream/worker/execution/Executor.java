@@ -105,7 +105,7 @@ public final class Executor {
     messenger.setHandler(
         BodyCase.COMMIT_RESPONSE,
         (sender, envelope) -> {
-          ledgerWriter.handleResponse(envelope.getCommitResponse());
+          ledgerWriter.handleResponse(sender, envelope.getCommitResponse());
           scheduleAdvance();
         });
     messenger.addDisconnectListener(ledgerWriter::handleDisconnect);

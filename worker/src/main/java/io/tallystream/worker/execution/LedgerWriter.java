@@ -116,7 +116,10 @@ final class LedgerWriter {
     }
   }
 
-  void handleResponse(CommitResponse response) {
+  void handleResponse(String shard, CommitResponse response) {
+    if (response.getHasCapacity()) {
+      resendRefusedWrites(shard);
+    }
     for (CommitResult result : response.getResultsList()) {
       PartitionAttempt attempt = attempts.findAttempt(result.getPartition(), result.getAttempt());
       if (attempt == null) {
@@ -128,7 +131,19 @@ final class LedgerWriter {
             attempts.failAttempt(
                 attempt, "the ledger holds different output for batch=" + result.getBatch());
         case COMMIT_STATUS_STALE_EPOCH -> resendAfter(attempt, RESPONSE_TIMEOUT_MILLIS);
-        case COMMIT_STATUS_RETRY, UNRECOGNIZED -> resendAfter(attempt, RETRY_DELAY_MILLIS);
+        case COMMIT_STATUS_RETRY, UNRECOGNIZED -> {
+          attempt.commitRefused = true;
+          resendAfter(attempt, RETRY_DELAY_MILLIS);
+        }
+      }
+    }
+  }
+
+  private void resendRefusedWrites(String shard) {
+    for (PartitionAttempt attempt : attempts.getAttempts()) {
+      if (attempt.commitRefused && getShardName(attempt).equals(shard)) {
+        attempt.commitRefused = false;
+        resendAfter(attempt, 0);
       }
     }
   }

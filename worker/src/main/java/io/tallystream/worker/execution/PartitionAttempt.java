@@ -30,6 +30,9 @@ final class PartitionAttempt {
   /** The last batch that needs no commit from this attempt; -1 until its seed is confirmed. */
   long committedBatch;
 
+  /** Whether the shard has answered RETRY since it last announced capacity. */
+  boolean commitRefused;
+
   long inputBytes;
 
   /** The chunks of the seed while it awaits confirmation, and when they are next sent. */
