@@ -99,7 +99,9 @@ public final class SimulationRun {
     long finalBatch = history.getPlannedBatch();
     reader.startFinalReads(finalBatch, history::hasRejects);
     waitUntil("the final reads of the ledger", reader::hasFinishedFinalReads);
-    checker.checkFinalState(finalBatch);
+    // Inside an event, a violation is reported with its seed.
+    simulator.schedule(0, () -> checker.checkFinalState(finalBatch));
+    simulator.runFor(0);
   }
 
   /** Runs until {@code condition} holds; a timeout is a violation of liveness. */

@@ -33,6 +33,7 @@ public final class SimulatedDisk {
   private final TreeMap<String, Inode> entries = new TreeMap<>();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private int slowdownFactor = 1;
+  private boolean corrupted;
   private long stalledUntilMicros;
   private double writeFailureProbability;
   private double syncFailureProbability;
@@ -80,8 +81,14 @@ public final class SimulatedDisk {
     String name = names.get(random.nextInt(names.size()));
     int position = random.nextInt(getSize(name));
     simulator.recordFault("bit_rot", hostName + " " + name + " at " + position);
+    corrupted = true;
     getInode(name).flipBit(position, random.nextInt(8));
     return true;
+  }
+
+  /** Returns whether a bit was ever flipped or a file corrupted on this disk. */
+  public boolean wasCorrupted() {
+    return corrupted;
   }
 
   /** Deletes the files that match. The host's process must be stopped. */
@@ -98,6 +105,7 @@ public final class SimulatedDisk {
       return;
     }
     String name = names.get(simulator.getRandom().nextInt(names.size()));
+    corrupted = true;
     Map<String, Inode> changed = new TreeMap<>(entries);
     if (simulator.drawChance(0.15)) {
       simulator.recordFault("file_deletion", hostName + " " + name);

@@ -25,7 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -61,7 +63,16 @@ public final class DurableState {
                   worker.getConfiguration(),
                   copy.getName(),
                   NetworkMessenger.startClient(environment, cluster.getSpec())));
-      addReadableCopies(worker.getSpec().domain(), storage);
+      List<String> readErrors = new ArrayList<>();
+      addReadableCopies(worker.getSpec().domain(), storage, readErrors::add);
+      if (!readErrors.isEmpty()) {
+        checkUnreadableCopies(worker, readErrors);
+        // A failed read is reported through the event loop, whose actions run in order.
+        AtomicBoolean reported = new AtomicBoolean();
+        environment.getEventLoop().execute(() -> reported.set(true));
+        scratchSimulator.runUntil("the reports of failed reads", 60_000, reported::get);
+        checkDamageIsDropped(worker, storage);
+      }
     }
   }
 
@@ -102,13 +113,33 @@ public final class DurableState {
         });
   }
 
-  private void addReadableCopies(String domain, WorkerStorage storage) {
+  /** Recovery trusts file summaries, so it may list a copy that injected corruption has hit. */
+  private static void checkUnreadableCopies(SimulatedNode worker, List<String> readErrors) {
+    if (!worker.getHost().getDisk().wasCorrupted()) {
+      throw new AssertionError(
+          "DurableState: %s lists unreadable copies on a disk without injected corruption: %s"
+              .formatted(worker, readErrors));
+    }
+  }
+
+  private void checkDamageIsDropped(SimulatedNode worker, WorkerStorage storage) {
+    addReadableCopies(
+        worker.getSpec().domain(),
+        storage,
+        error -> {
+          throw new AssertionError(
+              "DurableState: %s still lists a copy after a failed read: %s"
+                  .formatted(worker, error));
+        });
+  }
+
+  private void addReadableCopies(String domain, WorkerStorage storage, Consumer<String> onError) {
     StorageInventory inventory = storage.applyOrders(StorageOrders.getDefaultInstance());
     for (BlockInterval held : inventory.getBlocksList()) {
       SegmentId segment = SegmentId.fromProto(held.getSegment());
       for (long index = held.getStart(); index < held.getEnd(); index++) {
         BlockInterval block = held.toBuilder().setStart(index).setEnd(index + 1).build();
-        for (ByteSlice content : readIfIntact(storage.createBlockReader(block))) {
+        for (ByteSlice content : readIfIntact(storage.createBlockReader(block), onError)) {
           copiesByBlock
               .computeIfAbsent(new BlockKey(segment, index), key -> new ArrayList<>())
               .add(new BlockCopy(domain, content));
@@ -116,16 +147,18 @@ public final class DurableState {
       }
     }
     for (CheckpointRef checkpoint : inventory.getCheckpointsList()) {
-      if (!readIfIntact(storage.createCheckpointReader(checkpoint)).isEmpty()) {
+      if (!readIfIntact(storage.createCheckpointReader(checkpoint), onError).isEmpty()) {
         checkpointCopies.add(new CheckpointCopy(domain, checkpoint));
       }
     }
   }
 
-  private static List<ByteSlice> readIfIntact(WorkerStorage.Reader reader) {
+  private static List<ByteSlice> readIfIntact(
+      WorkerStorage.Reader reader, Consumer<String> onError) {
     try {
       return reader.readAll();
     } catch (IOException damaged) {
+      onError.accept(damaged.toString());
       return List.of();
     }
   }

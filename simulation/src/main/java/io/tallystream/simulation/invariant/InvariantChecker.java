@@ -74,8 +74,11 @@ public final class InvariantChecker {
   /** Checks what the workers' disks would hold after a power loss. */
   public void auditDurableState() {
     simulator.countOccurrence("durability_audit");
-    DurableState state = new DurableState(cluster);
-    checkAll(invariant -> invariant.checkDurableState(state));
+    runCheck(
+        () -> {
+          DurableState state = new DurableState(cluster);
+          checkAll(invariant -> invariant.checkDurableState(state));
+        });
   }
 
   public void checkFinalState(long visibleBatch) {
@@ -134,8 +137,13 @@ public final class InvariantChecker {
   }
 
   private void checkAll(Consumer<Invariant> check) {
+    runCheck(() -> invariants.forEach(check));
+  }
+
+  /** Fails the run even if the node in whose event the check runs catches the error. */
+  private void runCheck(Runnable check) {
     try {
-      invariants.forEach(check);
+      check.run();
     } catch (AssertionError violation) {
       simulator.reportFailure(violation);
       throw violation;
