@@ -93,6 +93,21 @@ public final class CoordinatorSettings {
           1_000_000,
           "Least number of destination workers for which the shuffle goes through the relay grid.");
 
+  public static final Setting SITE_BALANCE_INTERVAL =
+      new Setting(
+          "site_balance_interval_millis",
+          5_000,
+          100,
+          86_400_000,
+          "Time over which the leader compares the receivers' input before it moves sites.");
+  public static final Setting MIN_SITE_TRANSFER_RATE =
+      new Setting(
+          "min_site_transfer_rate",
+          20_000,
+          1,
+          Long.MAX_VALUE,
+          "Difference between two receivers, in records per second, below which moving sites saves less than the reconnects cost.");
+
   public static final List<Setting> ALL =
       List.of(
           POLL_INTERVAL,
@@ -107,7 +122,9 @@ public final class CoordinatorSettings {
           CHECKPOINT_RECORDS,
           STRAGGLER_TIMEOUT,
           STANDBY_PERCENT,
-          RELAY_WORKER_COUNT);
+          RELAY_WORKER_COUNT,
+          SITE_BALANCE_INTERVAL,
+          MIN_SITE_TRANSFER_RATE);
 
   private CoordinatorSettings() {}
 }

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.proto.SiteTransfer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,15 +10,9 @@ import java.util.TreeMap;
 
 /** Asks the receivers with the most input to send sites to those with the least. */
 final class SiteBalancer {
-  private static final long INTERVAL_MILLIS = 5_000;
 
   /** A receiver within this share of the mean rate keeps its sites. */
   private static final double TOLERANCE = 0.25;
-
-  /**
-   * Below this difference in records per second, a transfer saves less than its reconnects cost.
-   */
-  private static final long MIN_TRANSFER_RATE = 20_000;
 
   private record Load(WorkerView worker, long recordsPerSecond) {}
 
@@ -40,7 +35,8 @@ final class SiteBalancer {
       lastOverloadMillis = nowMillis;
     }
     long elapsedMillis = nowMillis - previousMillis;
-    if (elapsedMillis < INTERVAL_MILLIS) {
+    long intervalMillis = context.getSetting(CoordinatorSettings.SITE_BALANCE_INTERVAL);
+    if (elapsedMillis < intervalMillis) {
       return;
     }
     Map<WorkerView, Long> counts = new TreeMap<>();
@@ -58,7 +54,7 @@ final class SiteBalancer {
     // After a failure, sites return to their own receivers by themselves.
     if (lastOverloadMillis < previousMillis
         && workers.getLastChangeMillis() < previousMillis
-        && workers.getLastFailureMillis() < nowMillis - 4 * INTERVAL_MILLIS) {
+        && workers.getLastFailureMillis() < nowMillis - 4 * intervalMillis) {
       orderTransfers(loads);
     }
     previousCounts = counts;
@@ -68,6 +64,7 @@ final class SiteBalancer {
   private void orderTransfers(List<Load> loads) {
     loads.sort(Comparator.comparingLong(Load::recordsPerSecond));
     double meanRate = loads.stream().mapToLong(Load::recordsPerSecond).average().orElse(0);
+    long minTransferRate = context.getSetting(CoordinatorSettings.MIN_SITE_TRANSFER_RATE);
     int lightIndex = 0;
     double deficit = loads.isEmpty() ? 0 : meanRate - loads.get(0).recordsPerSecond();
     for (int heavyIndex = loads.size() - 1; heavyIndex > lightIndex; heavyIndex--) {
@@ -75,7 +72,7 @@ final class SiteBalancer {
       Load heavy = loads.get(heavyIndex);
       long gap = heavy.recordsPerSecond() - light.recordsPerSecond();
       double rate = Math.min(deficit, heavy.recordsPerSecond() - meanRate);
-      if (gap < Math.max(MIN_TRANSFER_RATE, 2 * TOLERANCE * meanRate) || rate <= 0) {
+      if (gap < Math.max(minTransferRate, 2 * TOLERANCE * meanRate) || rate <= 0) {
         return;
       }
       heavy

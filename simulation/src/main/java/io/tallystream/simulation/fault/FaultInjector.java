@@ -9,6 +9,7 @@ import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
+import io.tallystream.worker.ingest.IngestSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -234,6 +235,13 @@ public final class FaultInjector {
         faults.getResizer().resizeRandomly();
         yield INSTANTANEOUS;
       }
+      case INGEST_LIMITS ->
+          faults.restartWithSetting(
+              target.hasRole(Role.WORKER) ? List.of(target) : cluster.listNodes(Role.WORKER),
+              simulator.drawChance(0.7)
+                  ? IngestSettings.MAX_OPENINGS_PER_HOUR
+                  : IngestSettings.MAX_SITE_CONNECTIONS,
+              simulator.drawLogUniform(1, 8));
       case SITE_RESTART -> {
         SimulatedHost site = drawElement(faults.getSiteHosts());
         site.killProcess();

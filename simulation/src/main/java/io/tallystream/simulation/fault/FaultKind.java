@@ -24,6 +24,7 @@ enum FaultKind {
   FULL_DISK(1),
   DISK_DAMAGE(6),
   RESIZE(2),
+  INGEST_LIMITS(1),
   SITE_RESTART(1),
   SITE_ISOLATION(1);
 

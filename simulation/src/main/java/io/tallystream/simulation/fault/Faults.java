@@ -1,6 +1,8 @@
 package io.tallystream.simulation.fault;
 
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Setting;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.runtime.MessageFaults;
@@ -9,6 +11,8 @@ import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -47,6 +51,17 @@ public final class Faults {
   public ActiveFault pauseNode(SimulatedNode node) {
     node.getHost().setPaused(true);
     return () -> node.getHost().setPaused(false);
+  }
+
+  /**
+   * Restarts {@code nodes} with a changed setting, and again with the cluster's settings at the
+   * end.
+   */
+  public ActiveFault restartWithSetting(List<SimulatedNode> nodes, Setting setting, long value) {
+    Map<String, Long> settings = new TreeMap<>(cluster.getSpec().settings());
+    settings.put(setting.name(), value);
+    restartWithSettings(nodes, settings);
+    return () -> restartWithSettings(nodes, cluster.getSpec().settings());
   }
 
   /** Makes writes and syncs fail with the given probabilities. */
@@ -109,6 +124,21 @@ public final class Faults {
 
   List<SimulatedHost> getSiteHosts() {
     return siteHosts;
+  }
+
+  private void restartWithSettings(List<SimulatedNode> nodes, Map<String, Long> settings) {
+    for (SimulatedNode node : nodes) {
+      ClusterSpec old = node.getConfiguration();
+      node.setConfiguration(
+          new ClusterSpec(
+              old.clusterId(),
+              old.partitionCount(),
+              old.batchIntervalMillis(),
+              old.singleCopy(),
+              old.nodes(),
+              settings));
+    }
+    killNodes(nodes).endFault();
   }
 
   private static ActiveFault stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedHost> action) {

@@ -2,6 +2,7 @@ package io.tallystream.simulation.model;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.Placeholder;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BatchPlan;
@@ -109,7 +110,16 @@ public final class BatchHistory {
         plan.getManifest().getAcceptedRuns(),
         (id, maxEventTime) -> accepted.add(Objects.requireNonNull(records.findOriginal(id))));
     accepted.forEach(record -> record.setBatch(plans.size()));
-    model.applyBatch(plan.getManifest().getHeader(), accepted, output);
+    List<SentRecord> jobInput = new ArrayList<>();
+    for (SentRecord record : accepted) {
+      Placeholder placeholder = record.getPlaceholder();
+      if (placeholder == null) {
+        jobInput.add(record);
+      } else if (!placeholder.reason().isEmpty()) {
+        output.addReject(record, "source_error: " + placeholder.reason());
+      }
+    }
+    model.applyBatch(plan.getManifest().getHeader(), jobInput, output);
     visitIds(
         plan.getManifest().getExcludedRuns(),
         (id, maxEventTime) -> {

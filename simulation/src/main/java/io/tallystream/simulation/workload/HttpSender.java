@@ -36,12 +36,7 @@ final class HttpSender {
   void postRecords(List<SentRecord> records) {
     List<SentRecord> shuffled = new ArrayList<>(records);
     Collections.shuffle(shuffled, new Random(simulator.getRandom().nextLong()));
-    List<SimulatedNode> workers = cluster.listNodes(Role.WORKER);
-    SimulatedNode worker = workers.get(simulator.getRandom().nextInt(workers.size()));
-    // The request bypasses the simulated sockets, so a blocked link must be checked here.
-    if (simulator.getNetwork().isConnected(host, worker.getHost())) {
-      sendRequest(worker, shuffled);
-    }
+    sendRequest(formatRows(shuffled), 200, () -> history.acknowledgeRecords(records));
     simulator.schedule(
         RETRY_INTERVAL_MILLIS,
         () -> {
@@ -51,25 +46,44 @@ final class HttpSender {
         });
   }
 
-  private void sendRequest(SimulatedNode worker, List<SentRecord> records) {
+  /** Posts, once, valid rows followed by an invalid one. */
+  void postMalformedRequest(List<SentRecord> records) {
+    sendRequest(formatRows(records) + "\n1,1,1,26201,0,0,-1,0", 400, () -> {});
+  }
+
+  /** Runs {@code onExpected} if a random worker answers; only 503 may replace the status. */
+  private void sendRequest(String body, int expectedStatus, Runnable onExpected) {
+    List<SimulatedNode> workers = cluster.listNodes(Role.WORKER);
+    SimulatedNode worker = workers.get(simulator.getRandom().nextInt(workers.size()));
+    // The request bypasses the simulated sockets, so a blocked link must be checked here.
+    if (!simulator.getNetwork().isConnected(host, worker.getHost())) {
+      return;
+    }
     HttpExchange.postCsv(
         worker,
         "/v1/records",
-        records.stream().map(HttpSender::formatRow).collect(Collectors.joining("\n", HEADER, "")),
+        body,
         response -> {
           simulator.writeTrace(
               () ->
-                  "POST of %d records: %s"
+                  "POST of %d bytes: %s"
                       .formatted(
-                          records.size(),
+                          body.length(),
                           new String(response.body().toByteArray(), StandardCharsets.UTF_8)
                               .strip()));
-          if (response.status() == 200) {
-            history.acknowledgeRecords(records);
+          if (response.status() == expectedStatus) {
+            onExpected.run();
           } else if (response.status() != 503) {
-            throw new AssertionError("Valid records got status=" + response.status());
+            throw new AssertionError(
+                "A POST got status=%d, expected %d".formatted(response.status(), expectedStatus));
           }
         });
+  }
+
+  private static String formatRows(List<SentRecord> records) {
+    return records.stream()
+        .map(HttpSender::formatRow)
+        .collect(Collectors.joining("\n", HEADER, ""));
   }
 
   private static String formatRow(SentRecord record) {

@@ -1,5 +1,6 @@
 package io.tallystream.simulation.workload;
 
+import io.tallystream.protocol.Placeholder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -51,8 +52,9 @@ public final class RecordHistory {
     acknowledgementListeners.add(listener);
   }
 
-  SentRecord addRecord(SentRecord.Id id, SentRecord.Usage usage) {
-    SentRecord record = new SentRecord(id, usage);
+  SentRecord addRecord(
+      SentRecord.Id id, SentRecord.Usage usage, @Nullable Placeholder placeholder) {
+    SentRecord record = new SentRecord(id, usage, placeholder);
     (originalsById.containsKey(id) ? conflictsById : originalsById).put(id, record);
     return record;
   }

@@ -1,8 +1,11 @@
 package io.tallystream.simulation.workload;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Digits;
 import io.tallystream.metering.UsageRecord;
+import io.tallystream.protocol.Placeholder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One usage record that a site produced, and what has become of it. */
 public final class SentRecord {
@@ -17,13 +20,18 @@ public final class SentRecord {
     }
   }
 
+  /** The fields of a placeholder in the reject output: each one's valid value nearest to zero. */
+  static final Usage PLACEHOLDER_USAGE = new Usage(Digits.encodeDigits("0"), 0, 0, 0, 0);
+
   private final Id id;
   private final Usage usage;
+  private final @Nullable Placeholder placeholder;
   private boolean sent;
   private boolean acknowledged;
   private long batch;
 
-  SentRecord(Id id, Usage usage) {
+  SentRecord(Id id, Usage usage, @Nullable Placeholder placeholder) {
+    this.placeholder = placeholder;
     this.id = id;
     this.usage = usage;
   }
@@ -34,6 +42,11 @@ public final class SentRecord {
 
   public Usage getUsage() {
     return usage;
+  }
+
+  /** Returns what the site sent for this id instead of a record, or null. */
+  public @Nullable Placeholder getPlaceholder() {
+    return placeholder;
   }
 
   /** Returns whether the record has been handed to a client; a site may hold it back. */

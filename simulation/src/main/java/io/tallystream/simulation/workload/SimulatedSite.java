@@ -1,18 +1,19 @@
 package io.tallystream.simulation.workload;
 
-import io.tallystream.api.data.Columns;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.client.Frame;
 import io.tallystream.client.FrameListener;
 import io.tallystream.client.SendException;
 import io.tallystream.client.SiteClient;
-import io.tallystream.metering.UsageRecord;
+import io.tallystream.protocol.Placeholder;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cell site with two production clients, so that a resend can take another receiver; some sites
@@ -64,12 +65,65 @@ final class SimulatedSite {
 
   /** Appends records to the current stream and sends them as one frame after the delay. */
   void produceFrame(List<SentRecord.Usage> usages, long delayMillis) {
-    List<SentRecord> frameRecords = appendRecords(currentStream, usages);
+    List<SentRecord> frameRecords = appendRecords(currentStream, usages, null);
     if (delayMillis == 0) {
-      sendFrame(0, frameRecords);
+      sendRecords(0, frameRecords);
     } else {
-      simulator.schedule(delayMillis, () -> sendFrame(random.nextInt(2), frameRecords));
+      simulator.schedule(delayMillis, () -> sendRecords(random.nextInt(2), frameRecords));
     }
+  }
+
+  /**
+   * Declares the next {@code count} ids empty, or else rejects the next one, as a connector does.
+   */
+  void producePlaceholders(int count) {
+    simulator.countOccurrence("site_placeholder");
+    Placeholder placeholder =
+        new Placeholder(random.nextBoolean() ? "" : "undecodable \"é\", " + count);
+    int idCount = placeholder.reason().isEmpty() ? count : 1;
+    sendRecords(
+        0,
+        appendRecords(
+            currentStream,
+            Collections.nCopies(idCount, SentRecord.PLACEHOLDER_USAGE),
+            placeholder));
+  }
+
+  /**
+   * Sends input that must be refused as a whole. It has the ids of the stream's next records, so a
+   * part that a receiver kept would replace them.
+   */
+  void sendMalformedInput(List<SentRecord.Usage> usages) {
+    SentRecord.Id firstId = getNextId(currentStream);
+    List<SentRecord> records = new ArrayList<>();
+    for (SentRecord.Usage usage : usages) {
+      records.add(
+          new SentRecord(
+              new SentRecord.Id(siteId, firstId.streamId(), firstId.sequence() + records.size()),
+              usage,
+              null));
+    }
+    if (simulator.drawChance(httpProbability)) {
+      httpSender.postMalformedRequest(records);
+      return;
+    }
+    submitFrame(
+        random.nextInt(2),
+        RecordFrames.encodeMalformedFrame(records, random),
+        new FrameListener() {
+          @Override
+          public void handleAcknowledgement() {
+            throw new AssertionError("The malformed frame from " + firstId + " was acknowledged");
+          }
+
+          @Override
+          public void handleFailure(SendException failure) {
+            if (!String.valueOf(failure.getMessage()).contains("INVALID_FRAME")) {
+              throw new AssertionError(
+                  "The malformed frame from " + firstId + " failed for another reason", failure);
+            }
+          }
+        });
   }
 
   /** Sends an arbitrary range again, usually a recent one. It may include held-back records. */
@@ -81,7 +135,7 @@ final class SimulatedSite {
       simulator.countOccurrence("site_resend");
       int start = records.size() - (int) simulator.drawLogUniform(1, records.size());
       int end = Math.min(records.size(), start + random.nextInt(1, maxRecordCount + 1));
-      sendFrame(random.nextInt(2), List.copyOf(records.subList(start, end)));
+      sendRecords(random.nextInt(2), List.copyOf(records.subList(start, end)));
     }
   }
 
@@ -102,7 +156,7 @@ final class SimulatedSite {
         reusableStreams.remove(ended);
         Stream restarted = new Stream(ended.streamId, ended.firstSequence, new ArrayList<>());
         streams.add(restarted);
-        sendFrame(0, appendRecords(restarted, usages));
+        sendRecords(0, appendRecords(restarted, usages, null));
         return;
       }
     }
@@ -120,14 +174,19 @@ final class SimulatedSite {
     return stream;
   }
 
-  private List<SentRecord> appendRecords(Stream stream, List<SentRecord.Usage> usages) {
+  private List<SentRecord> appendRecords(
+      Stream stream, List<SentRecord.Usage> usages, @Nullable Placeholder placeholder) {
     List<SentRecord> added = new ArrayList<>();
     for (SentRecord.Usage usage : usages) {
-      long sequence = stream.firstSequence + stream.records.size() + added.size();
-      added.add(history.addRecord(new SentRecord.Id(siteId, stream.streamId, sequence), usage));
+      SentRecord record = history.addRecord(getNextId(stream), usage, placeholder);
+      stream.records.add(record);
+      added.add(record);
     }
-    stream.records.addAll(added);
     return added;
+  }
+
+  private SentRecord.Id getNextId(Stream stream) {
+    return new SentRecord.Id(siteId, stream.streamId, stream.firstSequence + stream.records.size());
   }
 
   private void resendUnacknowledged() {
@@ -138,29 +197,31 @@ final class SimulatedSite {
           frameRecords.add(record);
         }
         if (record.isAcknowledged() || simulator.drawChance(0.05)) {
-          sendFrame(0, frameRecords);
+          sendRecords(0, frameRecords);
           frameRecords = new ArrayList<>();
         }
       }
-      sendFrame(0, frameRecords);
+      sendRecords(0, frameRecords);
     }
   }
 
-  private void sendFrame(int clientIndex, List<SentRecord> records) {
+  private void sendRecords(int clientIndex, List<SentRecord> records) {
     if (records.isEmpty() || !host.isRunning()) {
       return;
     }
     records.forEach(SentRecord::markSent);
-    if (simulator.drawChance(httpProbability)) {
-      simulator.countOccurrence("site_http_request");
-      httpSender.postRecords(records);
-      return;
+    for (List<SentRecord> group : RecordFrames.splitAtPlaceholders(records)) {
+      if (group.get(0).getPlaceholder() == null && simulator.drawChance(httpProbability)) {
+        simulator.countOccurrence("site_http_request");
+        httpSender.postRecords(group);
+      } else {
+        sendBinaryFrame(clientIndex, group);
+      }
     }
-    Columns columns = new Columns(UsageRecord.SCHEMA, records.size());
-    records.forEach(record -> record.appendTo(columns));
+  }
+
+  private void sendBinaryFrame(int clientIndex, List<SentRecord> records) {
     SentRecord.Id id = records.get(0).getId();
-    Frame frame = Frame.encodeFrames(siteId, id.streamId(), id.sequence(), columns).get(0);
-    SiteClient client = clients.get(clientIndex);
     FrameListener listener =
         new FrameListener() {
           @Override
@@ -173,6 +234,11 @@ final class SimulatedSite {
             throw new AssertionError("The valid frame from " + id + " failed", failure);
           }
         };
+    submitFrame(clientIndex, RecordFrames.encodeFrame(records), listener);
+  }
+
+  private void submitFrame(int clientIndex, Frame frame, FrameListener listener) {
+    SiteClient client = clients.get(clientIndex);
     host.getEnvironment().getEventLoop().execute(() -> client.sendFrame(frame, listener));
   }
 }

@@ -21,7 +21,34 @@ public record TrafficProfile(
     double delayProbability,
     double restartProbability,
     double poisonProbability,
-    boolean overflowing) {
+    boolean overflowing,
+    double placeholderProbability,
+    double malformedProbability) {
+  /** Creates a profile without placeholders or malformed frames. */
+  public TrafficProfile(
+      int siteCount,
+      int subscriberCount,
+      int maxFrameRecords,
+      long frameIntervalMillis,
+      double resendProbability,
+      double delayProbability,
+      double restartProbability,
+      double poisonProbability,
+      boolean overflowing) {
+    this(
+        siteCount,
+        subscriberCount,
+        maxFrameRecords,
+        frameIntervalMillis,
+        resendProbability,
+        delayProbability,
+        restartProbability,
+        poisonProbability,
+        overflowing,
+        0,
+        0);
+  }
+
   public static TrafficProfile drawProfile(Simulator simulator, ClusterShape shape) {
     long batchIntervalMillis = shape.getBatchIntervalMillis();
     RandomGenerator random = simulator.getRandom();
@@ -34,7 +61,9 @@ public record TrafficProfile(
         drawProbability(random, 0.2),
         drawProbability(random, 0.05),
         drawProbability(random, 0.05),
-        simulator.drawChance(0.03));
+        simulator.drawChance(0.03),
+        drawProbability(random, 0.05),
+        drawProbability(random, 0.05));
   }
 
   /** From 1,024 keys in a partition on, its final rows are spread over several batches. */

@@ -85,6 +85,12 @@ public final class Workload {
   }
 
   private void produceTraffic(SimulatedSite site) {
+    if (simulator.drawChance(profile.placeholderProbability())) {
+      site.producePlaceholders(random.nextInt(1, profile.maxFrameRecords() + 1));
+    }
+    if (simulator.drawChance(profile.malformedProbability())) {
+      site.sendMalformedInput(drawFrame(true));
+    }
     boolean delayed = simulator.drawChance(profile.delayProbability());
     site.produceFrame(drawFrame(true), delayed ? simulator.drawLogUniform(10, 5_000) : 0);
     if (simulator.drawChance(profile.resendProbability())) {
