@@ -1,5 +1,6 @@
 package io.tallystream.simulation;
 
+import io.tallystream.simulation.capacity.LeaderCapacityCommand;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "simulate",
     showDefaultValues = true,
+    subcommands = LeaderCapacityCommand.class,
     description = "Runs a whole cluster under random faults, once per seed. Exit 0 if all pass.")
 public final class SimulateCommand implements Callable<Integer> {
   private final PrintWriter output;

@@ -2,10 +2,15 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.workload.TrafficProfile;
+import io.tallystream.worker.ingest.IngestSettings;
 import io.tallystream.worker.storage.StorageSettings;
+import org.junit.jupiter.api.Test;
 
 /** Input is accepted up to the disk bound, then refused, and the backlog drains by itself. */
 class OverloadTest extends ScenarioTestBase {
@@ -31,6 +36,27 @@ class OverloadTest extends ScenarioTestBase {
     run.waitForBatches(30);
     run.finishRun();
     assertThat(run.getHistory().listRejectReasons()).contains("volume_too_large", "total_overflow");
+  }
+
+  /** The settings and traffic of a random seed whose backlog once missed the liveness timeout. */
+  @Test
+  void drainsBacklogThroughFullLedgerQueue() {
+    shape
+        .setWorkerCount(5)
+        .setPartitionCount(11)
+        .setBatchIntervalMillis(54)
+        .putSetting(LedgerSettings.WRITE_QUEUE_BYTES, 576)
+        .putSetting(CoordinatorSettings.MAX_BATCH_RECORDS, 46)
+        .putSetting(CoordinatorSettings.MAX_BATCH_RUNS, 29)
+        .putSetting(IngestSettings.MAX_BLOCK_RECORDS, 9);
+    traffic = new TrafficProfile(2, 3, 14, 18, 0.38, 0.19, 0.007, 0.047, false);
+    model = new WindowedUsageModel(shape.getPartitionCount());
+    startCluster(1);
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    simulator.runFor(40_000);
+    outage.endFault();
+    run.finishRun();
+    assertThat(getCount("ledger_busy_refusals_total")).isPositive();
   }
 
   private void fillLogsAndDrain(ActiveFault outage) {

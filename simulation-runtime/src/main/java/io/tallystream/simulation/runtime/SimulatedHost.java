@@ -18,6 +18,7 @@ public final class SimulatedHost {
   private @Nullable Consumer<NodeEnvironment> mainFunction;
   private Consumer<Throwable> haltHandler = this::failUnlessInjected;
   private Runnable stopListener = () -> {};
+  private @Nullable CpuMeter cpuMeter;
   private long clockOffsetMillis;
   private int slowdownFactor = 1;
   private boolean poweredOn = true;
@@ -114,6 +115,15 @@ public final class SimulatedHost {
     slowdownFactor = factor;
   }
 
+  /**
+   * From now on, measures the real CPU time of this host's actions, and keeps their threads busy
+   * for as long in simulated time. The run then no longer repeats exactly.
+   */
+  public CpuMeter startCpuMeter() {
+    cpuMeter = new CpuMeter();
+    return cpuMeter;
+  }
+
   public void shiftWallClock(long deltaMillis) {
     simulator.recordFault("clock_jump", name);
     clockOffsetMillis += deltaMillis;
@@ -139,6 +149,10 @@ public final class SimulatedHost {
 
   SimulatedProcess getProcess() {
     return Objects.requireNonNull(process, "startProcess was never called");
+  }
+
+  @Nullable CpuMeter getCpuMeter() {
+    return cpuMeter;
   }
 
   boolean isPoweredOn() {

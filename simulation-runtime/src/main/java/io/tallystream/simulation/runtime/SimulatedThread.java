@@ -103,7 +103,13 @@ final class SimulatedThread implements EventLoop {
     callAction(
         () -> {
           try {
-            action.run();
+            CpuMeter meter = process.getHost().getCpuMeter();
+            if (meter == null) {
+              action.run();
+            } else {
+              long cpuMicros = meter.measureAction(this == process.getEventLoop(), action);
+              simulator.blockedMicros += cpuMicros;
+            }
           } catch (RuntimeException | Error e) {
             process.haltNode(e);
           }

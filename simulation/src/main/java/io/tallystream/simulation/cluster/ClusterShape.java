@@ -44,6 +44,16 @@ public final class ClusterShape {
     return this;
   }
 
+  public ClusterShape setDomainCount(int count) {
+    domainCount = count;
+    return this;
+  }
+
+  public ClusterShape setBatchIntervalMillis(long millis) {
+    batchIntervalMillis = millis;
+    return this;
+  }
+
   public ClusterShape setPartitionCount(int count) {
     partitionCount = count;
     return this;

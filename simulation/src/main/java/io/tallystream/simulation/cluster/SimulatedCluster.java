@@ -38,6 +38,7 @@ public final class SimulatedCluster {
   private final Map<String, SimulatedNode> nodesByName = new LinkedHashMap<>();
   private final Set<String> damagedDomains = new LinkedHashSet<>();
   private final SortedMap<String, Long> stoppedProcessCounters = new TreeMap<>();
+  private boolean hasAlteredOutput;
 
   /** Creates the hosts. No node runs before {@link #startNodes}. */
   public SimulatedCluster(Simulator simulator, ClusterSpec spec, JobModel model) {
@@ -109,6 +110,15 @@ public final class SimulatedCluster {
   /** Returns the domains whose disks were damaged and are not known to be repaired. Modifiable. */
   public Set<String> getDamagedDomains() {
     return damagedDomains;
+  }
+
+  /** Notes that a scenario has altered a worker's output, which is beyond the fault model. */
+  public void recordAlteredOutput() {
+    hasAlteredOutput = true;
+  }
+
+  public boolean hasAlteredOutput() {
+    return hasAlteredOutput;
   }
 
   /** Returns the leader of the highest epoch among the coordinators that can answer. */

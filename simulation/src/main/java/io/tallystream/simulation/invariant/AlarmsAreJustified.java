@@ -9,13 +9,18 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
   @Override
   public void checkLeaderStatus(LeaderStatus status) {
     for (String alarm : status.alarms()) {
-      boolean justified =
-          alarm.contains("sequence_conflict")
-              ? !records.getConflicts().isEmpty()
-              : cluster.getDamagedDomains().size() > 1;
-      if (!justified) {
+      if (!isJustified(alarm)) {
         throw createViolation(alarm);
       }
     }
+  }
+
+  private boolean isJustified(String alarm) {
+    if (alarm.contains("sequence_conflict")) {
+      return !records.getConflicts().isEmpty();
+    }
+    return alarm.contains("deterministic")
+        ? cluster.hasAlteredOutput()
+        : cluster.getDamagedDomains().size() > 1;
   }
 }
