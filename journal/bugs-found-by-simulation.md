@@ -93,15 +93,66 @@ checksums, and both are now bounded.
   blocks, so a writer whose compute pool hangs delays those of them that are not cached.
 - A worker stayed unreachable, 1 in 100,000, for the same reason: a recovery of hundreds of tiny files
   began on a slow disk, and all its latencies were drawn at that instant. They have the same cap now.
-- "Missing rows", 1 in 20,000, after seeds were given up to 2,000 subscribers. The engine spreads the
-  final rows of a partition with over 1,024 keys over several batches by design, and the models of
-  `period-totals` and windows expect them at once. Those two jobs keep at most 60 subscribers, so the
-  spread sweep is covered only by the engine's own tests.
-- A backlog missed the liveness timeout, 1 in 100,000, while 6 batches a second were being published.
-  The seed capped a batch at 46 records and sent several times what that allows. No fixed time suits
-  every backlog, so each 5,000 records now have the 120 s. For a smaller backlog nothing changes.
-- The audit failed to read a listed block once recovery began to trust file summaries. It now reads
-  every copy and counts only the intact ones, which is stricter than before.
+
+## Three checks that were loosened, and their replacements
+
+Each was changed after a failure, in a way that let more runs pass. The original seeds still fail on
+the commits named here, which is how the replacements were checked.
+
+### Final rows that are spread over batches
+
+Six seeds (344427, 345896, 364780, 384211, 389352 and 398640, on `6dc5baf`) reported missing rows. The
+engine visits only 1,024 keys of a partition per batch when it sweeps for final rows, by design, and
+the models expected all of them at once. `37573f0` capped those jobs at 60 subscribers, so no seed ran
+a sweep across a checkpoint, a replay or a reseed.
+
+| Option | Why not, or why |
+|---|---|
+| Accept a final row in any later batch | Misses a row that comes a batch early or late, and `/rows` could no longer be compared exactly. Not built. |
+| **Predict the batch of each row** (`KeySweep`, `952e491`) | Chosen. The model keeps each partition's keys in the engine's order and has its own cursor. |
+
+The price is that the model shares the engine's algorithm, so it also asserts what does not depend on
+the order: a finished sweep leaves no final key. Up to 1,024 keys it expects what the old model did.
+With only the models replaced, all six seeds pass on `6dc5baf`, and each has a sweep that spans batches.
+The cap is gone, and some seeds now draw up to 3,000 keys per partition.
+
+### The liveness timeout
+
+Seed 454162, on `37573f0`, missed the 120 s while it published 6 batches a second. The first explanation
+was its cap of 46 records per batch, and `52ef818` gave every 5,000 records their own 120 s.
+
+**That explanation was wrong.** A capped batch is followed by the next at once, so the cap sets no
+rate. The trace shows two batches in 320 ms, of which the ledger worked for about 20. The seed's write
+queue of 576 bytes refused several commits of every batch, and a refused worker waited 100 ms and then
+for its next event. The loosened check had hidden a product that idles after each refusal.
+
+| Option | Why not, or why |
+|---|---|
+| A shorter retry delay, or a backoff from a few milliseconds | A shard that is really overloaded would receive the same megabytes several more times. Not built. |
+| Delay the refusal until there is capacity | Refusals pile up without a bound while a disk stalls. Not built. |
+| **The shard tells the refused workers when its queue is half empty** (`6a9fc8d`) | Chosen. It keeps one name per worker, and the retry delay remains for a lost message. |
+
+The timeout is the original fixed 120 s again. With only this fix, the seed passes on `37573f0`. Since a
+fix shifts later random draws, `OverloadTest.drainsBacklogThroughFullLedgerQueue` also builds a backlog
+with the seed's limits and traffic; it times out without the fix.
+
+### Unreadable copies in the audit
+
+When recovery began to trust file summaries, it could list a corrupt block, and the audit failed on
+reading it. `842c6b9` made the audit read every copy and count only the intact ones. That was stricter
+for planned blocks and checkpoints, which had not been read before. But it skipped an unreadable copy on
+*any* disk, so a bug that damages one copy of three passed. Since `d285e80` such a copy fails the seed,
+unless corruption was injected on that disk, and then the worker must drop it after the failed read.
+
+## Paths that no seed reached
+
+| Path | Why not | How seeds reach it |
+|---|---|---|
+| Moving sites between receivers | It needed a difference of 20,000 records/s and 20 s without a failure. | Both are settings now. |
+| The limits on streams and connections | A bucket small enough to empty takes minutes to refill, so a permanent limit would break liveness by design. | A fault restarts workers with a limit of 1 to 8, and again without it. |
+| Refusals of malformed input | No site sent any. | Bad frames and requests carry the ids of the stream's next records, so a part that was kept would change the totals. |
+| Placeholder frames | Only the Kafka source sent them. | Sites mix empty ranges and source errors into their streams and resends. |
+| Checksum conflicts | They need a job that is not deterministic, or faulty memory. | They do not: both are beyond the fault model, and `AttemptsAgree` fails the seed first. `AlteredOutputTest` scripts them. |
 
 ## Runs of 100,000 seeds
 
