@@ -1,5 +1,7 @@
 package io.tallystream.runtime;
 
+import java.util.function.BooleanSupplier;
+
 import java.util.function.Function;
 
 /**
@@ -58,4 +60,10 @@ public interface Network {
    *     the regular reads until then; 0 promises nothing
    */
   default void pollSites(long nextCallMillis) {}
+
+  /**
+   * Reads site connections only while {@code hasCapacity} holds, each in its turn. One read may
+   * deliver several messages, so this limits the load and is no exact bound.
+   */
+  default void limitSiteReads(BooleanSupplier hasCapacity) {}
 }

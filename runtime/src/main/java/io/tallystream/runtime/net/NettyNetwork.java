@@ -1,5 +1,7 @@
 package io.tallystream.runtime.net;
 
+import java.util.function.BooleanSupplier;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
@@ -40,6 +42,7 @@ public final class NettyNetwork implements Network {
   private final SharedBuffers buffers = new SharedBuffers();
   private final HandshakeScheduler handshakeScheduler;
   private final SitePoller sitePoller;
+  private final SiteReadQueue siteReads;
   private final ArrayDeque<SocketConnection> connectionsToFlush = new ArrayDeque<>();
 
   private final ConnectionLimiter limiter;
@@ -57,6 +60,7 @@ public final class NettyNetwork implements Network {
     limiter = new ConnectionLimiter(environment.getMetrics(), Runtime.getRuntime().maxMemory());
     tlsWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     handshakeScheduler = new HandshakeScheduler(environment.getEventLoop());
+    siteReads = new SiteReadQueue(environment.getEventLoop(), environment.getMetrics());
     sitePoller = new SitePoller(loop, DEFAULT_SITE_POLL_INTERVAL_MILLIS);
   }
 
@@ -122,6 +126,11 @@ public final class NettyNetwork implements Network {
     sitePoller.pollNow(nextCallMillis);
   }
 
+  @Override
+  public void limitSiteReads(BooleanSupplier hasCapacity) {
+    siteReads.setCondition(hasCapacity);
+  }
+
   private void openChannel(
       InetAddress address, Endpoint endpoint, Audience audience, SocketConnection connection) {
     if (connection.isClosed()) {
@@ -185,6 +194,10 @@ public final class NettyNetwork implements Network {
 
   HandshakeScheduler getHandshakeScheduler() {
     return handshakeScheduler;
+  }
+
+  SiteReadQueue getSiteReads() {
+    return siteReads;
   }
 
   SharedBuffers getBuffers() {

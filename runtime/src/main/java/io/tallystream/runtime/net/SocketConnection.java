@@ -42,7 +42,7 @@ final class SocketConnection implements Connection, RawSocket.Listener {
 
   private boolean connecting;
   private boolean handshakeStarted;
-  private boolean handshakeDeferred;
+  private boolean eventsDeferred;
   private boolean messageReceived;
   private boolean flushRequested;
   private boolean readEnabled = true;
@@ -137,10 +137,12 @@ final class SocketConnection implements Connection, RawSocket.Listener {
 
   @Override
   public void handleReady(boolean failed) {
-    if (audience == Audience.SITES && isInHandshake() && !connecting && !failed) {
-      deferHandshakeStep();
-    } else {
+    if (audience != Audience.SITES || connecting || failed) {
       processEvents(failed);
+    } else if (!isInHandshake() && network.getSiteReads().canReadNow()) {
+      processEvents(false);
+    } else if (!eventsDeferred) {
+      deferEvents();
     }
   }
 
@@ -148,17 +150,19 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     return tls != null && !tls.isAuthenticated();
   }
 
-  private void deferHandshakeStep() {
-    if (!handshakeDeferred) {
-      handshakeDeferred = true;
-      updateInterests();
-      network.getHandshakeScheduler().submitStep(this::runHandshakeStep, handshakeStarted);
+  private void deferEvents() {
+    eventsDeferred = true;
+    updateInterests();
+    if (isInHandshake()) {
+      network.getHandshakeScheduler().submitStep(this::processDeferredEvents, handshakeStarted);
       handshakeStarted = true;
+    } else {
+      network.getSiteReads().submitRead(this::processDeferredEvents);
     }
   }
 
-  private void runHandshakeStep() {
-    handshakeDeferred = false;
+  private void processDeferredEvents() {
+    eventsDeferred = false;
     updateInterests();
     processEvents(false);
   }
@@ -324,8 +328,8 @@ final class SocketConnection implements Connection, RawSocket.Listener {
   private void updateInterests() {
     if (socket != null && !closed) {
       socket.setInterests(
-          readEnabled && !connecting && !handshakeDeferred,
-          (connecting || unsentBytes != null) && !handshakeDeferred);
+          readEnabled && !connecting && !eventsDeferred,
+          (connecting || unsentBytes != null) && !eventsDeferred);
     }
   }
 

@@ -31,6 +31,14 @@ public final class IngestSettings {
           1 << 10,
           1L << 34,
           "Memory for a receiver's unacknowledged frames, and likewise for its HTTP requests.");
+  public static final Setting READ_WINDOW_BYTES =
+      new Setting(
+          "site_read_window_bytes",
+          8 << 20,
+          1 << 10,
+          1L << 34,
+          "Unacknowledged frames at which a receiver stops reading its sites' sockets.");
+
   public static final Setting MAX_SITE_CONNECTIONS =
       new Setting(
           "max_site_connections", 18_000, 1, 10_000_000, "Site connections that a worker accepts.");
@@ -48,8 +56,7 @@ public final class IngestSettings {
           MAX_BLOCK_BYTES,
           MAX_BLOCK_RECORDS,
           MAX_BLOCK_RUNS,
-          MAX_PENDING_BYTES,
-          MAX_SITE_CONNECTIONS,
+          MAX_PENDING_BYTES, READ_WINDOW_BYTES, MAX_SITE_CONNECTIONS,
           MAX_OPENINGS_PER_HOUR);
 
   private IngestSettings() {}

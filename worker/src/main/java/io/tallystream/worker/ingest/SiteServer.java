@@ -49,6 +49,9 @@ public final class SiteServer {
   private int connectionCount;
   private int busyConnectionCount;
 
+  /** Excludes HTTP input, which could otherwise keep the read window closed. */
+  private long unansweredBytes;
+
   private SiteServer(
       WorkerContext context, Receiver receiver, SiteSteering steering, Schema schema) {
     this.context = context;
@@ -77,6 +80,8 @@ public final class SiteServer {
   public static void start(
       WorkerContext context, Receiver receiver, SiteSteering steering, Schema schema) {
     SiteServer server = new SiteServer(context, receiver, steering, schema);
+    long windowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);
+    context.environment().getNetwork().limitSiteReads(() -> server.unansweredBytes < windowBytes);
     context
         .environment()
         .getNetwork()
@@ -211,6 +216,7 @@ public final class SiteServer {
       }
       busyConnectionCount += pendingBytes == 0 ? 1 : 0;
       pendingBytes += chargedBytes;
+      unansweredBytes += chargedBytes;
       if (!readSuspended && pendingBytes > getMemoryShareBytes()) {
         readSuspended = true;
         suspensionCount.increment();
@@ -220,6 +226,7 @@ public final class SiteServer {
 
     private void answerFrame(long requestId, int chargedBytes, boolean durable) {
       pendingBytes -= chargedBytes;
+      unansweredBytes -= chargedBytes;
       busyConnectionCount -= pendingBytes == 0 ? 1 : 0;
       if (durable) {
         sendAnswer(new Acknowledgement(requestId));
