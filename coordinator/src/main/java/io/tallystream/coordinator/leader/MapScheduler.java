@@ -38,6 +38,11 @@ final class MapScheduler {
     int retryCount;
     boolean relayed;
 
+    /** The ranges that waiting workers have reported, summed over the workers. */
+    long receivedCount;
+
+    long progressMillis;
+
     Launch(int rangeCount) {
       mappers = new WorkerView[rangeCount];
     }
@@ -149,7 +154,7 @@ final class MapScheduler {
         orphanedRanges.set(rangeIndex);
       }
     }
-    long elapsedMillis = context.getMonotonicMillis() - launch.launchMillis;
+    long elapsedMillis = measureSilenceMillis(batch, launch);
     long timeoutMillis = getRetryTimeoutMillis(launch);
     boolean relayFailed =
         launch.relayed
@@ -194,6 +199,24 @@ final class MapScheduler {
       launch.relayed = false;
       launchRanges(plan, launch, missingRanges, waiting, true);
     }
+  }
+
+  /**
+   * Returns the time since the launch or since its output last arrived anywhere. A slow shuffle
+   * needs no retry, which would slow it further; see journal/overload.md.
+   */
+  private long measureSilenceMillis(long batch, Launch launch) {
+    int rangeCount = launch.mappers.length;
+    long receivedCount = 0;
+    for (WorkerView worker : workers.getWorkers()) {
+      receivedCount += rangeCount - findMissingRanges(worker, batch, rangeCount).cardinality();
+    }
+    long nowMillis = context.getMonotonicMillis();
+    if (receivedCount != launch.receivedCount) {
+      launch.receivedCount = receivedCount;
+      launch.progressMillis = nowMillis;
+    }
+    return nowMillis - Math.max(launch.launchMillis, launch.progressMillis);
   }
 
   private long getRetryTimeoutMillis(Launch launch) {

@@ -122,7 +122,7 @@ final class Rebalancer {
           source.isEligible()
               ? loads.getOrDefault(source, 0.0) - loads.getOrDefault(target, 0.0)
               : Double.POSITIVE_INFINITY;
-      if (gap <= toleratedGap) {
+      if (gap <= toleratedGap || (source.isEligible() && workers.isOverloaded())) {
         return;
       }
       Attempt moved =

@@ -76,8 +76,10 @@ final class Repairer {
 
   void repairIfDue() {
     long nowMillis = context.getMonotonicMillis();
-    if (nowMillis - lastRunMillis
-        < Math.max(MIN_INTERVAL_MILLIS, 2 * workers.getPollIntervalMillis())) {
+    // Under overload, copies that are merely late would otherwise be made twice.
+    long lagMillis =
+        workers.isOverloaded() ? workers.getTimeoutMillis() : 2 * workers.getPollIntervalMillis();
+    if (nowMillis - lastRunMillis < Math.max(MIN_INTERVAL_MILLIS, lagMillis)) {
       return;
     }
     stableRoundCount = lastRunMillis > workers.getLastChangeMillis() ? stableRoundCount + 1 : 1;

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.metadata.Metadata;
+
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
@@ -28,6 +30,12 @@ final class WorkerRegistry {
 
   /** Keeps one long pause from counting for more than a slow answer. */
   private static final long MAX_DELAY_MILLIS = 500;
+
+  /** About the CPU time that a record costs the whole cluster at a high rate. */
+  private static final double MILLIS_PER_RECORD = 0.0004;
+
+  private static final long MAX_SHARE_TIMEOUT_MILLIS = 1_500;
+  private static final long OVERLOAD_RECORDS_PER_WORKER = 3_000_000;
 
   private final LeaderContext context;
   private final Map<String, WorkerView> workersByName = new LinkedHashMap<>();
@@ -107,15 +115,27 @@ final class WorkerRegistry {
   /**
    * Returns the silence after which a worker is suspected. It grows while most workers answer
    * slowly, because recovering their partitions would add to the load that delays them; see
-   * journal/failure-detection.md.
+   * journal/failure-detection.md. It also grows with a worker's share of a batch, as its collection
+   * pauses and the cost of a needless recovery do; see journal/overload.md.
    */
   long getTimeoutMillis() {
-    return Math.max(getMinTimeoutMillis(), DELAY_MULTIPLE * typicalDelayMillis);
+    long timeoutMillis = Math.max(getMinTimeoutMillis(), DELAY_MULTIPLE * typicalDelayMillis);
+    long shareMillis =
+        (long) (MILLIS_PER_RECORD * countLatestRecords() / Math.max(1, workersByName.size()));
+    return Math.max(timeoutMillis, Math.min(MAX_SHARE_TIMEOUT_MILLIS, shareMillis));
   }
 
-  /** Returns whether most workers have recently answered slowly. */
+  /** Returns whether most workers have recently answered slowly, or large batches queue. */
   boolean isOverloaded() {
-    return getTimeoutMillis() > getMinTimeoutMillis();
+    Metadata metadata = context.metadata;
+    return DELAY_MULTIPLE * typicalDelayMillis > getMinTimeoutMillis()
+        || metadata.countRecords(metadata.getIntentBatch(), metadata.getPlannedBatch())
+            > OVERLOAD_RECORDS_PER_WORKER * workersByName.size();
+  }
+
+  private long countLatestRecords() {
+    long batch = context.metadata.getPlannedBatch();
+    return context.metadata.countRecords(Math.max(0, batch - 1), batch);
   }
 
   private long getMinTimeoutMillis() {
