@@ -219,20 +219,20 @@ public final class RowStore {
   /**
    * Returns true only if every row in {@code rowIndexes[start..end)} that is not negative has the
    * key at the same index of {@code keys}; false for string keys. Either way it loads the rows into
-   * the cache, with no branch on their content, so that the misses overlap.
+   * the cache.
    */
   boolean verifyKeys(Columns keys, int keyFieldCount, int[] rowIndexes, int start, int end) {
+    if (rowCount == 0) {
+      return true;
+    }
+    prefetchCells(rowIndexes, start, end);
     long difference = 0;
-    long lastCellSum = 0;
     for (int fieldIndex = 0; fieldIndex < keyFieldCount; fieldIndex++) {
       long[] column = keys.getColumn(fieldIndex);
       for (int index = start; index < end; index++) {
         int rowIndex = rowIndexes[index];
         if (rowIndex >= 0) {
-          long[] page = getPage(rowIndex);
-          int offset = getOffset(rowIndex);
-          difference |= page[offset + fieldIndex] ^ column[index];
-          lastCellSum += page[offset + fieldCount - 1];
+          difference |= getLong(fieldIndex, rowIndex) ^ column[index];
         }
       }
       if (stringFields[fieldIndex]) {
@@ -240,8 +240,19 @@ public final class RowStore {
         difference = 1;
       }
     }
-    prefetchSum += lastCellSum;
     return difference == 0;
+  }
+
+  /** The fewer instructions this loop has, the more cache misses the processor overlaps. */
+  private void prefetchCells(int[] rowIndexes, int start, int end) {
+    long sum = 0;
+    for (int index = start; index < end; index++) {
+      int rowIndex = Math.max(0, rowIndexes[index]);
+      long[] page = getPage(rowIndex);
+      int offset = getOffset(rowIndex);
+      sum += page[offset] ^ page[offset + fieldCount - 1];
+    }
+    prefetchSum += sum;
   }
 
   /** Returns whether the first {@code count} fields of a row equal those of a source row. */
