@@ -4,26 +4,16 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Aggregate.Operation;
 import io.tallystream.api.job.RecordRejectedException;
-import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.table.RowStore;
-import java.util.Arrays;
 import java.util.List;
 
 /** Evaluates sum, count, min and max on state rows. */
 final class BuiltInAggregates {
   /** One aggregate; a count has no input field. */
-  private record Binding(Operation operation, int inputField, int stateField) {
-    boolean isAdditive() {
-      return operation == Operation.SUM || operation == Operation.COUNT;
-    }
-  }
+  private record Binding(Operation operation, int inputField, int stateField) {}
 
   private final Columns input;
   private final Binding[] bindings;
-  private final Binding[] sums;
-
-  /** The amounts of a count. */
-  private long[] ones = new long[0];
 
   BuiltInAggregates(List<Aggregate> aggregates, StateLayout layout, Columns input) {
     this.input = input;
@@ -32,13 +22,12 @@ final class BuiltInAggregates {
             .filter(Aggregate.BuiltIn.class::isInstance)
             .map(aggregate -> bindFields((Aggregate.BuiltIn) aggregate, layout, input))
             .toArray(Binding[]::new);
-    sums = Arrays.stream(bindings).filter(Binding::isAdditive).toArray(Binding[]::new);
   }
 
   /** Sets the fields of a row of zeros to each operation's identity. */
   void initializeRow(RowStore rows, int rowIndex) {
     for (Binding binding : bindings) {
-      if (!binding.isAdditive()) {
+      if (binding.operation() == Operation.MIN || binding.operation() == Operation.MAX) {
         long identity = binding.operation() == Operation.MIN ? Long.MAX_VALUE : Long.MIN_VALUE;
         rows.setLong(binding.stateField(), rowIndex, identity);
       }
@@ -61,17 +50,19 @@ final class BuiltInAggregates {
 
   /** Applies all input rows and returns true or, if any step overflows, changes nothing. */
   boolean tryUpdateAll(RowStore rows, int[] rowIndexes) {
-    if (addSums(rows, rowIndexes, 1) < 0) {
-      // Wrapping addition is reversible.
-      addSums(rows, rowIndexes, -1);
-      return false;
+    long overflowBits = 0;
+    for (Binding binding : bindings) {
+      overflowBits |= addColumn(binding, rows, rowIndexes, 1);
     }
     for (Binding binding : bindings) {
-      if (!binding.isAdditive()) {
+      if (overflowBits < 0) {
+        // Wrapping addition is reversible.
+        addColumn(binding, rows, rowIndexes, -1);
+      } else if (binding.operation() == Operation.MIN || binding.operation() == Operation.MAX) {
         updateExtremes(binding, rows, rowIndexes);
       }
     }
-    return true;
+    return overflowBits >= 0;
   }
 
   static long addOrReject(long total, long amount) {
@@ -83,50 +74,27 @@ final class BuiltInAggregates {
   }
 
   /** Adds {@code sign} times each value, and returns a negative number if a sum overflowed. */
-  private long addSums(RowStore rows, int[] rowIndexes, long sign) {
-    if (ones.length < input.getRowCount()) {
-      ones = RowBatch.ensureLength(ones, input.getRowCount());
-      Arrays.fill(ones, 1);
-    }
-    long overflowBits = 0;
-    for (int first = 0; first < sums.length; first += 3) {
-      overflowBits |= addThreeSums(first, rows, rowIndexes, sign);
-    }
-    return overflowBits;
-  }
-
-  /** Finds each row once for three sums. If fewer remain, the last one repeats with factor 0. */
-  private long addThreeSums(int first, RowStore rows, int[] rowIndexes, long sign) {
-    Binding sum0 = sums[first];
-    Binding sum1 = sums[Math.min(first + 1, sums.length - 1)];
-    Binding sum2 = sums[Math.min(first + 2, sums.length - 1)];
-    long factor1 = first + 1 < sums.length ? sign : 0;
-    long factor2 = first + 2 < sums.length ? sign : 0;
-    long[] values0 = getAmounts(sum0);
-    long[] values1 = getAmounts(sum1);
-    long[] values2 = getAmounts(sum2);
+  private long addColumn(Binding binding, RowStore rows, int[] rowIndexes, long sign) {
     int rowCount = input.getRowCount();
+    int stateField = binding.stateField();
     long overflowBits = 0;
-    for (int index = 0; index < rowCount; index++) {
-      long[] page = rows.getPage(rowIndexes[index]);
-      int offset = rows.getOffset(rowIndexes[index]);
-      overflowBits |=
-          addToCell(page, offset + sum0.stateField(), sign * values0[index])
-              | addToCell(page, offset + sum1.stateField(), factor1 * values1[index])
-              | addToCell(page, offset + sum2.stateField(), factor2 * values2[index]);
+    if (binding.operation() == Operation.COUNT) {
+      // A count cannot overflow: 2^63 records take centuries.
+      for (int index = 0; index < rowCount; index++) {
+        rows.getPage(rowIndexes[index])[rows.getOffset(rowIndexes[index]) + stateField] += sign;
+      }
+    } else if (binding.operation() == Operation.SUM) {
+      long[] values = input.getColumn(binding.inputField());
+      for (int index = 0; index < rowCount; index++) {
+        long[] page = rows.getPage(rowIndexes[index]);
+        int cell = rows.getOffset(rowIndexes[index]) + stateField;
+        long amount = sign * values[index];
+        long sum = page[cell] + amount;
+        overflowBits |= (page[cell] ^ sum) & (amount ^ sum);
+        page[cell] = sum;
+      }
     }
     return overflowBits;
-  }
-
-  private long[] getAmounts(Binding sum) {
-    return sum.inputField() < 0 ? ones : input.getColumn(sum.inputField());
-  }
-
-  private static long addToCell(long[] page, int cell, long amount) {
-    long total = page[cell];
-    long sum = total + amount;
-    page[cell] = sum;
-    return (total ^ sum) & (amount ^ sum);
   }
 
   private void updateExtremes(Binding binding, RowStore rows, int[] rowIndexes) {

@@ -143,12 +143,12 @@ public final class KeyedTable {
   private void resolveRows(Columns keys, int[] rowIndexes, boolean addAbsent) {
     int keyCount = keys.getRowCount();
     long[] hashes = new long[Math.min(keyCount, GROUP_SIZE)];
-
+    int[] pending = new int[hashes.length];
     for (int start = 0; start < keyCount; start += GROUP_SIZE) {
       int count = Math.min(GROUP_SIZE, keyCount - start);
       KeyHash.hashRows(keys, keyFieldCount, start, count, SEED, hashes);
       prefetchSlots(hashes, count);
-      probeTags(hashes, count, rowIndexes, start);
+      probeTags(hashes, count, pending, rowIndexes, start);
       boolean verified = rows.verifyKeys(keys, keyFieldCount, rowIndexes, start, start + count);
       for (int index = 0; index < count && (addAbsent || !verified); index++) {
         int keyRow = start + index;
@@ -168,44 +168,35 @@ public final class KeyedTable {
     int[] table = slots;
     int sum = 0;
     for (int index = 0; index < count; index++) {
-      int slot = (int) hashes[index];
-      sum += table[slot & (table.length - 1)] ^ table[(slot + 3) & (table.length - 1)];
+      sum += table[(int) hashes[index] & (table.length - 1)];
     }
     prefetchSum += sum;
   }
 
   /**
-   * Finds for each hash a row in its probe sequence whose tag matches, without reading the row. The
-   * first four slots hold about 90% of the keys, and are compared with no branch to mispredict.
+   * Finds for each hash the first row in its probe sequence whose tag matches, without reading the
+   * row. Each round advances all unresolved probes by one slot, with no branch to mispredict.
    */
-  private void probeTags(long[] hashes, int count, int[] rowIndexes, int start) {
+  private void probeTags(long[] hashes, int count, int[] pending, int[] rowIndexes, int start) {
     int[] table = slots;
     int mask = table.length - 1;
     for (int index = 0; index < count; index++) {
-      int slot = (int) hashes[index];
-      // A slot with this tag becomes MIN_VALUE plus its row bits, which is less than any other.
-      int pattern = ((int) (hashes[index] >>> 32) & ~mask) ^ Integer.MIN_VALUE;
-      int least =
-          Math.min(
-              Math.min(table[slot & mask] ^ pattern, table[(slot + 1) & mask] ^ pattern),
-              Math.min(table[(slot + 2) & mask] ^ pattern, table[(slot + 3) & mask] ^ pattern));
-      rowIndexes[start + index] = least ^ Integer.MIN_VALUE;
+      pending[index] = index;
     }
-    for (int index = 0; index < count; index++) {
-      int rowNumber = rowIndexes[start + index];
-      rowIndexes[start + index] =
-          rowNumber > 0 && rowNumber <= mask ? rowNumber - 1 : probeTag(hashes[index]);
+    for (int distance = 0, remaining = count; remaining > 0; distance++) {
+      int roundCount = remaining;
+      remaining = 0;
+      for (int position = 0; position < roundCount; position++) {
+        int index = pending[position];
+        long hash = hashes[index];
+        int entry = table[((int) hash + distance) & mask];
+        int tagDifference = (entry ^ (int) (hash >>> 32)) & ~mask;
+        rowIndexes[start + index] = (entry & mask) - 1;
+        pending[remaining] = index;
+        // The sign bit of (x | -x) is set unless x is 0.
+        remaining += ((tagDifference | -tagDifference) & (entry | -entry)) >>> 31;
+      }
     }
-  }
-
-  private int probeTag(long hash) {
-    int[] table = slots;
-    int mask = table.length - 1;
-    int slot = (int) hash & mask;
-    while (table[slot] != 0 && ((table[slot] ^ (int) (hash >>> 32)) & ~mask) != 0) {
-      slot = (slot + 1) & mask;
-    }
-    return (table[slot] & mask) - 1;
   }
 
   private int probeKey(long hash, Columns keys, int keyRow) {
