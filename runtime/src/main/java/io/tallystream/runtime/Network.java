@@ -1,7 +1,6 @@
 package io.tallystream.runtime;
 
 import java.util.function.BooleanSupplier;
-
 import java.util.function.Function;
 
 /**

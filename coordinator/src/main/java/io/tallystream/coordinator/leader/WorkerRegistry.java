@@ -1,8 +1,7 @@
 package io.tallystream.coordinator.leader;
 
-import io.tallystream.coordinator.metadata.Metadata;
-
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;

@@ -76,6 +76,36 @@ abstract class NetworkContract {
   }
 
   @Test
+  void readsSitesOnlyWhileThereIsCapacity() {
+    RecordingHandler serverHandler = new RecordingHandler();
+    AtomicInteger messageLimit = new AtomicInteger(110);
+    server.callOnEventLoop(
+        () -> {
+          server
+              .getNetwork()
+              .limitSiteReads(() -> serverHandler.messages.size() < messageLimit.get());
+          return true;
+        });
+    listen(endpoint, Audience.SITES, connection -> serverHandler);
+    // A first message may arrive with the end of a TLS handshake, which does not wait.
+    List<Connection> connections = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      connections.add(sendMessages(Audience.SITES, List.of(new byte[1]), clientHandler));
+    }
+    await().until(() -> serverHandler.messages.size() == 100);
+
+    site.getEventLoop()
+        .execute(
+            () ->
+                connections.forEach(
+                    connection -> connection.sendMessage(ByteSlice.wrap(new byte[100]))));
+
+    await().during(Duration.ofMillis(300)).until(() -> serverHandler.messages.size() == 110);
+    messageLimit.set(200);
+    await().until(() -> serverHandler.messages.size() == 200);
+  }
+
+  @Test
   void reportsRefusedConnectionOnce() {
     sendMessages(Audience.NODES, List.of(new byte[1]), clientHandler);
 

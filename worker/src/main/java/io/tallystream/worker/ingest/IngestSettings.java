@@ -56,7 +56,9 @@ public final class IngestSettings {
           MAX_BLOCK_BYTES,
           MAX_BLOCK_RECORDS,
           MAX_BLOCK_RUNS,
-          MAX_PENDING_BYTES, READ_WINDOW_BYTES, MAX_SITE_CONNECTIONS,
+          MAX_PENDING_BYTES,
+          READ_WINDOW_BYTES,
+          MAX_SITE_CONNECTIONS,
           MAX_OPENINGS_PER_HOUR);
 
   private IngestSettings() {}
