@@ -99,7 +99,8 @@ final class BatchChanges {
       }
     }
     collectTouchedRows(rows, context);
-    removeEvictedRows(table);
+    state.imageChanges.markRows(touchedRows);
+    removeEvictedRows(state);
     sweepRows(state, context);
     rows.compactStrings();
     touchedRows.clear();
@@ -163,7 +164,7 @@ final class BatchChanges {
     for (int rowIndex = state.sweepRemainingRows; rowIndex < end; rowIndex++) {
       evictIfFinal(rows, rowIndex, context);
     }
-    removeEvictedRows(state.table);
+    removeEvictedRows(state);
   }
 
   /** Returns a value that changes whenever untouched rows may have become final. */
@@ -224,11 +225,12 @@ final class BatchChanges {
   }
 
   /** Removes from the highest index down, so that the rows that move are ones that stay. */
-  private void removeEvictedRows(KeyedTable table) {
+  private void removeEvictedRows(StateTables state) {
     int[] members = evictedRows.getMembers();
     Arrays.sort(members, 0, evictedRows.getSize());
     for (int index = evictedRows.getSize() - 1; index >= 0; index--) {
-      table.removeRow(members[index]);
+      state.table.removeRow(members[index]);
+      state.imageChanges.requireFullImage();
     }
     evictedRows.clear();
   }

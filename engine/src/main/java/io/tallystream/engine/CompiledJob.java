@@ -31,7 +31,7 @@ public interface CompiledJob {
   /** Returns the state of {@code partition} before batch 1. */
   PartitionState createState(int partition);
 
-  /** Rebuilds a state from the result of {@link PartitionState#writeCheckpoint}. */
+  /** Rebuilds a state from the chunks of a full image and of any increments, in order. */
   PartitionState readCheckpoint(List<ByteSlice> chunks);
 
   /**

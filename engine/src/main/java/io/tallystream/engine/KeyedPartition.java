@@ -61,6 +61,16 @@ final class KeyedPartition implements PartitionState {
   }
 
   @Override
+  public boolean canWriteIncrement() {
+    return state.imageChanges.isIncrementPossible();
+  }
+
+  @Override
+  public List<ByteSlice> writeIncrement() {
+    return StateImages.writeIncrement(state, job.getInitialProgram().partitionCount);
+  }
+
+  @Override
   public List<EncodedRows> exportRows() {
     StateLayout layout = job.getInitialProgram().layout;
     RowStore rows = state.table.getRows();

@@ -30,6 +30,18 @@ public interface PartitionState {
   /** Returns an image of the state as one or more chunks of at most about 4 MiB. */
   List<ByteSlice> writeCheckpoint();
 
+  /**
+   * Returns whether this object has written an image and, since the last one, has removed no key
+   * and changed no lookup table.
+   */
+  boolean canWriteIncrement();
+
+  /**
+   * Returns the chunks that, appended to those of the last full image and of the increments after
+   * it, make an image of the present state. Requires {@link #canWriteIncrement}.
+   */
+  List<ByteSlice> writeIncrement();
+
   /** Returns the latest output row of every key in the state, as one or more chunks. */
   List<EncodedRows> exportRows();
 }

@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
@@ -14,6 +15,7 @@ import io.tallystream.protocol.proto.TableLayout;
 import io.tallystream.protocol.table.KeyedTable;
 import io.tallystream.runtime.Checksums;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -22,6 +24,10 @@ import java.util.List;
  * <p>A chunk is the format version (1 byte), the chunk's index (varint), items, and a checksum of
  * all that. The first item is the length (varint) and bytes of a {@link StateImageHeader}; each
  * other one is a row count (varint) and that many rows of the current table as packed columns.
+ *
+ * <p>An increment is an image whose first items update the rows of the image before it: a row count
+ * (varint), then as packed columns each row's distance from the previous one and the fields after
+ * the key. The appended rows follow.
  */
 final class StateImages {
   private static final int FORMAT_VERSION = 1;
@@ -34,15 +40,7 @@ final class StateImages {
   private StateImages() {}
 
   static List<ByteSlice> writeImage(StateTables state, int partitionCount) {
-    StateImageHeader.Builder header =
-        StateImageHeader.newBuilder()
-            .setPartition(state.partition)
-            .setPartitionCount(partitionCount)
-            .setBatch(state.batch)
-            .setOutputHash(state.outputHash)
-            .setSweepTrigger(state.sweepTrigger)
-            .setSweepRemainingRows(state.sweepRemainingRows)
-            .setState(describeTable(state.table));
+    StateImageHeader.Builder header = createHeader(state, partitionCount);
     List<KeyedTable> tables = new ArrayList<>(List.of(state.table));
     state.lookups.forEach(
         (name, lookup) -> {
@@ -56,8 +54,34 @@ final class StateImages {
         });
     ImageWriter writer = new ImageWriter(state.table.getRetainedBytes() * 3 / 8);
     writer.writeHeader(header.build());
-    tables.forEach(writer::writeTable);
+    tables.forEach(table -> writer.writeTable(table, 0));
     writer.finishChunk();
+    state.imageChanges.recordImage(state);
+    return writer.chunks;
+  }
+
+  static List<ByteSlice> writeIncrement(StateTables state, int partitionCount) {
+    ImageChanges changes = state.imageChanges;
+    if (!changes.isIncrementPossible()) {
+      throw new IllegalStateException(
+          "partition=%d requires a full image at batch=%d".formatted(state.partition, state.batch));
+    }
+    BitSet changedRows = changes.getChangedRows();
+    int changedRowCount = changedRows.cardinality();
+    long writtenRowCount = changedRowCount + state.table.getRowCount() - changes.getImageRowCount();
+    ImageWriter writer =
+        new ImageWriter(writtenRowCount * state.table.getSchema().getFieldCount() * 3);
+    writer.writeHeader(
+        createHeader(state, partitionCount)
+            .setIncrement(
+                StateImageHeader.Increment.newBuilder()
+                    .setParentOutputHash(changes.getImageOutputHash())
+                    .setChangedRowCount(changedRowCount))
+            .build());
+    writer.writeChangedRows(state.table, changedRows);
+    writer.writeTable(state.table, changes.getImageRowCount());
+    writer.finishChunk();
+    changes.recordImage(state);
     return writer.chunks;
   }
 
@@ -75,18 +99,58 @@ final class StateImages {
               .formatted(header.getPartitionCount(), program.partitionCount));
     }
     state = new StateTables(header.getPartition(), state.table);
-    state.batch = header.getBatch();
-    state.outputHash = header.getOutputHash();
-    state.sweepTrigger = header.getSweepTrigger();
-    state.sweepRemainingRows = header.getSweepRemainingRows();
+    if (header.hasIncrement()) {
+      throw new MalformedDataException(
+          "checkpoint starts with the increment of batch=" + header.getBatch());
+    }
+    applyHeader(header, state);
     reader.readTable(state.table, header.getState());
     for (StateImageHeader.Lookup lookup : header.getLookupsList()) {
       KeyedTable current = reader.readTable(createTable(lookup.getCurrent()), lookup.getCurrent());
       KeyedTable staged = reader.readTable(createTable(lookup.getStaged()), lookup.getStaged());
       state.lookups.put(lookup.getTableName(), new StateTables.Lookup(current, staged));
     }
-    reader.checkEnd();
+    while (reader.finishImage()) {
+      readIncrement(reader, state);
+    }
     return state;
+  }
+
+  private static void readIncrement(ImageReader reader, StateTables state) {
+    StateImageHeader header = reader.readHeader();
+    if (!header.hasIncrement()
+        || header.getPartition() != state.partition
+        || header.getIncrement().getParentOutputHash() != state.outputHash) {
+      throw new MalformedDataException(
+          "checkpoint image of partition=%d at batch=%d does not extend that of partition=%d at batch=%d"
+              .formatted(header.getPartition(), header.getBatch(), state.partition, state.batch));
+    }
+    applyHeader(header, state);
+    reader.readChangedRows(state.table, header.getIncrement().getChangedRowCount());
+    reader.readTable(state.table, header.getState());
+  }
+
+  private static StateImageHeader.Builder createHeader(StateTables state, int partitionCount) {
+    return StateImageHeader.newBuilder()
+        .setPartition(state.partition)
+        .setPartitionCount(partitionCount)
+        .setBatch(state.batch)
+        .setOutputHash(state.outputHash)
+        .setSweepTrigger(state.sweepTrigger)
+        .setSweepRemainingRows(state.sweepRemainingRows)
+        .setState(describeTable(state.table));
+  }
+
+  private static void applyHeader(StateImageHeader header, StateTables state) {
+    state.batch = header.getBatch();
+    state.outputHash = header.getOutputHash();
+    state.sweepTrigger = header.getSweepTrigger();
+    state.sweepRemainingRows = header.getSweepRemainingRows();
+  }
+
+  private static Schema getValueSchema(KeyedTable table) {
+    List<Field> fields = table.getSchema().fields();
+    return new Schema(fields.subList(table.getKeyFieldCount(), fields.size()));
   }
 
   private static TableLayout describeTable(KeyedTable table) {
@@ -125,21 +189,51 @@ final class StateImages {
       output.writeBytes(ByteSlice.wrap(header.toByteArray()));
     }
 
-    void writeTable(KeyedTable table) {
-      boolean hasStrings = describeTable(table).getStringFieldsList().contains(true);
-      int groupSize = hasStrings ? MAX_STRING_GROUP_ROWS : MAX_GROUP_ROWS;
+    void writeTable(KeyedTable table, int firstRow) {
+      int groupSize = getGroupSize(table);
       Columns group = new Columns(table.getSchema(), 0);
-      for (int start = 0; start < table.getRowCount(); start += groupSize) {
-        if (output.getLength() >= TARGET_CHUNK_BYTES) {
-          finishChunk();
-          output = startChunk();
-        }
+      for (int start = firstRow; start < table.getRowCount(); start += groupSize) {
         int count = Math.min(groupSize, table.getRowCount() - start);
         group.clear();
         table.getRows().exportRows(start, count, group);
-        output.writeVarLong(count);
+        startGroup(count);
         group.writeRows(0, count, output);
       }
+    }
+
+    void writeChangedRows(KeyedTable table, BitSet changedRows) {
+      int[] rowIndexes = new int[getGroupSize(table)];
+      long[] distances = new long[rowIndexes.length];
+      Columns values = new Columns(getValueSchema(table), 0);
+      int previousRow = -1;
+      int nextRow = changedRows.nextSetBit(0);
+      while (nextRow >= 0) {
+        int count = 0;
+        for (; count < rowIndexes.length && nextRow >= 0; count++) {
+          rowIndexes[count] = nextRow;
+          distances[count] = nextRow - previousRow;
+          previousRow = nextRow;
+          nextRow = changedRows.nextSetBit(nextRow + 1);
+        }
+        values.clear();
+        table.getRows().gatherTrailingFields(rowIndexes, count, values);
+        startGroup(count);
+        BitPacking.writeColumn(distances, 0, count, output);
+        values.writeRows(0, count, output);
+      }
+    }
+
+    private static int getGroupSize(KeyedTable table) {
+      boolean hasStrings = describeTable(table).getStringFieldsList().contains(true);
+      return hasStrings ? MAX_STRING_GROUP_ROWS : MAX_GROUP_ROWS;
+    }
+
+    private void startGroup(int rowCount) {
+      if (output.getLength() >= TARGET_CHUNK_BYTES) {
+        finishChunk();
+        output = startChunk();
+      }
+      output.writeVarLong(rowCount);
     }
 
     void finishChunk() {
@@ -159,6 +253,7 @@ final class StateImages {
     private final List<ByteSlice> chunks;
     private ByteReader input = new ByteReader(ByteSlice.EMPTY);
     private int nextChunk;
+    private int imageFirstChunk;
 
     ImageReader(List<ByteSlice> chunks) {
       this.chunks = chunks;
@@ -175,21 +270,53 @@ final class StateImages {
       table.reserveRows(rowCount);
       Columns group = new Columns(table.getSchema(), 0);
       while (table.getRowCount() < rowCount) {
-        if (input.getRemaining() == 0) {
-          openNextChunk();
-        }
+        int count = readGroupSize(rowCount - table.getRowCount());
         group.clear();
-        group.readRows(
-            input, input.readCount(Math.min(MAX_GROUP_ROWS, rowCount - table.getRowCount())));
+        group.readRows(input, count);
         table.appendNewRows(group);
       }
       return table;
     }
 
-    void checkEnd() {
-      if (input.getRemaining() > 0 || nextChunk < chunks.size()) {
+    void readChangedRows(KeyedTable table, int changedRowCount) {
+      int[] rowIndexes = new int[MAX_GROUP_ROWS];
+      long[] distances = new long[MAX_GROUP_ROWS];
+      Columns values = new Columns(getValueSchema(table), 0);
+      int rowIndex = -1;
+      for (int remainingCount = changedRowCount; remainingCount > 0; ) {
+        int count = readGroupSize(remainingCount);
+        BitPacking.readColumn(input, distances, 0, count);
+        for (int index = 0; index < count; index++) {
+          if (distances[index] < 1 || distances[index] >= table.getRowCount() - rowIndex) {
+            throw new MalformedDataException(
+                "checkpoint changes the row at distance=%d from rowIndex=%d, but rowCount=%d"
+                    .formatted(distances[index], rowIndex, table.getRowCount()));
+          }
+          rowIndex += (int) distances[index];
+          rowIndexes[index] = rowIndex;
+        }
+        values.clear();
+        values.readRows(input, count);
+        table.getRows().scatterTrailingFields(values, rowIndexes);
+        remainingCount -= count;
+      }
+      table.getRows().compactStrings();
+    }
+
+    /** Returns whether another image follows. */
+    boolean finishImage() {
+      if (input.getRemaining() > 0) {
         throw new MalformedDataException("checkpoint has data after its last table");
       }
+      imageFirstChunk = nextChunk;
+      return nextChunk < chunks.size();
+    }
+
+    private int readGroupSize(int remainingRowCount) {
+      if (input.getRemaining() == 0) {
+        openNextChunk();
+      }
+      return input.readCount(Math.min(MAX_GROUP_ROWS, remainingRowCount));
     }
 
     private void openNextChunk() {
@@ -205,10 +332,10 @@ final class StateImages {
       input = new ByteReader(content);
       int version = input.readByte();
       long chunkIndex = input.readVarLong();
-      if (version != FORMAT_VERSION || chunkIndex != nextChunk) {
+      if (version != FORMAT_VERSION || chunkIndex != nextChunk - imageFirstChunk) {
         throw new MalformedDataException(
             "checkpoint chunk has version=%d and index=%d, expected %d and %d"
-                .formatted(version, chunkIndex, FORMAT_VERSION, nextChunk));
+                .formatted(version, chunkIndex, FORMAT_VERSION, nextChunk - imageFirstChunk));
       }
       nextChunk++;
     }

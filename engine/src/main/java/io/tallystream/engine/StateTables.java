@@ -20,6 +20,7 @@ final class StateTables {
   final int partition;
   final KeyedTable table;
   final SortedMap<String, Lookup> lookups = new TreeMap<>();
+  final ImageChanges imageChanges = new ImageChanges();
   long batch;
   long outputHash;
   long sweepTrigger;
@@ -42,9 +43,13 @@ final class StateTables {
 
   /** Keeps exactly the lookup tables that {@code program} joins, and applies the batch's chunks. */
   void updateLookups(Program program, BatchHeader header) {
-    lookups
-        .keySet()
-        .removeIf(name -> program.lookupTables.stream().noneMatch(t -> t.name().equals(name)));
+    boolean tableRemoved =
+        lookups
+            .keySet()
+            .removeIf(name -> program.lookupTables.stream().noneMatch(t -> t.name().equals(name)));
+    if (tableRemoved || lookups.size() < program.lookupTables.size()) {
+      imageChanges.requireFullImage();
+    }
     for (LookupTable definition : program.lookupTables) {
       lookups.computeIfAbsent(
           definition.name(), name -> new Lookup(createTable(definition), createTable(definition)));
@@ -53,6 +58,7 @@ final class StateTables {
           LookupChunk chunk = JobCommands.parseLookupChunk(command);
           if (chunk.getTableName().equals(definition.name())) {
             applyChunk(definition, chunk);
+            imageChanges.requireFullImage();
           }
         }
       }

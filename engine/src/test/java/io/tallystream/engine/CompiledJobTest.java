@@ -152,6 +152,28 @@ class CompiledJobTest {
   }
 
   @Test
+  void restoresChangedAndAppendedRowsFromIncrements() {
+    CompiledJob job = JobCompiler.compileJob(JOB, 1);
+    PartitionState state = createFilledState(job, 5_000);
+    assertThat(state.canWriteIncrement()).isFalse();
+    ByteSlice fullImage = state.writeCheckpoint().get(0);
+    replayRange(job, state, 600);
+    ByteSlice first = state.writeIncrement().get(0);
+    replayRange(job, state, 6_000);
+    ByteSlice second = state.writeIncrement().get(0);
+
+    assertThat(first.length()).isLessThan(fullImage.length() / 20);
+    PartitionState restored = job.readCheckpoint(List.of(fullImage, first, second));
+    assertThat(restored.writeCheckpoint().get(0).asByteBuffer())
+        .isEqualTo(state.writeCheckpoint().get(0).asByteBuffer());
+    for (List<ByteSlice> damaged :
+        List.of(List.of(first), List.of(fullImage, second), List.of(fullImage, fullImage))) {
+      assertThatThrownBy(() -> job.readCheckpoint(damaged))
+          .isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
   void refusesEveryTruncationAndBitFlipOfACheckpoint() {
     CompiledJob job = JobCompiler.compileJob(JOB, 1);
     ByteSlice image = createFilledState(job, 5).writeCheckpoint().get(0);
@@ -188,14 +210,18 @@ class CompiledJobTest {
   }
 
   private static PartitionState createFilledState(CompiledJob job, int keyCount) {
-    TestRange range = createRange(keyCount, 3);
-    BatchHeader header = createHeader(1, 1);
     PartitionState state = job.createState(0);
+    replayRange(job, state, keyCount);
+    return state;
+  }
+
+  private static void replayRange(CompiledJob job, PartitionState state, int keyCount) {
+    TestRange range = createRange(keyCount, 3);
+    BatchHeader header = createHeader(state.getBatch() + 1, 1);
     state.replayBatch(
         header,
         List.of(
             job.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))));
-    return state;
   }
 
   /** Returns a random range, whose site id is its index, and applies it to {@code model}. */

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -96,14 +97,22 @@ class DecoderFuzzTest {
   void fuzzesCheckpoints() {
     PartitionState state = job.createState(0);
     state.replayBatch(HEADER, List.of(mapBlock(block, RECORD_COUNT)));
-    ByteSlice chunk = state.writeCheckpoint().get(0);
+    ByteSlice fullImage = state.writeCheckpoint().get(0);
+    fuzzLastChunk(List.of(), fullImage);
+    state.replayBatch(
+        HEADER.toBuilder().setBatch(2).build(), List.of(mapBlock(block, RECORD_COUNT)));
+    fuzzLastChunk(List.of(fullImage), state.writeIncrement().get(0));
+  }
+
+  private void fuzzLastChunk(List<ByteSlice> earlierChunks, ByteSlice chunk) {
     fuzzDecoder(
         chunk.slice(0, chunk.length() - Integer.BYTES),
         input -> {
           ByteWriter resealed = new ByteWriter(input.length() + Integer.BYTES);
           resealed.writeBytes(input);
           resealed.writeInt(Checksums.computeNestedChecksum(input));
-          job.readCheckpoint(List.of(resealed.asSlice()));
+          job.readCheckpoint(
+              Stream.concat(earlierChunks.stream(), Stream.of(resealed.asSlice())).toList());
         });
   }
 

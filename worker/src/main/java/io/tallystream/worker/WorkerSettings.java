@@ -1,6 +1,7 @@
 package io.tallystream.worker;
 
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.worker.execution.ExecutionSettings;
 import io.tallystream.worker.ingest.IngestSettings;
 import io.tallystream.worker.storage.StorageSettings;
 import java.util.List;
@@ -9,7 +10,9 @@ import java.util.stream.Stream;
 /** The tuning parameters of a worker. */
 public final class WorkerSettings {
   public static final List<Setting> ALL =
-      Stream.of(IngestSettings.ALL, StorageSettings.ALL).flatMap(List::stream).toList();
+      Stream.of(IngestSettings.ALL, StorageSettings.ALL, ExecutionSettings.ALL)
+          .flatMap(List::stream)
+          .toList();
 
   private WorkerSettings() {}
 }

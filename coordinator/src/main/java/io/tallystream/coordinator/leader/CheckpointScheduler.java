@@ -155,7 +155,12 @@ final class CheckpointScheduler {
         due.add(partition);
       }
     }
-    due.sort(Comparator.comparingLong(partition -> replicatedBatches[partition]));
+    // Repair covers a released checkpoint, so an absent holder does not make it older than it is.
+    due.sort(
+        Comparator.comparingLong(
+            partition ->
+                Math.max(
+                    replicatedBatches[partition], metadata.getReleasedCheckpointBatch(partition))));
     if (due.isEmpty()) {
       credit = Math.min(credit, 1);
     }

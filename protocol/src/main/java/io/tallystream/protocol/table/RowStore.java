@@ -117,6 +117,37 @@ public final class RowStore {
     }
   }
 
+  /** Appends the rows at {@code rowIndexes[0..count)} to a table of the trailing fields. */
+  public void gatherTrailingFields(int[] rowIndexes, int count, Columns target) {
+    int firstRow = target.addRows(count);
+    int firstField = fieldCount - target.getSchema().getFieldCount();
+    for (int fieldIndex = firstField; fieldIndex < fieldCount; fieldIndex++) {
+      long[] column = target.getColumn(fieldIndex - firstField);
+      for (int index = 0; index < count; index++) {
+        column[firstRow + index] = getLong(fieldIndex, rowIndexes[index]);
+      }
+      for (int index = 0; stringFields[fieldIndex] && index < count; index++) {
+        target.setUtf8(
+            fieldIndex - firstField, firstRow + index, getUtf8(fieldIndex, rowIndexes[index]));
+      }
+    }
+  }
+
+  /** Sets the trailing fields, which are not part of the key, of the rows at {@code rowIndexes}. */
+  public void scatterTrailingFields(Columns source, int[] rowIndexes) {
+    int count = source.getRowCount();
+    int firstField = fieldCount - source.getSchema().getFieldCount();
+    for (int fieldIndex = firstField; fieldIndex < fieldCount; fieldIndex++) {
+      long[] column = source.getColumn(fieldIndex - firstField);
+      for (int index = 0; index < count; index++) {
+        setLong(fieldIndex, rowIndexes[index], column[index]);
+      }
+      for (int index = 0; stringFields[fieldIndex] && index < count; index++) {
+        setUtf8(fieldIndex, rowIndexes[index], source.getUtf8(fieldIndex - firstField, index));
+      }
+    }
+  }
+
   /** Appends {@code count} consecutive rows to a table of the leading fields. */
   public void exportRows(int firstRow, int count, Columns target) {
     int shift = target.addRows(count) - firstRow;

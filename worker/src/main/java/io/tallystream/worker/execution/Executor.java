@@ -65,7 +65,8 @@ public final class Executor {
       WorkerContext worker, CompiledJob job, WorkerStorage storage, SiteSteering steering) {
     Executor executor =
         new Executor(
-            new ExecutorContext(worker.environment(), worker.messenger(), job, storage),
+            new ExecutorContext(
+                worker.environment(), worker.cluster(), worker.messenger(), job, storage),
             worker,
             steering);
     executor.registerHandlers(worker.messenger());

@@ -2,13 +2,18 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.worker.storage.WorkerStorage;
 
 /** What the parts of the executor share. */
 record ExecutorContext(
-    NodeEnvironment environment, Messenger messenger, CompiledJob job, WorkerStorage storage) {
+    NodeEnvironment environment,
+    ClusterSpec cluster,
+    Messenger messenger,
+    CompiledJob job,
+    WorkerStorage storage) {
   long getMonotonicMillis() {
     return environment.getEventLoop().getMonotonicMillis();
   }

@@ -1,10 +1,10 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.SeedRequest;
+import io.tallystream.worker.storage.CheckpointImage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This worker's computation of one partition. Its fields belong to the main event loop. */
 final class PartitionAttempt {
-  /** A checkpoint that is stored once its batch is published with this attempt's output. */
-  record CheckpointImage(long batch, List<ByteSlice> chunks) {}
-
   final AttemptSpec spec;
   final int partition;
 
@@ -43,7 +40,11 @@ final class PartitionAttempt {
   /** The holders of an ordered checkpoint; empty if none is ordered. */
   List<String> checkpointHolders = List.of();
 
+  /** An image that is stored once its batch is published with this attempt's output. */
   @Nullable CheckpointImage checkpointImage;
+
+  /** The images that this attempt has stored since its last full one. */
+  @Nullable CheckpointChain checkpointChain;
 
   PartitionAttempt(AttemptSpec spec) {
     this.spec = spec;

@@ -5,8 +5,8 @@ import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.SeedRequest;
-import io.tallystream.worker.execution.PartitionAttempt.CheckpointImage;
 import io.tallystream.worker.execution.ShuffleInbox.BatchInput;
+import io.tallystream.worker.storage.CheckpointImage;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,10 +77,7 @@ final class ReduceRunner {
               chunks -> attempt.seedChunks = chunks);
         }
       } else if (!attempt.checkpointHolders.isEmpty() && attempt.checkpointImage == null) {
-        submitTask(
-            List.of(attempt),
-            () -> new CheckpointImage(state.getBatch(), state.writeCheckpoint()),
-            image -> attempt.checkpointImage = image);
+        writeImage(attempt, state);
       } else {
         List<BatchInput> inputs = takeInputs(attempt);
         if (!inputs.isEmpty()) {
@@ -106,23 +103,55 @@ final class ReduceRunner {
   void storeCheckpoints(long publishedBatch) {
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       CheckpointImage image = attempt.checkpointImage;
-      if (image != null && image.batch() <= Math.min(publishedBatch, attempt.committedBatch)) {
-        if (image.batch() > 0) {
-          CheckpointRef checkpoint =
-              CheckpointRef.newBuilder()
-                  .setPartition(attempt.partition)
-                  .setBatch(image.batch())
-                  .setImageId(context.environment().getRandom().nextLong())
-                  .build();
-          context.storage().storeCheckpoint(checkpoint, image.chunks(), attempt.checkpointHolders);
-          context
-              .getMetric(
-                  "checkpoints_taken_total", "Checkpoints that this worker sent to their holders.")
-              .increment();
+      if (image != null
+          && image.checkpoint().getBatch() <= Math.min(publishedBatch, attempt.committedBatch)) {
+        if (image.checkpoint().getBatch() > 0) {
+          storeImage(attempt, image);
         }
         attempt.checkpointImage = null;
         attempt.checkpointHolders = List.of();
       }
+    }
+  }
+
+  private void writeImage(PartitionAttempt attempt, PartitionState state) {
+    CheckpointChain chain = attempt.checkpointChain;
+    long batch = state.getBatch();
+    Callable<CheckpointImage> task;
+    if (chain != null
+        && state.canWriteIncrement()
+        && chain.acceptsIncrement(
+            batch,
+            attempt.checkpointHolders,
+            context.cluster().getSetting(ExecutionSettings.CHECKPOINT_INCREMENT_PERCENT))
+        && context.storage().canExtendCheckpoint(chain.latest())) {
+      CheckpointRef checkpoint = chain.latest().toBuilder().setBatch(batch).build();
+      task =
+          () -> new CheckpointImage(checkpoint, chain.latest().getBatch(), state.writeIncrement());
+    } else {
+      CheckpointRef checkpoint =
+          CheckpointRef.newBuilder()
+              .setPartition(attempt.partition)
+              .setBatch(batch)
+              .setImageId(context.environment().getRandom().nextLong())
+              .build();
+      task = () -> new CheckpointImage(checkpoint, 0, state.writeCheckpoint());
+    }
+    submitTask(List.of(attempt), task, image -> attempt.checkpointImage = image);
+  }
+
+  private void storeImage(PartitionAttempt attempt, CheckpointImage image) {
+    context.storage().storeCheckpoint(image, attempt.checkpointHolders);
+    context
+        .getMetric("checkpoints_taken_total", "Checkpoints that this worker sent to their holders.")
+        .increment();
+    if (attempt.checkpointChain == null || image.parentBatch() == 0) {
+      attempt.checkpointChain = CheckpointChain.startChain(image, attempt.checkpointHolders);
+    } else {
+      attempt.checkpointChain = attempt.checkpointChain.addIncrement(image);
+      context
+          .getMetric("checkpoints_incremental_total", "Checkpoints that held only changed rows.")
+          .increment();
     }
   }
 

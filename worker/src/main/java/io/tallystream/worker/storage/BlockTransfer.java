@@ -5,6 +5,7 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockCopyOrder;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.FetchRequest;
+import io.tallystream.protocol.proto.FetchResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,8 @@ final class BlockTransfer implements Transfer {
   }
 
   @Override
-  public boolean storePage(
-      FetchRequest request, List<ByteSlice> items, int chunkCount, Runnable onSynced) {
+  public boolean storePage(FetchRequest request, FetchResponse response, Runnable onSynced) {
+    List<ByteSlice> items = Transfer.listItems(response);
     if (!diskSpace.canRepairBlocks(Transfer.sumLengths(items))) {
       return false;
     }

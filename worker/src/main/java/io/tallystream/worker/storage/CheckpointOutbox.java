@@ -1,6 +1,5 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.proto.CheckpointOffer;
 import io.tallystream.protocol.proto.CheckpointRef;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps new checkpoints in memory and offers them until their holders have fetched them. Holders
@@ -20,15 +20,13 @@ import java.util.TreeSet;
  */
 final class CheckpointOutbox {
   private static final class Offer {
-    final List<ByteSlice> chunks;
-    final long byteCount;
+    final CheckpointImage image;
     final Set<String> remainingHolders;
     int stepCount;
     int idleStepCount;
 
-    Offer(List<ByteSlice> chunks, List<String> holders) {
-      this.chunks = List.copyOf(chunks);
-      byteCount = chunks.stream().mapToLong(ByteSlice::length).sum();
+    Offer(CheckpointImage image, List<String> holders) {
+      this.image = image;
       remainingHolders = new TreeSet<>(holders);
     }
   }
@@ -54,29 +52,27 @@ final class CheckpointOutbox {
             "checkpoint_offers_dropped_total", "New checkpoints that missed at least one holder.");
   }
 
-  void offerCheckpoint(CheckpointRef checkpoint, List<ByteSlice> chunks, List<String> holders) {
-    if (chunks.isEmpty()) {
-      throw new IllegalArgumentException("chunks must not be empty");
-    }
+  void offerCheckpoint(CheckpointImage image, List<String> holders) {
+    CheckpointRef checkpoint = image.checkpoint();
     removeOffer(checkpoint);
     if (retainedBytes >= MAX_RETAINED_BYTES) {
       dropCount.increment();
       return;
     }
-    Offer offer = new Offer(chunks, holders);
+    Offer offer = new Offer(image, holders);
     offers.put(checkpoint, offer);
-    retainedBytes += offer.byteCount;
+    retainedBytes += image.getByteCount();
     sendOffer(checkpoint, offer);
   }
 
-  /** Returns the chunks of an offered checkpoint that {@code holder} fetches, or an empty list. */
-  List<ByteSlice> accessChunks(String holder, CheckpointRef checkpoint) {
+  /** Returns the offered image that {@code holder} fetches, or null. */
+  @Nullable CheckpointImage accessImage(String holder, CheckpointRef checkpoint) {
     Offer offer = offers.get(checkpoint);
     if (offer == null) {
-      return List.of();
+      return null;
     }
     activeHolders.add(holder);
-    return offer.chunks;
+    return offer.image;
   }
 
   void handleStored(String holder, CheckpointRef checkpoint) {
@@ -91,7 +87,7 @@ final class CheckpointOutbox {
   private void removeOffer(CheckpointRef checkpoint) {
     Offer offer = offers.remove(checkpoint);
     if (offer != null) {
-      retainedBytes -= offer.byteCount;
+      retainedBytes -= offer.image.getByteCount();
     }
   }
 

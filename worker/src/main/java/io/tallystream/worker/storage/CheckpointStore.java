@@ -8,14 +8,20 @@ import io.tallystream.worker.storage.WorkerStorage.Reader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The checkpoints that a worker holds, with one log record per chunk. A checkpoint is listed once
- * all its chunks are synced, and leaves the list as a whole if one of them is damaged.
+ * The checkpoints that a worker holds, with one log record per chunk. A checkpoint is a full image
+ * or a chain of increments that starts with one. It is listed once all chunks of its chain are
+ * synced, and leaves the list as a whole if one of them is damaged.
  */
 final class CheckpointStore implements RecordStore.Owner {
   static final Comparator<CheckpointRef> CHECKPOINT_ORDER =
@@ -23,24 +29,33 @@ final class CheckpointStore implements RecordStore.Owner {
           .thenComparingLong(CheckpointRef::getBatch)
           .thenComparingLong(CheckpointRef::getImageId);
 
-  private record ChunkKey(CheckpointRef checkpoint, int chunkIndex, int chunkCount) {
+  /** The batch takes the low 40 bits of its field; the rest is the distance to the parent, or 0. */
+  private record ChunkKey(
+      CheckpointRef checkpoint, long parentBatch, int chunkIndex, int chunkCount) {
     static final int BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
+    static final int BATCH_BITS = 40;
 
     static ChunkKey decodeKey(ByteSlice encoded) {
       ByteReader input = new ByteReader(encoded);
+      int partition = input.readInt();
+      long batchField = input.readLong();
+      long batch = batchField & ((1L << BATCH_BITS) - 1);
+      long parentDistance = batchField >>> BATCH_BITS;
       CheckpointRef checkpoint =
           CheckpointRef.newBuilder()
-              .setPartition(input.readInt())
-              .setBatch(input.readLong())
+              .setPartition(partition)
+              .setBatch(batch)
               .setImageId(input.readLong())
               .build();
-      return new ChunkKey(checkpoint, input.readInt(), input.readInt());
+      long parentBatch = parentDistance == 0 ? 0 : batch - parentDistance;
+      return new ChunkKey(checkpoint, parentBatch, input.readInt(), input.readInt());
     }
 
     ByteSlice encodeKey() {
       ByteWriter output = new ByteWriter(BYTES);
       output.writeInt(checkpoint.getPartition());
-      output.writeLong(checkpoint.getBatch());
+      long parentDistance = parentBatch == 0 ? 0 : checkpoint.getBatch() - parentBatch;
+      output.writeLong(parentDistance << BATCH_BITS | checkpoint.getBatch());
       output.writeLong(checkpoint.getImageId());
       output.writeInt(chunkIndex);
       output.writeInt(chunkCount);
@@ -49,8 +64,31 @@ final class CheckpointStore implements RecordStore.Owner {
   }
 
   private static final class Image {
+    final CheckpointRef checkpoint;
+    final long parentBatch;
     final NavigableMap<Integer, StoredRecord> chunksByIndex = new TreeMap<>();
+
+    /** Whether all of its own chunks are synced. */
+    boolean synced;
+
+    /** Whether it and all images that it extends are synced. */
     boolean complete;
+
+    /** Whether it is kept only for the increments that extend it. */
+    boolean obsolete;
+
+    Image(CheckpointRef checkpoint, long parentBatch) {
+      this.checkpoint = checkpoint;
+      this.parentBatch = parentBatch;
+    }
+
+    CheckpointRef getParent() {
+      return checkpoint.toBuilder().setBatch(parentBatch).build();
+    }
+
+    long getStoredBytes() {
+      return chunksByIndex.values().stream().mapToLong(StoredRecord::getStoredBytes).sum();
+    }
   }
 
   private final WorkerContext context;
@@ -62,9 +100,12 @@ final class CheckpointStore implements RecordStore.Owner {
     this.context = context;
     store = new RecordStore(context, "checkpoint", ChunkKey.BYTES, 0, this);
     store.replayRecords();
-    List.copyOf(images.keySet()).stream()
-        .filter(checkpoint -> !containsCheckpoint(checkpoint))
-        .forEach(this::deleteCheckpoint);
+    for (Image image : images.values()) {
+      image.complete = isChainSynced(image);
+    }
+    List.copyOf(images.values()).stream()
+        .filter(image -> !image.complete)
+        .forEach(this::removeImage);
   }
 
   RecordStore getStore() {
@@ -76,67 +117,90 @@ final class CheckpointStore implements RecordStore.Owner {
     return image != null && image.complete;
   }
 
+  /** Returns the latest image in the chain of {@code checkpoint} that is not synced, or null. */
+  @Nullable CheckpointRef findMissingImage(CheckpointRef checkpoint) {
+    Image image = images.get(checkpoint);
+    if (image == null || !image.synced) {
+      return checkpoint;
+    }
+    return image.parentBatch == 0 ? null : findMissingImage(image.getParent());
+  }
+
   /**
-   * Appends the next {@code chunks} of a checkpoint, and runs {@code onSynced} once they are
-   * synced. A caller that stops before the last chunk deletes the checkpoint.
+   * Appends the next {@code chunks} of an image, and runs {@code onSynced} once they are synced. A
+   * caller that stops before the chain is complete calls {@link #deleteIncompleteImages}.
    */
   void appendChunks(
-      CheckpointRef checkpoint, List<ByteSlice> chunks, int chunkCount, Runnable onSynced) {
-    Image image = images.computeIfAbsent(checkpoint, key -> new Image());
+      CheckpointRef checkpoint,
+      long parentBatch,
+      List<ByteSlice> chunks,
+      int chunkCount,
+      Runnable onSynced) {
+    Image image = images.computeIfAbsent(checkpoint, key -> new Image(key, parentBatch));
     for (ByteSlice chunk : chunks) {
-      ChunkKey key = new ChunkKey(checkpoint, image.chunksByIndex.size(), chunkCount);
+      ChunkKey key = new ChunkKey(checkpoint, parentBatch, image.chunksByIndex.size(), chunkCount);
       image.chunksByIndex.put(key.chunkIndex(), store.appendRecord(key.encodeKey(), chunk));
     }
     boolean lastChunkAppended = image.chunksByIndex.size() == chunkCount;
     store.runAfterSync(
         () -> {
-          image.complete |= lastChunkAppended;
+          image.synced |= lastChunkAppended;
+          updateChain(checkpoint);
           onSynced.run();
         });
   }
 
-  /** Returns the chunks of {@code checkpoint} that were appended so far, in order. */
+  /** Returns the chunks of one image that were appended so far, in order. */
   List<StoredRecord> listChunks(CheckpointRef checkpoint) {
     Image image = images.get(checkpoint);
     return image == null ? List.of() : List.copyOf(image.chunksByIndex.values());
   }
 
+  /** Returns the batch of the image that a stored one extends; 0 for a full image. */
+  long getParentBatch(CheckpointRef checkpoint) {
+    return Objects.requireNonNull(images.get(checkpoint)).parentBatch;
+  }
+
+  /** Removes {@code checkpoint} from the list. Its chunks stay while an increment extends it. */
   void deleteCheckpoint(CheckpointRef checkpoint) {
-    Image image = images.remove(checkpoint);
+    Image image = images.get(checkpoint);
     if (image != null) {
-      image.chunksByIndex.values().forEach(store::deleteRecord);
+      image.obsolete = true;
+      updateChain(checkpoint);
     }
+  }
+
+  /** Deletes the images that share a chain with {@code checkpoint} and cannot be loaded. */
+  void deleteIncompleteImages(CheckpointRef checkpoint) {
+    listRelatedImages(checkpoint).stream()
+        .filter(image -> !isChainSynced(image))
+        .forEach(this::removeImage);
+    updateChain(checkpoint);
   }
 
   List<CheckpointRef> listCheckpoints() {
-    List<CheckpointRef> checkpoints = new ArrayList<>(images.size());
-    images.forEach(
-        (checkpoint, image) -> {
-          if (image.complete) {
-            checkpoints.add(checkpoint);
-          }
-        });
+    List<CheckpointRef> checkpoints = new ArrayList<>();
+    for (Image image : images.values()) {
+      if (image.complete && !image.obsolete) {
+        checkpoints.add(image.checkpoint);
+      }
+    }
     return checkpoints;
   }
 
-  /** Returns the size of each partition's latest checkpoint, summed. */
-  long getLatestCheckpointBytes() {
-    long byteCount = 0;
-    int lastPartition = -1;
-    for (Map.Entry<CheckpointRef, Image> entry : images.descendingMap().entrySet()) {
-      if (entry.getKey().getPartition() != lastPartition) {
-        lastPartition = entry.getKey().getPartition();
-        for (StoredRecord chunk : entry.getValue().chunksByIndex.values()) {
-          byteCount += chunk.getStoredBytes();
-        }
-      }
-    }
-    return byteCount;
+  /** Estimates the size of one more full image of every partition, by its largest stored image. */
+  long estimateFullImageBytes() {
+    Map<Integer, Long> bytesByPartition = new HashMap<>();
+    images.forEach(
+        (checkpoint, image) ->
+            bytesByPartition.merge(checkpoint.getPartition(), image.getStoredBytes(), Math::max));
+    return bytesByPartition.values().stream().mapToLong(Long::longValue).sum();
   }
 
+  /** Reads the chunks of the whole chain, beginning with the full image. */
   Reader createReader(CheckpointRef checkpoint) {
     if (containsCheckpoint(checkpoint)) {
-      return createReader(listChunks(checkpoint));
+      return createReader(listChainChunks(checkpoint));
     }
     return () -> {
       throw new IOException(
@@ -154,16 +218,66 @@ final class CheckpointStore implements RecordStore.Owner {
   @Override
   public void recoverRecord(StoredRecord record) {
     ChunkKey key = ChunkKey.decodeKey(record.key);
-    Image image = images.computeIfAbsent(key.checkpoint(), checkpoint -> new Image());
+    Image image =
+        images.computeIfAbsent(
+            key.checkpoint(), checkpoint -> new Image(checkpoint, key.parentBatch()));
     StoredRecord earlierCopy = image.chunksByIndex.put(key.chunkIndex(), record);
     if (earlierCopy != null) {
       store.deleteRecord(earlierCopy);
     }
-    image.complete = image.chunksByIndex.size() == key.chunkCount();
+    image.synced = image.chunksByIndex.size() == key.chunkCount();
   }
 
   @Override
   public void handleDamage(StoredRecord record) {
-    deleteCheckpoint(ChunkKey.decodeKey(record.key).checkpoint());
+    CheckpointRef checkpoint = ChunkKey.decodeKey(record.key).checkpoint();
+    Image image = images.get(checkpoint);
+    if (image != null) {
+      removeImage(image);
+      deleteIncompleteImages(checkpoint);
+    }
+  }
+
+  private List<StoredRecord> listChainChunks(CheckpointRef checkpoint) {
+    Image image = Objects.requireNonNull(images.get(checkpoint));
+    List<StoredRecord> chunks =
+        image.parentBatch == 0 ? new ArrayList<>() : listChainChunks(image.getParent());
+    chunks.addAll(image.chunksByIndex.values());
+    return chunks;
+  }
+
+  private boolean isChainSynced(Image image) {
+    return findMissingImage(image.checkpoint) == null;
+  }
+
+  /** Marks the complete images of a chain, and deletes the obsolete ones that nothing extends. */
+  private void updateChain(CheckpointRef checkpoint) {
+    Set<Long> extendedBatches = new HashSet<>();
+    for (Image image : listRelatedImages(checkpoint)) {
+      if (image.obsolete && !extendedBatches.contains(image.checkpoint.getBatch())) {
+        removeImage(image);
+      } else {
+        image.complete = isChainSynced(image);
+        extendedBatches.add(image.parentBatch);
+      }
+    }
+  }
+
+  /** Returns the images with the partition and the id of {@code checkpoint}, latest first. */
+  private List<Image> listRelatedImages(CheckpointRef checkpoint) {
+    return images
+        .subMap(
+            checkpoint.toBuilder().setBatch(0).build(), true,
+            checkpoint.toBuilder().setBatch(Long.MAX_VALUE).build(), true)
+        .descendingMap()
+        .values()
+        .stream()
+        .filter(image -> image.checkpoint.getImageId() == checkpoint.getImageId())
+        .toList();
+  }
+
+  private void removeImage(Image image) {
+    images.remove(image.checkpoint);
+    image.chunksByIndex.values().forEach(store::deleteRecord);
   }
 }

@@ -3,10 +3,14 @@ package io.tallystream.worker.storage;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.FetchRequest;
+import io.tallystream.protocol.proto.FetchResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches one checkpoint. A partial copy is deleted when the transfer ends. */
+/**
+ * Fetches the missing images of one checkpoint, latest first. A partial copy is deleted when the
+ * transfer ends.
+ */
 final class CheckpointTransfer implements Transfer {
   private final CheckpointRef checkpoint;
   private final String source;
@@ -37,35 +41,42 @@ final class CheckpointTransfer implements Transfer {
     return source;
   }
 
+  /** Checkpoints of one chain would fetch the same images. */
   @Override
-  public FetchRequest.@Nullable Builder createRequest() {
-    return checkpoints.containsCheckpoint(checkpoint)
-        ? null
-        : FetchRequest.newBuilder().setCheckpoint(checkpoint).setFirstChunk(getStoredChunkCount());
+  public Object getExclusionKey() {
+    return checkpoint.toBuilder().clearBatch().build();
   }
 
   @Override
-  public boolean storePage(
-      FetchRequest request, List<ByteSlice> items, int chunkCount, Runnable onSynced) {
+  public FetchRequest.@Nullable Builder createRequest() {
+    CheckpointRef image = checkpoints.findMissingImage(checkpoint);
+    return image == null
+        ? null
+        : FetchRequest.newBuilder()
+            .setCheckpoint(image)
+            .setFirstChunk(checkpoints.listChunks(image).size());
+  }
+
+  @Override
+  public boolean storePage(FetchRequest request, FetchResponse response, Runnable onSynced) {
+    CheckpointRef image = request.getCheckpoint();
+    List<ByteSlice> items = Transfer.listItems(response);
     // The count differs if an earlier chunk was found damaged, which deletes the partial copy.
-    if (request.getFirstChunk() != getStoredChunkCount()
+    if (request.getFirstChunk() != checkpoints.listChunks(image).size()
+        || response.getParentBatch() >= image.getBatch()
         || !diskSpace.canWriteCheckpoint(Transfer.sumLengths(items))) {
       return false;
     }
-    checkpoints.appendChunks(checkpoint, items, chunkCount, onSynced);
+    checkpoints.appendChunks(
+        image, response.getParentBatch(), items, response.getChunkCount(), onSynced);
     return true;
   }
 
   @Override
   public void finishTransfer() {
+    checkpoints.deleteIncompleteImages(checkpoint);
     if (checkpoints.containsCheckpoint(checkpoint)) {
       onStored.run();
-    } else {
-      checkpoints.deleteCheckpoint(checkpoint);
     }
-  }
-
-  private int getStoredChunkCount() {
-    return checkpoints.listChunks(checkpoint).size();
   }
 }

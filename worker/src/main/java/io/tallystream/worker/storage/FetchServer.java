@@ -42,20 +42,24 @@ final class FetchServer {
       readAndRespond(sender, response, blocks.createReader(page));
       return;
     }
-    List<ByteSlice> offered = outbox.accessChunks(sender, request.getCheckpoint());
-    if (!offered.isEmpty()) {
+    CheckpointImage image = outbox.accessImage(sender, request.getCheckpoint());
+    if (image != null) {
+      List<ByteSlice> offered = image.chunks();
       int end = request.getFirstChunk();
       for (long byteCount = 0; end < offered.size() && byteCount < pageBytes; end++) {
         byteCount += offered.get(end).length();
       }
-      response.setChunkCount(offered.size());
+      response.setChunkCount(offered.size()).setParentBatch(image.parentBatch());
       sendResponse(sender, response, offered.subList(request.getFirstChunk(), end));
     } else if (checkpoints.containsCheckpoint(request.getCheckpoint())) {
       List<StoredRecord> chunks = checkpoints.listChunks(request.getCheckpoint());
       List<StoredRecord> page =
           StoredRecordReader.selectPage(
               chunks.subList(request.getFirstChunk(), chunks.size()), pageBytes);
-      readAndRespond(sender, response.setChunkCount(chunks.size()), checkpoints.createReader(page));
+      response
+          .setChunkCount(chunks.size())
+          .setParentBatch(checkpoints.getParentBatch(request.getCheckpoint()));
+      readAndRespond(sender, response, checkpoints.createReader(page));
     } else {
       sendResponse(sender, response, List.of());
     }

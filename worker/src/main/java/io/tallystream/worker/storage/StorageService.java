@@ -1,6 +1,5 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockInterval;
@@ -84,9 +83,13 @@ public final class StorageService implements WorkerStorage {
   }
 
   @Override
-  public void storeCheckpoint(
-      CheckpointRef checkpoint, List<ByteSlice> chunks, List<String> holders) {
-    outbox.offerCheckpoint(checkpoint, chunks, holders);
+  public void storeCheckpoint(CheckpointImage image, List<String> holders) {
+    outbox.offerCheckpoint(image, holders);
+  }
+
+  @Override
+  public boolean canExtendCheckpoint(CheckpointRef checkpoint) {
+    return checkpoints.containsCheckpoint(checkpoint) && !diskSpace.isNearReserve();
   }
 
   @Override

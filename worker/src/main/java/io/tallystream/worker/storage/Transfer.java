@@ -1,14 +1,21 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.FetchRequest;
+import io.tallystream.protocol.proto.FetchResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Copies one interval of blocks, or one checkpoint, from another worker, a page at a time. */
 interface Transfer {
-  /** Returns a value that is equal for transfers that must not run at the same time. */
+  /** Returns a value that is equal for transfers of the same data. */
   Object getKey();
+
+  /** Returns a value that is equal for transfers that must not run at the same time. */
+  default Object getExclusionKey() {
+    return getKey();
+  }
 
   String getSource();
 
@@ -20,10 +27,14 @@ interface Transfer {
    *
    * @return false if the page cannot be stored, which fails the transfer
    */
-  boolean storePage(FetchRequest request, List<ByteSlice> items, int chunkCount, Runnable onSynced);
+  boolean storePage(FetchRequest request, FetchResponse response, Runnable onSynced);
 
   /** Runs once, last, for a transfer that has started. */
   default void finishTransfer() {}
+
+  static List<ByteSlice> listItems(FetchResponse response) {
+    return response.getItemsList().stream().map(ByteStrings::toSlice).toList();
+  }
 
   static long sumLengths(List<ByteSlice> items) {
     return items.stream().mapToLong(ByteSlice::length).sum();

@@ -1,7 +1,6 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
@@ -102,10 +101,9 @@ final class TransferQueue {
 
   private void storePage(RunningTransfer running, FetchRequest request, FetchResponse response) {
     clearRequest(running);
-    List<ByteSlice> items = response.getItemsList().stream().map(ByteStrings::toSlice).toList();
+    List<ByteSlice> items = Transfer.listItems(response);
     if (items.isEmpty()
-        || !running.transfer.storePage(
-            request, items, response.getChunkCount(), () -> continueTransfer(running))) {
+        || !running.transfer.storePage(request, response, () -> continueTransfer(running))) {
       failTransfer(running);
     } else if (running.paced) {
       long byteCount = Transfer.sumLengths(items);
@@ -131,7 +129,9 @@ final class TransferQueue {
 
   private @Nullable Transfer removeStartableTransfer(Map<Object, Transfer> queue) {
     for (Transfer transfer : queue.values()) {
-      if (!runningTransfers.containsKey(transfer.getKey())
+      if (runningTransfers.values().stream()
+              .noneMatch(
+                  running -> running.transfer.getExclusionKey().equals(transfer.getExclusionKey()))
           && listTransfersFrom(transfer.getSource()).size() < MAX_TRANSFERS_PER_SOURCE) {
         return queue.remove(transfer.getKey());
       }

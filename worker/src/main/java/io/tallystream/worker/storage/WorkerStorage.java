@@ -28,7 +28,13 @@ public interface WorkerStorage {
    * Sends a new checkpoint to {@code holders}, which may include this worker. Best effort: each
    * holder's inventory lists it once all chunks are synced there.
    */
-  void storeCheckpoint(CheckpointRef checkpoint, List<ByteSlice> chunks, List<String> holders);
+  void storeCheckpoint(CheckpointImage image, List<String> holders);
+
+  /**
+   * Returns whether this worker can supply the chain of {@code checkpoint} to a holder that lacks
+   * it, and has the disk space to keep it.
+   */
+  boolean canExtendCheckpoint(CheckpointRef checkpoint);
 
   /** Starts to carry out {@code orders} and returns the inventory with the requested runs. */
   StorageInventory applyOrders(StorageOrders orders);

@@ -96,18 +96,84 @@ class CheckpointStorageTest {
     longLived.forEach(checkpoint -> assertIntact(holder, checkpoint));
   }
 
+  @Test
+  void keepsObsoleteImageUntilNoIncrementExtendsIt() {
+    TestWorker holder = cluster.getWorker(0);
+    List<CheckpointRef> chain = storeChain("worker-0");
+    holder.applyOrders(StorageOrders.newBuilder().addAllObsoleteCheckpoints(chain.subList(0, 2)));
+    assertThat(holder.getInventory().getCheckpointsList()).containsExactly(chain.get(2));
+    assertChainIntact(holder, chain);
+    holder.applyOrders(StorageOrders.newBuilder().addObsoleteCheckpoints(chain.get(2)));
+    cluster.simulator.runFor(1_500);
+    assertThat(holder.getMetric("checkpoint_log_bytes")).isZero();
+  }
+
+  @Test
+  void copiesWholeChainOnCopyOrderAndRecoversIt() {
+    List<CheckpointRef> chain = storeChain("worker-0");
+    cluster
+        .getWorker(0)
+        .applyOrders(StorageOrders.newBuilder().addAllObsoleteCheckpoints(chain.subList(0, 2)));
+    TestWorker target = cluster.getWorker(1);
+    target.applyOrders(
+        StorageOrders.newBuilder()
+            .addCheckpointCopies(
+                CheckpointCopyOrder.newBuilder()
+                    .setCheckpoint(chain.get(2))
+                    .setSource("worker-0")));
+    cluster.simulator.runFor(1_000);
+    target.host.cutPower();
+    target.restartProcess();
+    assertChainIntact(target, chain);
+  }
+
+  @Test
+  void dropsIncrementsOfDamagedImage() {
+    CheckpointRef fullImage = storeCheckpoint(7, 3, "worker-0");
+    cluster.simulator.runFor(300);
+    TestWorker holder = cluster.getWorker(0);
+    holder.host.getDisk().flipRandomBit(name -> name.startsWith("checkpoint-"));
+    storeImage(fullImage.toBuilder().setBatch(5).build(), 3, "worker-0");
+    cluster.simulator.runFor(8_000);
+    assertThat(holder.getInventory().getCheckpointsList()).isEmpty();
+  }
+
+  @Test
+  void neverListsIncrementWithoutItsParent() {
+    CheckpointRef increment = CheckpointRef.newBuilder().setBatch(5).build();
+    storeImage(increment, 3, "worker-1");
+    cluster.simulator.runFor(1_000);
+    assertThat(cluster.getWorker(1).getInventory().getCheckpointsList()).isEmpty();
+  }
+
+  /** Stores a full image and two increments. */
+  private List<CheckpointRef> storeChain(String holder) {
+    List<CheckpointRef> chain = new ArrayList<>();
+    for (int batch = 10; batch <= 30; batch += 10) {
+      chain.add(storeImage(CheckpointRef.newBuilder().setBatch(batch).build(), batch - 10, holder));
+      cluster.simulator.runFor(500);
+    }
+    return chain;
+  }
+
   private CheckpointRef storeCheckpoint(int partition, long batch, String... holders) {
-    CheckpointRef checkpoint =
+    return storeImage(
         CheckpointRef.newBuilder()
             .setPartition(partition)
             .setBatch(batch)
             .setImageId(-batch)
-            .build();
+            .build(),
+        0,
+        holders);
+  }
+
+  private CheckpointRef storeImage(CheckpointRef checkpoint, long parentBatch, String... holders) {
+    CheckpointImage image = new CheckpointImage(checkpoint, parentBatch, createChunks(checkpoint));
     cluster
         .getWorker(0)
         .callStorage(
             storage -> {
-              storage.storeCheckpoint(checkpoint, createChunks(checkpoint), List.of(holders));
+              storage.storeCheckpoint(image, List.of(holders));
               return checkpoint;
             });
     return checkpoint;
@@ -129,8 +195,17 @@ class CheckpointStorageTest {
   }
 
   private static void assertIntact(TestWorker worker, CheckpointRef checkpoint) {
-    assertThat(worker.readItems(storage -> storage.createCheckpointReader(checkpoint)))
+    assertChainIntact(worker, List.of(checkpoint));
+  }
+
+  private static void assertChainIntact(TestWorker worker, List<CheckpointRef> chain) {
+    CheckpointRef latest = chain.get(chain.size() - 1);
+    assertThat(worker.readItems(storage -> storage.createCheckpointReader(latest)))
         .map(ByteSlice::asByteBuffer)
-        .isEqualTo(createChunks(checkpoint).stream().map(ByteSlice::asByteBuffer).toList());
+        .isEqualTo(
+            chain.stream()
+                .flatMap(image -> createChunks(image).stream())
+                .map(ByteSlice::asByteBuffer)
+                .toList());
   }
 }

@@ -1,0 +1,43 @@
+package io.tallystream.worker.execution;
+
+import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.worker.storage.CheckpointImage;
+import java.util.List;
+
+/**
+ * An attempt's last full image and the increments after it; see journal/incremental-checkpoints.md.
+ *
+ * @param latest the last image
+ * @param holders the workers that all images were sent to
+ */
+record CheckpointChain(
+    CheckpointRef latest,
+    List<String> holders,
+    long fullImageBytes,
+    long incrementBytes,
+    int incrementCount) {
+  /** Bounds the reads and fetches of one checkpoint when little state changes. */
+  private static final int MAX_INCREMENT_COUNT = 15;
+
+  static CheckpointChain startChain(CheckpointImage fullImage, List<String> holders) {
+    return new CheckpointChain(fullImage.checkpoint(), holders, fullImage.getByteCount(), 0, 0);
+  }
+
+  CheckpointChain addIncrement(CheckpointImage increment) {
+    return new CheckpointChain(
+        increment.checkpoint(),
+        holders,
+        fullImageBytes,
+        incrementBytes + increment.getByteCount(),
+        incrementCount + 1);
+  }
+
+  /** A new holder would have to fetch the whole chain, which is larger than a full image. */
+  boolean acceptsIncrement(long batch, List<String> nextHolders, long maxIncrementPercent) {
+    return batch > latest.getBatch()
+        && batch - latest.getBatch() <= CheckpointImage.MAX_PARENT_DISTANCE
+        && holders.containsAll(nextHolders)
+        && incrementCount < MAX_INCREMENT_COUNT
+        && 100 * incrementBytes < maxIncrementPercent * fullImageBytes;
+  }
+}

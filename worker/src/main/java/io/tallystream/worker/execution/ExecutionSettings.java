@@ -1,0 +1,19 @@
+package io.tallystream.worker.execution;
+
+import io.tallystream.protocol.config.Setting;
+import java.util.List;
+
+/** The tuning parameters of a worker's tasks. */
+public final class ExecutionSettings {
+  public static final Setting CHECKPOINT_INCREMENT_PERCENT =
+      new Setting(
+          "checkpoint_increment_percent",
+          150,
+          0,
+          1_000,
+          "Size of a partition's incremental checkpoints, relative to its full one, at which the next is full again. A higher value saves CPU, and costs disk space and loading time.");
+
+  public static final List<Setting> ALL = List.of(CHECKPOINT_INCREMENT_PERCENT);
+
+  private ExecutionSettings() {}
+}
