@@ -2,14 +2,19 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.protocol.proto.Routes;
+import io.tallystream.worker.execution.RetainedSlices.MapOutput;
 import io.tallystream.worker.storage.WorkerStorage;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,8 +24,12 @@ import org.slf4j.LoggerFactory;
 final class MapRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(MapRunner.class);
   private static final int MAX_PENDING_COUNT = 16_384;
+  private static final long RETAINED_SLICE_AGE_MILLIS = 60_000;
+
+  private record MapResult(MapOutput output, List<Outgoing> messages) {}
 
   private final ExecutorContext context;
+  private final RetainedSlices retainedSlices;
   private ShuffleRoutes routes = new ShuffleRoutes(Routes.getDefaultInstance());
   private long routesEpoch;
   private long routesVersion;
@@ -28,6 +37,10 @@ final class MapRunner {
 
   MapRunner(ExecutorContext context) {
     this.context = context;
+    retainedSlices =
+        new RetainedSlices(
+            context.cluster().getSetting(ExecutionSettings.RETAINED_SLICE_BYTES),
+            RETAINED_SLICE_AGE_MILLIS);
   }
 
   int getPendingCount() {
@@ -63,23 +76,51 @@ final class MapRunner {
           return List.of(
               new Outgoing(
                   lookup.getRequester(), Envelope.newBuilder().setRecordLookupResult(answer)));
-        });
+        },
+        this::sendMessages);
   }
 
   private void runMap(BatchLaunch launch, PlanRange range, ShuffleRoutes targets) {
-    WorkerStorage.Reader reader = context.storage().createBlockReader(range.getBlocks());
+    long batch = launch.getHeader().getBatch();
+    int rangeIndex = range.getRangeIndex();
+    BitSet partitions = targets.getPartitions();
+    Callable<ByteSlice[]> source = createSectionSource(launch.getHeader(), range, partitions);
     submitTask(
-        launch.getHeader().getBatch(),
+        batch,
         () -> {
-          ByteSlice[] sections =
-              context
-                  .job()
-                  .mapRange(launch.getHeader(), range, reader.readAll(), targets.getPartitions());
-          return targets.createMessages(launch, range.getRangeIndex(), sections);
+          ByteSlice[] sections = source.call();
+          return new MapResult(
+              new MapOutput(partitions, Arrays.asList(sections)),
+              targets.createMessages(launch, rangeIndex, sections));
+        },
+        result -> {
+          sendMessages(result.messages());
+          retainedSlices.addOutput(
+              batch, rangeIndex, result.output(), context.getMonotonicMillis());
         });
   }
 
-  private void submitTask(long batch, Callable<List<Outgoing>> task) {
+  private Callable<ByteSlice[]> createSectionSource(
+      BatchHeader header, PlanRange range, BitSet partitions) {
+    MapOutput retained =
+        retainedSlices.findOutput(
+            header.getBatch(), range.getRangeIndex(), partitions, context.getMonotonicMillis());
+    if (retained != null) {
+      context
+          .getMetric("retained_slice_hits_total", "Map tasks that sent retained output again.")
+          .increment();
+      return () -> retained.sections().toArray(ByteSlice[]::new);
+    }
+    WorkerStorage.Reader reader = context.storage().createBlockReader(range.getBlocks());
+    return () -> context.job().mapRange(header, range, reader.readAll(), partitions);
+  }
+
+  private void sendMessages(List<Outgoing> messages) {
+    messages.forEach(
+        message -> context.messenger().sendMessage(message.recipient(), message.envelope()));
+  }
+
+  private <T> void submitTask(long batch, Callable<T> task, Consumer<T> onSuccess) {
     if (pendingCount >= MAX_PENDING_COUNT) {
       return;
     }
@@ -89,11 +130,9 @@ final class MapRunner {
         .getComputeExecutor()
         .submitTask(
             task,
-            messages -> {
+            result -> {
               pendingCount--;
-              messages.forEach(
-                  message ->
-                      context.messenger().sendMessage(message.recipient(), message.envelope()));
+              onSuccess.accept(result);
             },
             failure -> {
               pendingCount--;
