@@ -68,7 +68,8 @@ final class StateImages {
     }
     BitSet changedRows = changes.getChangedRows();
     int changedRowCount = changedRows.cardinality();
-    long writtenRowCount = changedRowCount + state.table.getRowCount() - changes.getImageRowCount();
+    long writtenRowCount =
+        (long) changedRowCount + state.table.getRowCount() - changes.getImageRowCount();
     ImageWriter writer =
         new ImageWriter(writtenRowCount * state.table.getSchema().getFieldCount() * 3);
     writer.writeHeader(
@@ -211,7 +212,7 @@ final class StateImages {
         int count = 0;
         for (; count < rowIndexes.length && nextRow >= 0; count++) {
           rowIndexes[count] = nextRow;
-          distances[count] = nextRow - previousRow;
+          distances[count] = (long) nextRow - previousRow;
           previousRow = nextRow;
           nextRow = changedRows.nextSetBit(nextRow + 1);
         }
