@@ -99,7 +99,7 @@ final class BatchChanges {
       }
     }
     collectTouchedRows(rows, context);
-    state.imageChanges.markRows(touchedRows);
+    state.imageChanges.markRows(touchedRows, rows.getRowCount());
     removeEvictedRows(state);
     sweepRows(state, context);
     rows.compactStrings();

@@ -225,8 +225,12 @@ final class StateImages {
     }
 
     private static int getGroupSize(KeyedTable table) {
-      boolean hasStrings = describeTable(table).getStringFieldsList().contains(true);
-      return hasStrings ? MAX_STRING_GROUP_ROWS : MAX_GROUP_ROWS;
+      for (Field field : table.getSchema().fields()) {
+        if (field.type() == FieldType.STRING) {
+          return MAX_STRING_GROUP_ROWS;
+        }
+      }
+      return MAX_GROUP_ROWS;
     }
 
     private void startGroup(int rowCount) {

@@ -7,11 +7,10 @@ import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.worker.storage.WorkerStorage.Reader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -85,23 +84,30 @@ final class CheckpointStore implements RecordStore.Owner {
     CheckpointRef getParent() {
       return checkpoint.toBuilder().setBatch(parentBatch).build();
     }
-
-    long getStoredBytes() {
-      return chunksByIndex.values().stream().mapToLong(StoredRecord::getStoredBytes).sum();
-    }
   }
 
   private final WorkerContext context;
   private final NavigableMap<CheckpointRef, Image> images = new TreeMap<>(CHECKPOINT_ORDER);
   private final RecordStore store;
 
+  /** The complete images that are not obsolete, in order. Every report copies it. */
+  private final List<CheckpointRef> listed = new ArrayList<>();
+
+  private long fullImageBytes;
+
   /** Recovers the log and deletes the checkpoints of which a chunk is missing. */
   CheckpointStore(WorkerContext context) throws IOException {
     this.context = context;
-    store = new RecordStore(context, "checkpoint", ChunkKey.BYTES, 0, this);
+    store =
+        new RecordStore(
+            context,
+            "checkpoint",
+            ChunkKey.BYTES,
+            context.getSetting(StorageSettings.SYNC_DELAY_MILLIS),
+            this);
     store.replayRecords();
     for (Image image : images.values()) {
-      image.complete = isChainSynced(image);
+      updateListing(image);
     }
     List.copyOf(images.values()).stream()
         .filter(image -> !image.complete)
@@ -139,7 +145,7 @@ final class CheckpointStore implements RecordStore.Owner {
     Image image = images.computeIfAbsent(checkpoint, key -> new Image(key, parentBatch));
     for (ByteSlice chunk : chunks) {
       ChunkKey key = new ChunkKey(checkpoint, parentBatch, image.chunksByIndex.size(), chunkCount);
-      image.chunksByIndex.put(key.chunkIndex(), store.appendRecord(key.encodeKey(), chunk));
+      putChunk(image, key.chunkIndex(), store.appendRecord(key.encodeKey(), chunk));
     }
     boolean lastChunkAppended = image.chunksByIndex.size() == chunkCount;
     store.runAfterSync(
@@ -179,22 +185,12 @@ final class CheckpointStore implements RecordStore.Owner {
   }
 
   List<CheckpointRef> listCheckpoints() {
-    List<CheckpointRef> checkpoints = new ArrayList<>();
-    for (Image image : images.values()) {
-      if (image.complete && !image.obsolete) {
-        checkpoints.add(image.checkpoint);
-      }
-    }
-    return checkpoints;
+    return List.copyOf(listed);
   }
 
-  /** Estimates the size of one more full image of every partition, by its largest stored image. */
-  long estimateFullImageBytes() {
-    Map<Integer, Long> bytesByPartition = new HashMap<>();
-    images.forEach(
-        (checkpoint, image) ->
-            bytesByPartition.merge(checkpoint.getPartition(), image.getStoredBytes(), Math::max));
-    return bytesByPartition.values().stream().mapToLong(Long::longValue).sum();
+  /** Returns the size of the stored images that are not increments. */
+  long getFullImageBytes() {
+    return fullImageBytes;
   }
 
   /** Reads the chunks of the whole chain, beginning with the full image. */
@@ -221,10 +217,7 @@ final class CheckpointStore implements RecordStore.Owner {
     Image image =
         images.computeIfAbsent(
             key.checkpoint(), checkpoint -> new Image(checkpoint, key.parentBatch()));
-    StoredRecord earlierCopy = image.chunksByIndex.put(key.chunkIndex(), record);
-    if (earlierCopy != null) {
-      store.deleteRecord(earlierCopy);
-    }
+    putChunk(image, key.chunkIndex(), record);
     image.synced = image.chunksByIndex.size() == key.chunkCount();
   }
 
@@ -257,7 +250,7 @@ final class CheckpointStore implements RecordStore.Owner {
       if (image.obsolete && !extendedBatches.contains(image.checkpoint.getBatch())) {
         removeImage(image);
       } else {
-        image.complete = isChainSynced(image);
+        updateListing(image);
         extendedBatches.add(image.parentBatch);
       }
     }
@@ -276,8 +269,33 @@ final class CheckpointStore implements RecordStore.Owner {
         .toList();
   }
 
+  private void updateListing(Image image) {
+    image.complete = isChainSynced(image);
+    int index = Collections.binarySearch(listed, image.checkpoint, CHECKPOINT_ORDER);
+    boolean usable = image.complete && !image.obsolete;
+    if (usable && index < 0) {
+      listed.add(-index - 1, image.checkpoint);
+    } else if (!usable && index >= 0) {
+      listed.remove(index);
+    }
+  }
+
+  private void putChunk(Image image, int chunkIndex, StoredRecord chunk) {
+    fullImageBytes += image.parentBatch == 0 ? chunk.getStoredBytes() : 0;
+    StoredRecord earlierCopy = image.chunksByIndex.put(chunkIndex, chunk);
+    if (earlierCopy != null) {
+      deleteChunk(image, earlierCopy);
+    }
+  }
+
+  private void deleteChunk(Image image, StoredRecord chunk) {
+    fullImageBytes -= image.parentBatch == 0 ? chunk.getStoredBytes() : 0;
+    store.deleteRecord(chunk);
+  }
+
   private void removeImage(Image image) {
     images.remove(image.checkpoint);
-    image.chunksByIndex.values().forEach(store::deleteRecord);
+    updateListing(image);
+    image.chunksByIndex.values().forEach(chunk -> deleteChunk(image, chunk));
   }
 }

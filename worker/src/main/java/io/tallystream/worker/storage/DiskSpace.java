@@ -113,7 +113,7 @@ final class DiskSpace {
     writeLimitBytes = usableBytes + writtenBytes;
     long capacityBytes = usableBytes + blockLog.getLiveBytes() * context.hostWorkerCount();
     reserveBytes = Math.min(maxReserveBytes, Math.max(MIN_RESERVE_BYTES, capacityBytes / 4));
-    checkpointReserveBytes = checkpoints.estimateFullImageBytes() * context.hostWorkerCount();
+    checkpointReserveBytes = checkpoints.getFullImageBytes() * context.hostWorkerCount();
     logBytesGauge.set(blockLog.getLiveBytes());
     checkpointBytesGauge.set(checkpoints.getStore().getLiveBytes());
     usageGauge.set(getUsagePercent());

@@ -32,7 +32,7 @@ public final class StorageSettings {
           5,
           0,
           1_000,
-          "Longest wait of a block for two more, so that one fdatasync covers all three.");
+          "Longest wait of a block for two more, so that one fdatasync covers all three. Checkpoints wait as long.");
   public static final Setting MAX_UNSYNCED_BYTES =
       new Setting(
           "max_unsynced_block_bytes",
