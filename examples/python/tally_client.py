@@ -118,7 +118,7 @@ class Connection:
 
     def read_welcome(self) -> None:
         welcome = self.send_request(struct.pack("<B4sI", HELLO, b"TLLY", PROTOCOL_VERSION))
-        *_, field_count = read_values(welcome, "IIII")
+        *_, field_count = read_values(welcome, "IIIII")
         for _ in range(field_count):
             self.fields.append(Field(read_text(welcome), *read_values(welcome, "B?qq")))
 

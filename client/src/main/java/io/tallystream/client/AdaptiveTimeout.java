@@ -14,11 +14,17 @@ final class AdaptiveTimeout {
 
   private final long minTimeoutMillis;
   private long peakLatencyMillis = INITIAL_PEAK_LATENCY_MILLIS;
+  private long commitIntervalMillis;
   private long timeoutMillis;
 
   AdaptiveTimeout(long minTimeoutMillis) {
     this.minTimeoutMillis = minTimeoutMillis;
     setTimeout(LATENCY_MULTIPLE * peakLatencyMillis);
+  }
+
+  /** Takes effect at the next answer or timeout. */
+  void setCommitIntervalMillis(long millis) {
+    commitIntervalMillis = Math.max(0, Math.min(MAX_TIMEOUT_MILLIS, millis));
   }
 
   long getTimeoutMillis() {
@@ -35,6 +41,9 @@ final class AdaptiveTimeout {
   }
 
   private void setTimeout(long millis) {
-    timeoutMillis = Math.max(minTimeoutMillis, Math.min(MAX_TIMEOUT_MILLIS, millis));
+    // A frame's wait for the group commit depends on its phase, so past latencies do not bound it.
+    long boundedMillis =
+        Math.min(MAX_TIMEOUT_MILLIS, Math.max(LATENCY_MULTIPLE * commitIntervalMillis, millis));
+    timeoutMillis = Math.max(minTimeoutMillis, boundedMillis);
   }
 }

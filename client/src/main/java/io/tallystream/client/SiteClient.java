@@ -300,6 +300,7 @@ public final class SiteClient {
   }
 
   private void handleWelcome(Welcome welcome) {
+    timeout.setCommitIntervalMillis(welcome.commitIntervalMillis());
     if (frames.getFrameCount() == 0) {
       closeFallback();
     }

@@ -51,7 +51,7 @@ final class FakeReceiver {
           connection.sendMessage(
               SiteCodec.encodeMessage(
                   new Welcome(
-                      SiteMessage.VERSION, SiteMessage.MAX_FRAME_RECORDS, 4 << 20, SCHEMA)));
+                      SiteMessage.VERSION, SiteMessage.MAX_FRAME_RECORDS, 4 << 20, 0, SCHEMA)));
         }
       }
 

@@ -52,6 +52,9 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
               // A relocated class data archive is a private copy in every process.
               "-XX:+UnlockDiagnosticVMOptions",
               "-XX:ArchiveRelocationMode=0",
+              // Periodic JVM work would wake two more threads several times a second.
+              "-XX:GuaranteedSafepointInterval=0",
+              "-XX:AsyncDeflationInterval=0",
               "-Xms32m",
               "-Xmn16m",
               "-XX:ReservedCodeCacheSize=32m"));

@@ -35,7 +35,18 @@ public final class NetworkMessenger implements Messenger {
 
   private static final Logger LOG = LoggerFactory.getLogger(NetworkMessenger.class);
 
-  private record LinkKey(String peerName, Lane lane) {}
+  private record LinkKey(String peerName, Lane lane) {
+    // The generated methods go through method handles, which only the C2 compiler inlines.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof LinkKey key && lane == key.lane && peerName.equals(key.peerName);
+    }
+
+    @Override
+    public int hashCode() {
+      return peerName.hashCode();
+    }
+  }
 
   private final NodeEnvironment environment;
   private final ClusterSpec spec;

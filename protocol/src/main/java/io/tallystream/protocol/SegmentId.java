@@ -1,15 +1,13 @@
 package io.tallystream.protocol;
 
 import io.tallystream.protocol.proto.Segment;
-import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names the blocks that one start of one worker wrote. The 128 bits are random, so a segment and a
  * block index always name the same bytes.
  */
 public record SegmentId(long high, long low) implements Comparable<SegmentId> {
-  private static final Comparator<SegmentId> ORDER =
-      Comparator.comparingLong(SegmentId::high).thenComparingLong(SegmentId::low);
 
   public static SegmentId fromProto(Segment segment) {
     return new SegmentId(segment.getHigh(), segment.getLow());
@@ -21,7 +19,18 @@ public record SegmentId(long high, long low) implements Comparable<SegmentId> {
 
   @Override
   public int compareTo(SegmentId other) {
-    return ORDER.compare(this, other);
+    return high != other.high ? Long.compare(high, other.high) : Long.compare(low, other.low);
+  }
+
+  // The generated methods go through method handles, which only the C2 compiler inlines.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SegmentId segment && high == segment.high && low == segment.low;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(high ^ low);
   }
 
   @Override

@@ -166,7 +166,8 @@ final class CheckpointScheduler {
     }
     for (int index = 0; index < due.size() && credit >= 1; index++) {
       attempts.getAttempts(due.get(index)).stream()
-          .filter(attempt -> attempt.hasApplied(publishedBatch))
+          // Its last full report may predate the published batch.
+          .filter(attempt -> attempt.hasApplied(publishedBatch - 1))
           .findFirst()
           .filter(attempt -> !attempt.progress.getCheckpointing())
           .ifPresent(

@@ -40,6 +40,7 @@ public final class Leader {
   private final Timelines timelines;
   private final StatusReporter statusReporter;
   private boolean reconcileScheduled;
+  private boolean reportsChanged;
 
   private Leader(LeaderContext context) {
     this.context = context;
@@ -119,6 +120,11 @@ public final class Leader {
     if (worker == null) {
       return;
     }
+    if (report.getBrief()) {
+      workers.acceptBriefReport(worker, report);
+      return;
+    }
+    reportsChanged = true;
     WorkerReport previous = worker.report;
     boolean wasLive = worker.live;
     if (!workers.acceptReport(worker, report)) {
@@ -163,14 +169,33 @@ public final class Leader {
     // silent.
     workers.detectFailures(TICK_MILLIS);
     shards.fenceIfDue();
-    repairer.repairIfDue();
+    repairer.repairIfDue(poller.getLastFullRoundMillis());
     checkpointScheduler.checkpointIfDue();
     rebalancer.rebalanceIfDue();
     members.reconcileMembers();
     siteBalancer.balanceIfDue();
-    poller.pollIfDue();
-    reconcile();
+    boolean steady = isSteady();
+    poller.pollIfDue(steady);
+    if (!steady || reportsChanged) {
+      reportsChanged = false;
+      reconcile();
+    }
     context.schedule(TICK_MILLIS, this::runTick);
+  }
+
+  /** Returns whether batches are on time and no recovery, repair, move or resize is under way. */
+  private boolean isSteady() {
+    return workers.isStable()
+        && repairer.isComplete()
+        && publisher.isLedgerCaughtUp()
+        && (publisher.getPublishedBatch() == context.metadata.getPlannedBatch()
+            || publisher.getWaitMillis() < timelines.getStragglerTimeoutMillis() * 3 / 4)
+        && !rebalancer.isMoving()
+        && workers.getWorkers().stream()
+            .allMatch(
+                worker ->
+                    !worker.draining
+                        && worker.report.getAssignmentVersion() == worker.assignmentVersion);
   }
 
   private void scheduleReconcile() {

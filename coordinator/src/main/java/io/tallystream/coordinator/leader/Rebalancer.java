@@ -48,6 +48,10 @@ final class Rebalancer {
     this.checkpointScheduler = checkpointScheduler;
   }
 
+  boolean isMoving() {
+    return !movesByPartition.isEmpty();
+  }
+
   void rebalanceIfDue() {
     long nowMillis = context.getMonotonicMillis();
     if (nowMillis - lastRunMillis < INTERVAL_MILLIS || !publisher.isLedgerCaughtUp()) {

@@ -74,7 +74,11 @@ final class Repairer {
     stableRoundCount = 0;
   }
 
-  void repairIfDue() {
+  /** Runs at most once for each round of full reports, the latest at {@code reportRoundMillis}. */
+  void repairIfDue(long reportRoundMillis) {
+    if (reportRoundMillis < lastRunMillis) {
+      return;
+    }
     long nowMillis = context.getMonotonicMillis();
     // Under overload, copies that are merely late would otherwise be made twice.
     long lagMillis =

@@ -12,10 +12,15 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Sends polls, which carry every standing order, and waits for a round of reports. */
+/**
+ * Sends polls, which carry every standing order, and waits for a round of reports. While nothing is
+ * wrong, only the poll at a cut and one shortly before it ask for full reports; see
+ * journal/worker-polls.md.
+ */
 final class WorkerPoller {
   private static final long MIN_COLLECT_TIMEOUT_MILLIS = 30;
   private static final int MAX_COLLECT_ROUNDS = 4;
+  private static final long MAX_REPORT_AGE_MILLIS = 1_000;
 
   private final LeaderContext context;
   private final WorkerRegistry workers;
@@ -26,6 +31,7 @@ final class WorkerPoller {
   private long awaitedPollNumber;
   private long pollNumber;
   private long lastRoundMillis = Long.MIN_VALUE / 2;
+  private long lastFullRoundMillis = Long.MIN_VALUE / 2;
 
   WorkerPoller(
       LeaderContext context, WorkerRegistry workers, RunCollector runs, Publisher publisher) {
@@ -35,8 +41,23 @@ final class WorkerPoller {
     this.publisher = publisher;
   }
 
-  void pollIfDue() {
-    if (context.getMonotonicMillis() - lastRoundMillis >= workers.getPollIntervalMillis()) {
+  long getLastFullRoundMillis() {
+    return lastFullRoundMillis;
+  }
+
+  /** {@code steady} says that no decision of the leader waits for a report. */
+  void pollIfDue(boolean steady) {
+    long nowMillis = context.getMonotonicMillis();
+    long intervalMillis = workers.getPollIntervalMillis();
+    if (nowMillis - lastRoundMillis < intervalMillis) {
+      return;
+    }
+    // The round before a cut limits the input that is left out if a worker answers the cut late.
+    long cutIntervalMillis = Math.min(MAX_REPORT_AGE_MILLIS, context.cluster.batchIntervalMillis());
+    if (steady && nowMillis - lastFullRoundMillis < cutIntervalMillis - 2 * intervalMillis) {
+      lastRoundMillis = nowMillis;
+      workers.getWorkers().forEach(this::sendBriefPoll);
+    } else {
       runs.requestRuns();
       pollAll();
     }
@@ -98,20 +119,30 @@ final class WorkerPoller {
 
   private void pollAll() {
     lastRoundMillis = context.getMonotonicMillis();
+    lastFullRoundMillis = lastRoundMillis;
     workers.getWorkers().forEach(this::sendPoll);
   }
 
-  private void sendPoll(WorkerView worker) {
-    if (worker.sentPollNumber == worker.report.getPollNumber()) {
+  private void sendBriefPoll(WorkerView worker) {
+    context.sendMessage(
+        worker.name, Envelope.newBuilder().setWorkerPoll(startPoll(worker).setBrief(true)));
+  }
+
+  /** Takes the orders that any poll carries. */
+  private WorkerPoll.Builder startPoll(WorkerView worker) {
+    if (worker.sentPollNumber == worker.answeredPollNumber) {
       worker.awaitedSinceMillis = context.getMonotonicMillis();
     }
     worker.sentPollNumber = ++pollNumber;
-    WorkerPoll.Builder poll =
-        worker
-            .nextPoll
-            .setEpoch(context.epoch)
-            .setPollNumber(pollNumber)
-            .setPublishedBatch(publisher.getPublishedBatch());
+    WorkerPoll.Builder poll = worker.nextPoll;
+    worker.nextPoll = WorkerPoll.newBuilder();
+    return poll.setEpoch(context.epoch)
+        .setPollNumber(pollNumber)
+        .setPublishedBatch(publisher.getPublishedBatch());
+  }
+
+  private void sendPoll(WorkerView worker) {
+    WorkerPoll.Builder poll = startPoll(worker);
     if (worker.live) {
       addDeletions(worker);
       if (worker.report.getMembershipVersion() != context.metadata.getMembership().getVersion()) {
@@ -129,7 +160,6 @@ final class WorkerPoller {
         worker.sentAssignmentVersion = worker.assignmentVersion;
       }
     }
-    worker.nextPoll = WorkerPoll.newBuilder();
     worker.nextStorageOrders = StorageOrders.newBuilder();
     context.sendMessage(worker.name, Envelope.newBuilder().setWorkerPoll(poll));
   }

@@ -151,9 +151,27 @@ final class WorkerRegistry {
     if (report.getEpoch() != context.epoch || !isNewer) {
       return false;
     }
+    recordAnswer(worker, report.getPollNumber());
+    worker.report = report;
+    worker.disconnected = false;
+    setLive(worker, true);
+    return true;
+  }
+
+  /** Ends the silence of a live worker. One that is suspected or restarted owes a full report. */
+  void acceptBriefReport(WorkerView worker, WorkerReport report) {
+    if (worker.live
+        && report.getEpoch() == context.epoch
+        && report.getIncarnation() == worker.report.getIncarnation()
+        && report.getPollNumber() > worker.answeredPollNumber) {
+      recordAnswer(worker, report.getPollNumber());
+    }
+  }
+
+  private void recordAnswer(WorkerView worker, long pollNumber) {
     if (worker.report.getReportNumber() > 0
         && !worker.disconnected
-        && worker.sentPollNumber > worker.report.getPollNumber()) {
+        && worker.sentPollNumber > worker.answeredPollNumber) {
       worker.peakDelayMillis =
           Math.max(
               worker.peakDelayMillis,
@@ -163,11 +181,8 @@ final class WorkerRegistry {
                       context.getMonotonicMillis() - worker.awaitedSinceMillis));
     }
     worker.awaitedSinceMillis = context.getMonotonicMillis();
-    worker.report = report;
+    worker.answeredPollNumber = Math.max(worker.answeredPollNumber, pollNumber);
     worker.silenceMillis = 0;
-    worker.disconnected = false;
-    setLive(worker, true);
-    return true;
   }
 
   void handleDisconnect(WorkerView worker) {
@@ -185,7 +200,7 @@ final class WorkerRegistry {
     long timeoutMillis = getTimeoutMillis();
     for (WorkerView worker : getWorkers()) {
       worker.peakDelayMillis *= 1 - (double) elapsedMillis / DELAY_DECAY_MILLIS;
-      if (worker.sentPollNumber > worker.report.getPollNumber()) {
+      if (worker.sentPollNumber > worker.answeredPollNumber) {
         worker.silenceMillis += elapsedMillis;
       }
       if (worker.silenceMillis > timeoutMillis) {

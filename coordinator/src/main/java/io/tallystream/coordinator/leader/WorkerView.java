@@ -38,6 +38,10 @@ final class WorkerView implements Comparable<WorkerView> {
   long awaitedSinceMillis;
 
   long sentPollNumber;
+
+  /** The latest poll that a brief or full report has answered. */
+  long answeredPollNumber;
+
   long assignmentVersion = 1;
   long sentAssignmentVersion;
   long sentRoutesVersion;

@@ -77,6 +77,7 @@ public final class SiteCodec {
       output.writeInt(welcome.version());
       output.writeInt(welcome.maxFrameRecords());
       output.writeInt(welcome.maxMessageBytes());
+      output.writeInt(welcome.commitIntervalMillis());
       writeSchema(welcome.schema(), output);
     } else if (message instanceof RetryLater retry) {
       output.writeByte(RETRY_LATER);
@@ -134,7 +135,12 @@ public final class SiteCodec {
       case ACKNOWLEDGEMENT -> new Acknowledgement(input.readLong());
       case HELLO -> readHello(input);
       case WELCOME ->
-          new Welcome(input.readInt(), input.readInt(), input.readInt(), readSchema(input));
+          new Welcome(
+              input.readInt(),
+              input.readInt(),
+              input.readInt(),
+              input.readInt(),
+              readSchema(input));
       case RETRY_LATER ->
           new RetryLater(
               input.readLong(),

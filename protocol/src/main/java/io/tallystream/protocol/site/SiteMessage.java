@@ -21,9 +21,15 @@ public sealed interface SiteMessage {
    * The receiver's answer to an accepted {@link Hello}.
    *
    * @param maxMessageBytes the limit on one encoded message, without its length prefix
+   * @param commitIntervalMillis how long the receiver may hold a frame for its next group commit
    * @param schema the job's input schema, in the order in which frame bodies hold the fields
    */
-  record Welcome(int version, int maxFrameRecords, int maxMessageBytes, Schema schema)
+  record Welcome(
+      int version,
+      int maxFrameRecords,
+      int maxMessageBytes,
+      int commitIntervalMillis,
+      Schema schema)
       implements SiteMessage {}
 
   /**

@@ -44,7 +44,7 @@ class SiteCodecTest {
   static final List<SiteMessage> CONTROL_MESSAGES =
       List.of(
           new Hello(SiteMessage.VERSION),
-          new Welcome(1, 2, 3, SCHEMA),
+          new Welcome(1, 2, 3, 4, SCHEMA),
           new Acknowledgement(-1),
           new RetryLater(4, 250, true, "worker-1:7410", "débordé"),
           new Refusal(5, RefusalCode.FORBIDDEN_SITE, ""));

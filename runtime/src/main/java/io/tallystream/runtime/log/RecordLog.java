@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
@@ -107,24 +108,47 @@ public final class RecordLog implements Closeable {
    * Appends one record, the concatenation of {@code parts}. It is readable at once and durable
    * after {@link #sync}.
    */
-  public synchronized RecordLocation appendRecord(ByteSlice... parts) throws IOException {
+  public RecordLocation appendRecord(ByteSlice... parts) throws IOException {
+    return appendRecords(List.<ByteSlice[]>of(parts)).get(0);
+  }
+
+  /** Like {@link #appendRecord} for each of {@code records}, with one write per file. */
+  public synchronized List<RecordLocation> appendRecords(List<ByteSlice[]> records)
+      throws IOException {
     checkWritable();
-    int length = 0;
-    for (ByteSlice part : parts) {
-      length = Math.addExact(length, part.length());
-    }
-    if (appendOffset > 0 && appendOffset + RecordHeader.BYTES + length > options.maxFileBytes()) {
-      startNewFile();
-    }
+    List<RecordLocation> locations = new ArrayList<>(records.size());
+    List<ByteSlice> slices = new ArrayList<>();
     LogFile file = getActiveFile();
-    List<ByteSlice> slices = new ArrayList<>(parts.length + 1);
-    RecordHeader header = new RecordHeader(length, Checksums.computeCrc32c(parts), syncedOffset);
-    slices.add(header.encodeHeader(file.salt(), appendOffset));
-    slices.addAll(List.of(parts));
-    file.handle().writeSlices(appendOffset, slices);
-    RecordLocation location = new RecordLocation(file.id(), appendOffset, length);
-    appendOffset += RecordHeader.BYTES + (long) length;
-    return location;
+    long offset = appendOffset;
+    for (ByteSlice[] parts : records) {
+      int length = 0;
+      for (ByteSlice part : parts) {
+        length = Math.addExact(length, part.length());
+      }
+      if (offset > 0 && offset + RecordHeader.BYTES + length > options.maxFileBytes()) {
+        writeSlices(file, slices, offset);
+        startNewFile();
+        file = getActiveFile();
+        offset = 0;
+      }
+      RecordHeader header = new RecordHeader(length, Checksums.computeCrc32c(parts), syncedOffset);
+      slices.add(header.encodeHeader(file.salt(), offset));
+      Collections.addAll(slices, parts);
+      locations.add(new RecordLocation(file.id(), offset, length));
+      offset += RecordHeader.BYTES + (long) length;
+    }
+    writeSlices(file, slices, offset);
+    return locations;
+  }
+
+  /** Appends and clears {@code slices}, which end at {@code endOffset}. */
+  private void writeSlices(LogFile file, List<ByteSlice> slices, long endOffset)
+      throws IOException {
+    if (!slices.isEmpty()) {
+      file.handle().writeSlices(appendOffset, slices);
+      appendOffset = endOffset;
+      slices.clear();
+    }
   }
 
   /** Makes every appended record durable. After a failure, the log refuses all further writes. */

@@ -6,6 +6,7 @@ import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.Buffer;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import io.netty.util.concurrent.Future;
@@ -74,14 +75,15 @@ final class EpollRawSocket implements RawSocket, EpollIoHandle {
 
   @Override
   public int readBytes(ByteBuffer target) throws IOException {
-    int count = socket.recv(target, target.position(), target.limit());
+    int count = socket.recvAddress(Buffer.memoryAddress(target), target.position(), target.limit());
     target.position(target.position() + Math.max(0, count));
     return count;
   }
 
   @Override
   public void writeBytes(ByteBuffer source) throws IOException {
-    source.position(source.position() + socket.send(source, source.position(), source.limit()));
+    int count = socket.sendAddress(Buffer.memoryAddress(source), source.position(), source.limit());
+    source.position(source.position() + count);
   }
 
   @Override

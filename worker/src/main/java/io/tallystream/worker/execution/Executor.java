@@ -26,7 +26,7 @@ import java.util.TreeMap;
  * when leaders change.
  */
 public final class Executor {
-  /** Retries run at every poll; this timer covers the time without a leader. */
+  /** Retries run at every full poll; this timer covers the time without a leader. */
   private static final long TICK_MILLIS = 1_000;
 
   private final ExecutorContext context;
@@ -123,6 +123,7 @@ public final class Executor {
       assignmentVersion = 0;
     }
     pollNumber = poll.getPollNumber();
+    boolean publishedMore = poll.getPublishedBatch() > publishedBatch;
     publishedBatch = Math.max(publishedBatch, poll.getPublishedBatch());
     if (poll.hasAssignment() && poll.getAssignment().getIncarnation() == incarnation) {
       assignmentVersion = poll.getAssignment().getVersion();
@@ -139,8 +140,14 @@ public final class Executor {
         attempt.checkpointHolders = order.getHoldersList();
       }
     }
-    sendReport(poll.getStorage(), List.of());
-    scheduleAdvance();
+    if (poll.getBrief()) {
+      sendToLeader(WorkerReport.newBuilder().setBrief(true));
+    } else {
+      sendReport(poll.getStorage(), List.of());
+    }
+    if (!poll.getBrief() || poll.getCheckpointOrdersCount() > 0 || publishedMore) {
+      scheduleAdvance();
+    }
   }
 
   private void handleLaunch(BatchLaunch launch) {
@@ -199,9 +206,6 @@ public final class Executor {
   private void sendReport(StorageOrders orders, List<RecordLookup> lookups) {
     WorkerReport.Builder report =
         WorkerReport.newBuilder()
-            .setEpoch(epoch)
-            .setPollNumber(pollNumber)
-            .setIncarnation(incarnation)
             .setReportNumber(++reportNumber)
             .setStorage(context.storage().applyOrders(orders))
             .setAssignmentVersion(assignmentVersion)
@@ -231,6 +235,11 @@ public final class Executor {
                 ReceivedRanges.newBuilder()
                     .setBatch(batch)
                     .setRanges(ByteString.copyFrom(ranges.toByteArray()))));
+    sendToLeader(report);
+  }
+
+  private void sendToLeader(WorkerReport.Builder report) {
+    report.setEpoch(epoch).setPollNumber(pollNumber).setIncarnation(incarnation);
     context.messenger().sendMessage(leader, Envelope.newBuilder().setWorkerReport(report));
   }
 }

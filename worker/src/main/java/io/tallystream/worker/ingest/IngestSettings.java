@@ -8,7 +8,7 @@ public final class IngestSettings {
   public static final Setting BLOCK_INTERVAL_MILLIS =
       new Setting(
           "block_interval_millis",
-          20,
+          30,
           1,
           2_000,
           "Time between a receiver's group commits; by default longer on a host with many workers.");

@@ -16,6 +16,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpeningLimiter {
   private record StreamKey(long siteId, long streamId) implements Comparable<StreamKey> {
+    // The generated methods go through method handles, which only the C2 compiler inlines.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof StreamKey key && siteId == key.siteId && streamId == key.streamId;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Long.hashCode(siteId) + Long.hashCode(streamId);
+    }
+
     // The order keeps lookups logarithmic when ids collide in the hash table.
     @Override
     public int compareTo(StreamKey other) {

@@ -18,10 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Receiver {
   /** The default interval is stretched so that a host's workers make this many blocks a second. */
-  private static final int MAX_HOST_BLOCKS_PER_SECOND = 2_000;
+  private static final int MAX_HOST_BLOCKS_PER_SECOND = 1_200;
 
-  /** Keeps acknowledgements well within the time after which a site tries another receiver. */
-  private static final long MAX_DEFAULT_INTERVAL_MILLIS = 250;
+  private static final long MAX_DEFAULT_INTERVAL_MILLIS = 500;
 
   /** From this much input per interval, one read per interval could limit a site's rate. */
   private static final int HEAVY_INPUT_BYTES = 200 << 10;
@@ -74,6 +73,10 @@ public final class Receiver {
     openingDeferralCount =
         context.getMetric(
             "ingest_opening_deferrals_total", "Input deferred for too many streams or gaps.");
+  }
+
+  long getIntervalMillis() {
+    return intervalMillis;
   }
 
   long getPendingBytes() {
@@ -203,7 +206,7 @@ public final class Receiver {
     }
     long affordableMillis = 1_000L * context.hostWorkerCount() / MAX_HOST_BLOCKS_PER_SECOND;
     long maxMillis =
-        Math.min(MAX_DEFAULT_INTERVAL_MILLIS, (context.cluster().batchIntervalMillis() + 3) / 4);
+        Math.min(MAX_DEFAULT_INTERVAL_MILLIS, (context.cluster().batchIntervalMillis() + 1) / 2);
     return Math.min(maxMillis, Math.max(configuredMillis, affordableMillis));
   }
 }

@@ -64,6 +64,7 @@ public final class SiteServer {
                 SiteMessage.VERSION,
                 SiteMessage.MAX_FRAME_RECORDS,
                 Audience.SITES.getMaxMessageBytes(),
+                (int) receiver.getIntervalMillis(),
                 schema));
     maxConnectionCount = context.getSetting(IngestSettings.MAX_SITE_CONNECTIONS);
     connectionGauge = context.getMetric("site_connections", "Open site connections.");

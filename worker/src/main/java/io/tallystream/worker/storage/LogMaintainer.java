@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 final class LogMaintainer {
   /** The time between calls of {@link #runStep}. */
-  static final long STEP_MILLIS = 500;
+  static final long STEP_MILLIS = 1_000;
 
   /** Compaction starts when pinned bytes exceed the live bytes plus this many files. */
   private static final int TOLERATED_FILE_COUNT = 2;

@@ -283,10 +283,11 @@ final class RecordStore {
   }
 
   private List<RecordLocation> writeAndSync(List<Write> writes) throws IOException {
-    List<RecordLocation> locations = new ArrayList<>(writes.size());
+    List<ByteSlice[]> records = new ArrayList<>(writes.size());
     for (Write write : writes) {
-      locations.add(log.appendRecord(write.record().key, write.payload()));
+      records.add(new ByteSlice[] {write.record().key, write.payload()});
     }
+    List<RecordLocation> locations = log.appendRecords(records);
     log.sync();
     return locations;
   }

@@ -11,6 +11,7 @@ import io.tallystream.protocol.proto.ReplicaProbe;
 import io.tallystream.protocol.proto.ReplicaStatus;
 import io.tallystream.protocol.proto.ReplicateBlock;
 import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +83,7 @@ final class Replicator implements BlockLog {
   /** The moving average of the ticks until a block is durable, which stretches the timeout. */
   private double averageLatencyTicks;
 
-  private boolean tickScheduled;
+  private EventLoop.@Nullable Timer tickTimer;
 
   Replicator(WorkerContext context, SegmentId segment, BlockStore blocks, DiskSpace diskSpace) {
     this.context = context;
@@ -169,6 +171,7 @@ final class Replicator implements BlockLog {
     if (block.durable
         && (block.sendTickByAwaitedPeer.isEmpty() || pendingBytes > maxUnsyncedBytes)) {
       removeBlock(block);
+      cancelIdleTick();
     }
   }
 
@@ -235,14 +238,24 @@ final class Replicator implements BlockLog {
   }
 
   private void scheduleTick() {
-    if (!tickScheduled) {
-      tickScheduled = true;
-      context.getEventLoop().schedule(tickMillis, this::runTick);
+    if (tickTimer == null) {
+      tickTimer = context.getEventLoop().schedule(tickMillis, this::runTick);
+    }
+  }
+
+  /** Saves a wake-up per block on a worker whose blocks are further apart than its ticks. */
+  private void cancelIdleTick() {
+    if (tickTimer != null
+        && pendingBlocks.isEmpty()
+        && !selector.hasSuspects()
+        && selector.canReachDurability()) {
+      tickTimer.cancel();
+      tickTimer = null;
     }
   }
 
   private void runTick() {
-    tickScheduled = false;
+    tickTimer = null;
     currentTick++;
     double peerTimeoutTicks =
         Math.min(MAX_PEER_TIMEOUT_TICKS, Math.max(MIN_PEER_TIMEOUT_TICKS, 4 * averageLatencyTicks));

@@ -28,7 +28,8 @@ class SiteServerTest {
     TestSite site = cluster.connectSite(0);
     site.sendMessage(TRUNCATED_FRAME);
     site.sendAcknowledgedFrames(1, 4);
-    assertThat(site.answers.get(0)).isEqualTo(new Welcome(1, 65_536, 4 << 20, TestRecords.SCHEMA));
+    assertThat(site.answers.get(0))
+        .isEqualTo(new Welcome(1, 65_536, 4 << 20, 30, TestRecords.SCHEMA));
     assertThat(((Refusal) site.waitForAnswer(77, 0)).code()).isEqualTo(RefusalCode.INVALID_FRAME);
     assertThat(cluster.getWorker(0).readAllRows()).isEqualTo(site.acknowledgedRows);
   }
