@@ -55,6 +55,8 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
               // Periodic JVM work would wake two more threads several times a second.
               "-XX:GuaranteedSafepointInterval=0",
               "-XX:AsyncDeflationInterval=0",
+              // Most methods run a few times a second, and would stay interpreted for minutes.
+              "-XX:CompileThresholdScaling=0.25",
               "-Xms32m",
               "-Xmn16m",
               "-XX:ReservedCodeCacheSize=32m"));
@@ -79,9 +81,9 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
       options.add("-XX:GCTimeRatio=1");
       // Memory that the heap returns is faulted in again inside a later collection's pause.
       options.add("-XX:MaxHeapFreeRatio=100");
-      if (System.getProperty("os.name").equals("Linux")) {
-        options.add("-XX:+UseTransparentHugePages");
-      }
+    }
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
     }
     return options;
   }
