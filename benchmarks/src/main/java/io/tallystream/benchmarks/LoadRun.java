@@ -124,7 +124,11 @@ final class LoadRun {
       throws IOException, InterruptedException {
     try (BackgroundTasks tasks = new BackgroundTasks()) {
       LedgerObserver observer = new LedgerObserver(ledger, initialStatus, audit, violations, clock);
-      tasks.startTask("ledger status", observer::pollStatus);
+      boolean longPoll =
+          model.getPlan().faults().isEmpty()
+              && ledger.getShardCount() == 1
+              && cluster.isTemporary();
+      tasks.startTask("ledger status", () -> observer.pollStatus(longPoll));
       tasks.startTask("ledger manifests", observer::readManifests);
       ProcessSampler processes = new ProcessSampler(cluster, feedPids);
       tasks.startTask("process sampling", () -> processes.runSampling(model, clock));

@@ -1,10 +1,9 @@
 package io.tallystream.formats;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonFactoryBuilder;
-import com.fasterxml.jackson.core.JsonGenerator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
-import com.fasterxml.jackson.core.io.SerializedString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
@@ -12,47 +11,83 @@ import io.tallystream.api.data.Schema;
 import java.io.IOException;
 import java.io.OutputStream;
 
-/** Writes one JSON object per line. Integers are numbers, and all other types are strings. */
+/**
+ * Writes one JSON object per line. Integers are numbers, and all other types are strings.
+ *
+ * <p>A full read of the ledger writes gigabytes, so the text between the values is precomputed
+ * instead of passing through a generator; see journal/wide-workloads.md.
+ */
 final class JsonRowWriter implements RowWriter {
-  private static final JsonFactory FACTORY =
-      new JsonFactoryBuilder().rootValueSeparator("").build();
+  private static final int BUFFER_BYTES = 4096;
+  private static final int MAX_NUMBER_BYTES = 20;
 
-  private final JsonGenerator generator;
-  private final SerializedString[] names;
+  private final OutputStream output;
   private final FieldType[] types;
-  private final byte[] digits = new byte[20];
 
-  JsonRowWriter(OutputStream output, Schema schema) throws IOException {
-    generator = FACTORY.createGenerator(output);
-    names =
-        schema.fields().stream()
-            .map(field -> new SerializedString(field.name()))
-            .toArray(SerializedString[]::new);
+  /** The text before each value, and then the text that ends a row. */
+  private final byte[][] separators;
+
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private int length;
+
+  JsonRowWriter(OutputStream output, Schema schema) {
+    this.output = output;
     types = schema.fields().stream().map(Field::type).toArray(FieldType[]::new);
+    separators = new byte[types.length + 1][];
+    String quote = "";
+    for (int fieldIndex = 0; fieldIndex < types.length; fieldIndex++) {
+      String prefix = fieldIndex == 0 ? "{" : quote + ",";
+      quote = types[fieldIndex] == FieldType.INTEGER ? "" : "\"";
+      // A field name has no character that needs an escape.
+      separators[fieldIndex] =
+          (prefix + '"' + schema.getField(fieldIndex).name() + "\":" + quote).getBytes(UTF_8);
+    }
+    separators[types.length] = ((types.length == 0 ? "{" : quote) + "}\n").getBytes(UTF_8);
   }
 
   @Override
   public void writeRow(Columns source, int rowIndex) throws IOException {
-    generator.writeStartObject();
-    for (int fieldIndex = 0; fieldIndex < names.length; fieldIndex++) {
-      generator.writeFieldName(names[fieldIndex]);
+    for (int fieldIndex = 0; fieldIndex < types.length; fieldIndex++) {
+      writeBytes(separators[fieldIndex]);
+      long value = source.getLong(fieldIndex, rowIndex);
       switch (types[fieldIndex]) {
-        case INTEGER -> generator.writeNumber(source.getLong(fieldIndex, rowIndex));
+        case INTEGER -> length = NumberOutput.outputLong(value, buffer, length);
         case DIGITS -> {
-          // The stored form has a leading 1.
-          int length = NumberOutput.outputLong(source.getLong(fieldIndex, rowIndex), digits, 0);
-          generator.writeRawUTF8String(digits, 1, length - 1);
+          // The stored form has a leading 1, which goes where the opening quote is.
+          int quoteIndex = length - 1;
+          length = NumberOutput.outputLong(value, buffer, quoteIndex);
+          buffer[quoteIndex] = '"';
         }
         case TIMESTAMP, DATE, STRING ->
-            generator.writeString(FieldValues.formatCell(source, fieldIndex, rowIndex));
+            writeBytes(
+                JsonStringEncoder.getInstance()
+                    .quoteAsUTF8(FieldValues.formatCell(source, fieldIndex, rowIndex)));
       }
     }
-    generator.writeEndObject();
-    generator.writeRaw('\n');
+    writeBytes(separators[types.length]);
   }
 
   @Override
   public void flush() throws IOException {
-    generator.flush();
+    drainBuffer();
+    output.flush();
+  }
+
+  /** Leaves space for a number in the buffer. A separator always fits in an empty one. */
+  private void writeBytes(byte[] bytes) throws IOException {
+    if (length + bytes.length + MAX_NUMBER_BYTES > buffer.length) {
+      drainBuffer();
+    }
+    if (bytes.length + MAX_NUMBER_BYTES > buffer.length) {
+      output.write(bytes);
+    } else {
+      System.arraycopy(bytes, 0, buffer, length, bytes.length);
+      length += bytes.length;
+    }
+  }
+
+  private void drainBuffer() throws IOException {
+    output.write(buffer, 0, length);
+    length = 0;
   }
 }

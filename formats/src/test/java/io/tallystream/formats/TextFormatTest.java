@@ -56,6 +56,14 @@ class TextFormatTest {
     }
   }
 
+  @Property(tries = 50)
+  void writesJsonAcrossBufferBoundaries(@ForAll @IntRange(max = 9000) int noteLength)
+      throws IOException {
+    String text = ROW.replace("é", "n".repeat(noteLength)).repeat(40);
+    assertThat(formatRows(TextFormat.JSON_LINES, parseRows(TextFormat.JSON_LINES, text)))
+        .isEqualTo(text);
+  }
+
   @Test
   void csvOutputNeutralizesFormulas() throws IOException {
     Columns rows = parseRows(TextFormat.CSV, "subscriber_id,event_time,volume,note\n1,0,1,=1+1");

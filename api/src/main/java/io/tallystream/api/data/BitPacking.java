@@ -73,6 +73,28 @@ public final class BitPacking {
     }
   }
 
+  /**
+   * Reads only the values at the first {@code selectedCount} of {@code indexes}, from a column of
+   * {@code count} values, into {@code values} from index {@code start}.
+   */
+  static void readSelectedValues(
+      ByteReader input, int count, int[] indexes, int selectedCount, long[] values, int start) {
+    int width = readWidth(input);
+    long base = input.readVarLong();
+    byte[] source = input.getArray();
+    long firstBitIndex = 8L * input.skip(getByteCount(count, width));
+    long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - width);
+    for (int index = 0; index < selectedCount; index++) {
+      long bitIndex = firstBitIndex + (long) indexes[index] * width;
+      int position = (int) (bitIndex >>> 3);
+      long word =
+          position <= source.length - Long.BYTES
+              ? (long) ByteWriter.LONG_VIEW.get(source, position)
+              : readPartialWord(source, position);
+      values[start + index] = base + ((word >>> (bitIndex & 7)) & mask);
+    }
+  }
+
   /** Advances {@code input} past a column of {@code count} values, without decoding them. */
   public static Bounds skipColumn(ByteReader input, int count) {
     int width = readWidth(input);

@@ -136,6 +136,30 @@ public final class Columns {
     }
   }
 
+  /**
+   * Appends some of {@code count} encoded rows, without decoding the others: those at the first
+   * {@code selectedCount} of {@code rowIndexes}, which are ascending and below {@code count}.
+   */
+  public void readSelectedRows(ByteReader input, int count, int[] rowIndexes, int selectedCount) {
+    int firstRow = addRows(selectedCount);
+    for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
+      if (!stringFields[fieldIndex]) {
+        BitPacking.readSelectedValues(
+            input, count, rowIndexes, selectedCount, values[fieldIndex], firstRow);
+        continue;
+      }
+      long[] lengths = new long[count];
+      BitPacking.readColumn(input, lengths, 0, count);
+      for (int rowIndex = 0, index = 0; rowIndex < count; rowIndex++) {
+        int start = input.skip(lengths[rowIndex]);
+        if (index < selectedCount && rowIndexes[index] == rowIndex) {
+          ByteSlice text = new ByteSlice(input.getArray(), start, (int) lengths[rowIndex]);
+          setUtf8(fieldIndex, firstRow + index++, text);
+        }
+      }
+    }
+  }
+
   private void writeStrings(int fieldIndex, int firstRow, int count, ByteWriter output) {
     long[] lengths = new long[count];
     for (int index = 0; index < count; index++) {

@@ -58,4 +58,11 @@ public record Field(String name, FieldType type, long minimum, long maximum, boo
   public boolean accepts(long value) {
     return type == FieldType.DIGITS ? Digits.isValid(value) : value >= minimum && value <= maximum;
   }
+
+  /** Returns whether this field accepts every value from {@code least} to {@code greatest}. */
+  public boolean acceptsRange(long least, long greatest) {
+    // Valid digit strings of one length are contiguous, and other lengths are over 5 times apart.
+    boolean contiguous = type != FieldType.DIGITS || greatest / 2 < least;
+    return contiguous && accepts(least) && accepts(greatest);
+  }
 }

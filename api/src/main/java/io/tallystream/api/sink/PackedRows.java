@@ -11,9 +11,12 @@ public record PackedRows(int rowCount, ByteSlice bytes) {
   public static final PackedRows EMPTY = new PackedRows(0, ByteSlice.EMPTY);
 
   public static PackedRows encodeRows(Columns source) {
-    int rowCount = source.getRowCount();
+    return encodeRows(source, 0, source.getRowCount());
+  }
+
+  public static PackedRows encodeRows(Columns source, int firstRow, int rowCount) {
     ByteWriter output = new ByteWriter(source.getSchema().getFieldCount() * (5 * rowCount + 20));
-    source.writeRows(0, rowCount, output);
+    source.writeRows(firstRow, rowCount, output);
     return new PackedRows(rowCount, output.asSlice());
   }
 

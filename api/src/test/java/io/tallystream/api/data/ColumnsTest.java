@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -47,6 +48,33 @@ class ColumnsTest {
     for (int rowIndex = 0; rowIndex < texts.size(); rowIndex++) {
       assertThat(decoded.getString(1, rowIndex)).isEqualTo(texts.get(rowIndex));
       assertThat(decoded.getLong(0, rowIndex)).isEqualTo(texts.get(rowIndex).length());
+    }
+  }
+
+  @Property(tries = 1_000, seed = "1")
+  void readsOnlySelectedRows(
+      @ForAll long seed,
+      @ForAll @IntRange(max = 64) int width,
+      @ForAll @IntRange(max = 40) int count) {
+    Random random = new Random(seed);
+    Schema schema = Schema.of(Field.ofString("text"), Field.ofInteger("number"));
+    Columns columns = new Columns(schema, 0);
+    for (int rowIndex = columns.addRows(count); rowIndex < count; rowIndex++) {
+      columns.setString(0, rowIndex, "x".repeat(random.nextInt(3)) + rowIndex);
+      columns.setLong(1, rowIndex, width == 0 ? seed : random.nextLong() >>> (64 - width));
+    }
+    ByteWriter output = new ByteWriter(0);
+    columns.writeRows(0, count, output);
+    ByteReader input = new ByteReader(ByteSlice.wrap(output.asSlice().toByteArray()));
+    int[] rowIndexes = IntStream.range(0, count).filter(unused -> random.nextBoolean()).toArray();
+    Columns selected = new Columns(schema, 0);
+    selected.readSelectedRows(input, count, rowIndexes, rowIndexes.length);
+
+    assertThat(input.getRemaining()).isZero();
+    assertThat(selected.getRowCount()).isEqualTo(rowIndexes.length);
+    for (int index = 0; index < rowIndexes.length; index++) {
+      assertThat(selected.getString(0, index)).isEqualTo(columns.getString(0, rowIndexes[index]));
+      assertThat(selected.getLong(1, index)).isEqualTo(columns.getLong(1, rowIndexes[index]));
     }
   }
 

@@ -38,6 +38,7 @@ public final class LedgerClient {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private static final int STATUS_TIMEOUT_MILLIS = 500;
+  private static final int LONG_POLL_MILLIS = 2000;
   private static final int MANIFEST_TIMEOUT_MILLIS = 10_000;
   private static final int TOTALS_TIMEOUT_MILLIS = 120_000;
 
@@ -75,10 +76,13 @@ public final class LedgerClient {
 
   /** Reads the status from shard {@code selector} modulo the shard count, as all methods do. */
   public Status fetchStatus(long selector) throws IOException {
-    try (InputStream body =
-        openBody(tls, getShard(selector), "/v1/status", STATUS_TIMEOUT_MILLIS)) {
-      return MAPPER.readValue(body, Status.class);
-    }
+    return fetchStatus(selector, "", STATUS_TIMEOUT_MILLIS);
+  }
+
+  /** Returns the status once {@code batch} is visible, or the long poll has timed out. */
+  Status waitForBatch(long selector, long batch) throws IOException {
+    String query = "?wait_for_batch=" + batch + "&timeout_ms=" + LONG_POLL_MILLIS;
+    return fetchStatus(selector, query, LONG_POLL_MILLIS + STATUS_TIMEOUT_MILLIS);
   }
 
   /** Returns a visible batch's manifest, or nothing if the ledger no longer has it. */
@@ -97,6 +101,13 @@ public final class LedgerClient {
   /** Opens {@code GET /v1/totals} with {@code query}, which is empty or starts with "?". */
   InputStream openTotals(long selector, String query) throws IOException {
     return openBody(tls, getShard(selector), "/v1/totals" + query, TOTALS_TIMEOUT_MILLIS);
+  }
+
+  private Status fetchStatus(long selector, String query, int timeoutMillis) throws IOException {
+    try (InputStream body =
+        openBody(tls, getShard(selector), "/v1/status" + query, timeoutMillis)) {
+      return MAPPER.readValue(body, Status.class);
+    }
   }
 
   private Endpoint getShard(long selector) {

@@ -64,11 +64,17 @@ public final class LedgerObserver {
     return new TreeMap<>(rejectedWrites);
   }
 
-  /** Polls the shards in turn until interrupted. */
-  public void pollStatus() throws InterruptedException {
+  /**
+   * Polls the shards in turn until interrupted. A long poll costs the ledger less, but it would
+   * miss a visible batch that goes back only briefly, so it is not for runs with faults.
+   */
+  public void pollStatus(boolean longPoll) throws InterruptedException {
     for (long pollIndex = 0; ; pollIndex++) {
       try {
-        LedgerClient.Status status = ledger.fetchStatus(pollIndex);
+        LedgerClient.Status status =
+            longPoll
+                ? ledger.waitForBatch(pollIndex, visibleBatch + 1)
+                : ledger.fetchStatus(pollIndex);
         observeBatch(status.visibleBatch());
         if (pollIndex % ledger.getShardCount() == 0) {
           addRejectedWrites(status.rejectedWrites());

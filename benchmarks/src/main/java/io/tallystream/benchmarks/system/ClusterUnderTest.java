@@ -89,6 +89,11 @@ public final class ClusterUnderTest implements AutoCloseable {
         : getConfig().getCredentialStore().getFile(gateway).toString();
   }
 
+  /** Returns whether the benchmark created the cluster. */
+  public boolean isTemporary() {
+    return watchdog != null;
+  }
+
   public ClusterConfig getConfig() {
     return config;
   }

@@ -85,7 +85,7 @@ class ManifestAuditTest {
               audit,
               violations,
               new RunClock(0));
-      tasks.startTask("observer", observer::pollStatus);
+      tasks.startTask("observer", () -> observer.pollStatus(false));
       await()
           .atMost(Duration.ofSeconds(60))
           .until(

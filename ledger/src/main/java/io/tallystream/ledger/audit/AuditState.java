@@ -14,6 +14,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.table.KeyedTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,24 +42,20 @@ final class AuditState {
   private static final Schema STREAMS =
       AuditSchemas.createSchema("site_id", "stream_id", "next_sequence");
 
-  private record StreamKey(long siteId, long streamId) implements Comparable<StreamKey> {
-    /** Lets the hash map keep colliding keys, which sites choose, in a tree. */
-    @Override
-    public int compareTo(StreamKey other) {
-      int order = Long.compare(siteId, other.siteId);
-      return order != 0 ? order : Long.compare(streamId, other.streamId);
-    }
-  }
-
   private final List<StreamCoverage> streams = new ArrayList<>();
-  private final Map<StreamKey, Integer> streamIndexes = new HashMap<>();
+  private final StreamDictionary dictionary;
   private final Columns sites = new Columns(AuditSchemas.SITE_COUNTERS, 0);
   private final Map<Long, Integer> siteRows = new HashMap<>();
   private long batch;
   private long processedCount;
 
-  static AuditState decodeCheckpoint(long batch, ByteSlice encoded) {
-    AuditState state = new AuditState();
+  /** {@code hashSalt} is a random value, which affects no result. */
+  AuditState(long hashSalt) {
+    dictionary = new StreamDictionary(hashSalt);
+  }
+
+  static AuditState decodeCheckpoint(long batch, ByteSlice encoded, long hashSalt) {
+    AuditState state = new AuditState(hashSalt);
     state.batch = batch;
     ByteReader input = new ByteReader(encoded);
     state.processedCount = input.readVarLong();
@@ -115,16 +112,10 @@ final class AuditState {
 
   /** Encodes the runs of the next batch, without changing this state. */
   ByteString compactRuns(RunList runs) {
-    Map<StreamKey, Integer> newIndexes = new HashMap<>();
-    long[] order = new long[runs.getRunCount()];
+    int[] indexes = dictionary.computeIndexes(runs);
+    long[] order = new long[indexes.length];
     for (int run = 0; run < order.length; run++) {
-      StreamKey key = new StreamKey(runs.getSiteId(run), runs.getStreamId(run));
-      Integer index = streamIndexes.get(key);
-      if (index == null) {
-        index = newIndexes.getOrDefault(key, streams.size() + newIndexes.size());
-        newIndexes.put(key, index);
-      }
-      order[run] = (long) index << 32 | run;
+      order[run] = (long) indexes[run] << 32 | run;
     }
     Arrays.sort(order);
     ByteWriter output = new ByteWriter(2 * order.length);
@@ -194,8 +185,8 @@ final class AuditState {
   }
 
   boolean containsRecord(long siteId, long streamId, long sequence) {
-    Integer index = streamIndexes.get(new StreamKey(siteId, streamId));
-    return index != null && streams.get(index).containsSequence(sequence);
+    int index = dictionary.findIndex(siteId, streamId);
+    return index != KeyedTable.ABSENT && streams.get(index).containsSequence(sequence);
   }
 
   /** Returns rows of {@link AuditSchemas#SITE_COUNTERS}, which the next batch changes. */
@@ -229,7 +220,7 @@ final class AuditState {
   }
 
   private void addStream(long siteId, long streamId) {
-    streamIndexes.put(new StreamKey(siteId, streamId), streams.size());
+    dictionary.addStream(siteId, streamId);
     streams.add(new StreamCoverage(siteId, streamId, findOrAddSite(siteId)));
   }
 

@@ -78,6 +78,10 @@ public final class AuditStore implements Closeable {
         resources -> new AuditStore(context, shardIndex, retentionBytes, resources));
   }
 
+  long getRandomSeed() {
+    return context.randomSeed();
+  }
+
   /**
    * Keeps every batch after {@code archivedBatch} whatever its size. A copy that skips expired
    * batches cannot continue until it has the whole next checkpoint, which only this store may have.

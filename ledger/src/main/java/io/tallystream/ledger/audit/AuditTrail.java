@@ -40,8 +40,8 @@ public final class AuditTrail {
   /** Most readers ask for the latest batches, which would otherwise replay from a checkpoint. */
   private final NavigableMap<Long, EncodedRows> recentRunsByBatch = new TreeMap<>();
 
-  private AuditState writerState = new AuditState();
-  private AuditState readerState = new AuditState();
+  private AuditState writerState;
+  private AuditState readerState;
 
   public AuditTrail(
       SinkSpec spec, Sink sink, AuditStore store, long checkpointInterval, int pageBytes) {
@@ -50,6 +50,8 @@ public final class AuditTrail {
     this.store = store;
     this.checkpointInterval = checkpointInterval;
     this.pageBytes = pageBytes;
+    writerState = new AuditState(store.getRandomSeed());
+    readerState = new AuditState(store.getRandomSeed());
   }
 
   /** Records a bounded number of batches up to {@code publishedBatch}, and returns the position. */
@@ -210,9 +212,11 @@ public final class AuditTrail {
     if (current.getBatch() > batch || current.getBatch() < checkpointBatch) {
       state =
           checkpointBatch == 0
-              ? new AuditState()
+              ? new AuditState(store.getRandomSeed())
               : AuditState.decodeCheckpoint(
-                  checkpointBatch, concatenateItems(checkpointBatch, AuditItem.Kind.CHECKPOINT));
+                  checkpointBatch,
+                  concatenateItems(checkpointBatch, AuditItem.Kind.CHECKPOINT),
+                  store.getRandomSeed());
     }
     while (state.getBatch() < batch) {
       state.applySummary(readSummary(state.getBatch() + 1), runs);

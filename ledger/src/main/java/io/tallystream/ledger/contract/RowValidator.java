@@ -1,5 +1,7 @@
 package io.tallystream.ledger.contract;
 
+import io.tallystream.api.data.BitPacking;
+import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
@@ -66,9 +68,27 @@ final class RowValidator {
 
   PackedRows checkRows(EncodedRows encoded) {
     PackedRows packed = EncodedRowsCodec.toPacked(encoded);
-    packed.decodeInto(rows);
-    checkValues(rows);
+    if (!isValidByBounds(packed)) {
+      packed.decodeInto(rows);
+      checkValues(rows);
+    }
     return packed;
+  }
+
+  /** Returns true if each column's base and width show, without decoding, that its values fit. */
+  private boolean isValidByBounds(PackedRows packed) {
+    if (packed.rowCount() <= 0 || packed.rowCount() > 8L * packed.bytes().length()) {
+      return false;
+    }
+    ByteReader input = new ByteReader(packed.bytes());
+    for (Field field : schemas.outputSchema().fields()) {
+      BitPacking.Bounds bounds = BitPacking.skipColumn(input, packed.rowCount());
+      if (field.type() == FieldType.STRING
+          || !field.acceptsRange(bounds.minimum(), bounds.maximum())) {
+        return false;
+      }
+    }
+    return input.getRemaining() == 0;
   }
 
   private static void checkValues(Columns table) {

@@ -115,7 +115,7 @@ final class SinkFiles {
             ? chunks.stream().mapToInt(chunk -> chunk.rows.getRowCount()).sum()
             : 0;
     RowMerger merger = new RowMerger(schemas, expectedRowCount);
-    Columns decoded = new Columns(schemas.outputSchema(), 0);
+
     int deltaCount = version.deltas().size();
     for (int age = 0; age < deltaCount + chunks.size() && (!singleKey || merger.isEmpty()); age++) {
       boolean delta = age < deltaCount;
@@ -125,11 +125,11 @@ final class SinkFiles {
       if (lookup && keys != null && !keys.mayContain(hash)) {
         continue;
       }
-      (delta ? commitLog : snapshotLog).readRows(layer.rows).decodeInto(decoded);
+      Columns layerKeys =
+          merger.addOlderRows((delta ? commitLog : snapshotLog).readRows(layer.rows), filter);
       if (lookup && keys == null) {
-        layer.keys = new BloomFilter(decoded, schemas.partitionFieldCount());
+        layer.keys = new BloomFilter(layerKeys, schemas.partitionFieldCount());
       }
-      merger.addOlderRows(decoded, filter);
     }
     return merger.encodeChunks();
   }

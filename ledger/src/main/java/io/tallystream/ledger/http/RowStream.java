@@ -1,16 +1,19 @@
 package io.tallystream.ledger.http;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowScan;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.http.HttpResponder;
+import io.tallystream.runtime.http.HttpResponse;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
  * Sends a scan's pages at the client's pace. The response starts with the first page, so that an
- * early failure gets a status code; a later one closes the connection without the final chunk.
+ * early failure gets a status code; a later one closes the connection without the final chunk. A
+ * result of one page is sent in one write.
  */
 final class RowStream {
   private final EventLoop eventLoop;
@@ -45,17 +48,26 @@ final class RowStream {
   private void sendPage(Optional<ByteSlice> page) {
     if (!started) {
       started = true;
-      responder.startStream(format.createHead(scan.getBatch(), scan.getSchema()));
+      HttpResponse head = format.createHead(scan.getBatch(), scan.getSchema());
+      if (scan.isExhausted()) {
+        scan.close();
+        responder.sendResponse(appendBody(head, page.orElse(ByteSlice.EMPTY)));
+        return;
+      }
+      responder.startStream(head);
     }
     if (page.isEmpty()) {
-      responder.finishStream();
-    } else if (scan.isExhausted()) {
-      // Saves a lookup one round trip to the HTTP thread.
-      responder.writeChunk(page.get(), () -> {});
       responder.finishStream();
     } else {
       responder.writeChunk(page.get(), () -> eventLoop.execute(this::readPage));
     }
+  }
+
+  private static HttpResponse appendBody(HttpResponse head, ByteSlice page) {
+    ByteWriter body = new ByteWriter(head.body().length() + page.length());
+    body.writeBytes(head.body());
+    body.writeBytes(page);
+    return new HttpResponse(head.status(), head.headers(), body.asSlice());
   }
 
   private void handleFailure(ReadFailure failure) {

@@ -32,7 +32,6 @@ import java.util.function.LongConsumer;
  */
 public final class LedgerReader {
   private static final int MAX_SCAN_COUNT = 256;
-  private static final int MAX_SCAN_PARALLELISM = 6;
 
   /** All rows of a query, as of {@code batch}. */
   public record Table(long batch, Columns rows) {}
@@ -42,6 +41,9 @@ public final class LedgerReader {
   private final QueryRouter router;
   private final BatchWaiters waiters;
   private int scanCount;
+
+  /** The scans that read more than the rows of one partition key. */
+  private int bulkScanCount;
 
   public LedgerReader(NodeEnvironment environment, SinkSpec spec, QueryRouter router) {
     this.environment = environment;
@@ -119,13 +121,9 @@ public final class LedgerReader {
                     ReadFailure.Kind.UNAVAILABLE, MAX_SCAN_COUNT + " reads are running"));
             return;
           }
-          scanCount++;
-          RowScan.Permit permit =
-              new RowScan.Permit(
-                  () -> Math.max(1, MAX_SCAN_PARALLELISM / Math.max(1, scanCount / 2)),
-                  () -> scanCount--);
           onSuccess.accept(
-              new RowScan<>(environment, router, planScan(query, batch), encoder, permit));
+              new RowScan<>(
+                  environment, router, planScan(query, batch), encoder, acquirePermit(query)));
         },
         onFailure);
   }
@@ -189,6 +187,21 @@ public final class LedgerReader {
             }
           });
     }
+  }
+
+  /** Bulk scans share half of the compute threads, so that lookups and writes do not wait. */
+  private RowScan.Permit acquirePermit(RowQuery query) {
+    boolean lookup = query.partition().isPresent() && query.template().getFilterFieldsCount() > 0;
+    int bulkCount = lookup ? 0 : 1;
+    int threadCount = environment.getComputeExecutor().getParallelism() / 2;
+    scanCount++;
+    bulkScanCount += bulkCount;
+    return new RowScan.Permit(
+        () -> Math.max(2, threadCount / Math.max(1, bulkScanCount)),
+        () -> {
+          scanCount--;
+          bulkScanCount -= bulkCount;
+        });
   }
 
   private RowScan.Plan planScan(RowQuery query, long batch) {

@@ -36,10 +36,13 @@ public final class RowScan<T> {
   /** Small, because other responses wait while the one HTTP thread writes a page. */
   private static final int PAGE_ROW_COUNT = 4096;
 
+  /** Encoding this many rows costs less than handing them to another thread. */
+  private static final int INLINE_PAGE_ROW_COUNT = 32;
+
   private static final int SMALL_RESULT_ROW_COUNT = 16_384;
   private static final int MAX_PARTITIONS_PER_QUERY = 32;
 
-  /** Turns rows into a page, on the compute pool. */
+  /** Turns rows into a page, on any thread. */
   public interface PageEncoder<T> {
     T encodePage(Schema schema, List<PackedRows> chunks);
   }
@@ -52,7 +55,7 @@ public final class RowScan<T> {
   record Plan(
       ShardQuery query, Schema schema, SortedMap<Integer, Deque<Integer>> partitionsByShard) {}
 
-  /** The scan's share of the node, and the callback that returns it. */
+  /** The number of tasks that the scan may run at once, and the callback that returns it. */
   record Permit(IntSupplier parallelism, Runnable onClosed) {}
 
   private final NodeEnvironment environment;
@@ -132,6 +135,11 @@ public final class RowScan<T> {
   }
 
   private void advanceScan() {
+    if (chunks.size() == 1
+        && pages.isEmpty()
+        && chunks.getFirst().rowCount() <= INLINE_PAGE_ROW_COUNT) {
+      pages.add(encoder.encodePage(plan.schema(), List.of(chunks.removeFirst())));
+    }
     Consumer<Optional<T>> consumer = pageConsumer;
     boolean hasPage = !pages.isEmpty() && unansweredShards.isEmpty();
     if (!closed && consumer != null && (failure != null || hasPage || isExhausted())) {
@@ -149,14 +157,14 @@ public final class RowScan<T> {
     int parallelism = permit.parallelism().getAsInt();
     while (!closed
         && !chunks.isEmpty()
-        && encodingCount < parallelism
+        && queryCount + encodingCount < parallelism
         && pages.size() <= parallelism) {
       encodeNextPage();
     }
     while (!closed
         && failure == null
         && !plan.partitionsByShard().isEmpty()
-        && queryCount < parallelism
+        && queryCount + encodingCount < parallelism
         && chunks.size() < 8 * parallelism) {
       sendNextQuery();
     }

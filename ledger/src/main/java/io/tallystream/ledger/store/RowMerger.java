@@ -1,10 +1,12 @@
 package io.tallystream.ledger.store;
 
+import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,16 +15,19 @@ import java.util.List;
  * probe, and the others are encoded in chunks as they arrive.
  */
 public final class RowMerger {
-  private static final int CHUNK_ROW_COUNT = 4096;
+  /** Every chunk but the last has at least this many rows, and fewer than twice as many. */
+  private static final int MIN_CHUNK_ROW_COUNT = 2048;
 
   private final KeySet seenKeys;
-  private final Columns chunk;
+  private final Columns keys;
+  private final Columns pendingRows;
   private final List<PackedRows> chunks = new ArrayList<>();
   private int[] newRows = new int[0];
 
   public RowMerger(JobSchemas schemas, int expectedRowCount) {
     seenKeys = KeySet.createSet(schemas, expectedRowCount);
-    chunk = new Columns(schemas.outputSchema(), 0);
+    keys = new Columns(schemas.getKeySchema(), 0);
+    pendingRows = new Columns(schemas.outputSchema(), 0);
   }
 
   /** Returns the rows of both arguments, where {@code newer} wins if both have a key. */
@@ -32,67 +37,82 @@ public final class RowMerger {
       return List.of(older, newer);
     }
     RowMerger merger = new RowMerger(schemas, older.rowCount());
-    Columns decoded = new Columns(schemas.outputSchema(), 0);
-    for (PackedRows rows : List.of(newer, older)) {
-      rows.decodeInto(decoded);
-      merger.addAllRows(decoded);
-    }
+    KeyFilter everyKey = new KeyFilter(List.of(), merger.pendingRows);
+    merger.addOlderRows(newer, everyKey);
+    merger.addOlderRows(older, everyKey);
     return merger.encodeChunks();
   }
 
   public boolean isEmpty() {
-    return chunks.isEmpty() && chunk.getRowCount() == 0;
+    return chunks.isEmpty() && pendingRows.getRowCount() == 0;
+  }
+
+  /**
+   * Adds rows that have passed validation. Only their keys are decoded, and the other fields of
+   * those that win.
+   *
+   * @return the keys of all rows of {@code source}, which the next call overwrites
+   */
+  public Columns addOlderRows(PackedRows source, KeyFilter filter) {
+    keys.clear();
+    keys.readRows(new ByteReader(source.bytes()), source.rowCount());
+    int newCount = selectNewRows(keys, filter);
+    pendingRows.readSelectedRows(
+        new ByteReader(source.bytes()), source.rowCount(), newRows, newCount);
+    encodeFullChunks();
+    return keys;
   }
 
   public void addOlderRows(Columns source, KeyFilter filter) {
-    if (filter.fieldIndexes().isEmpty()) {
-      addAllRows(source);
-      return;
+    int newCount = selectNewRows(source, filter);
+    for (int index = 0; index < newCount; index++) {
+      pendingRows.appendRow(source, newRows[index]);
     }
-    Columns matches = new Columns(source.getSchema(), 0);
-    for (int row = filter.findMatch(source, 0); row >= 0; row = filter.findMatch(source, row + 1)) {
-      matches.appendRow(source, row);
-    }
-    addAllRows(matches);
+    encodeFullChunks();
   }
 
   public List<PackedRows> encodeChunks() {
-    if (chunk.getRowCount() > 0) {
-      chunks.add(PackedRows.encodeRows(chunk));
-      chunk.clear();
+    int rowCount = pendingRows.getRowCount();
+    for (int start = 0; start < rowCount; ) {
+      int remaining = rowCount - start;
+      int count = remaining < 2 * MIN_CHUNK_ROW_COUNT ? remaining : MIN_CHUNK_ROW_COUNT;
+      chunks.add(PackedRows.encodeRows(pendingRows, start, count));
+      start += count;
     }
+    pendingRows.clear();
     return chunks;
   }
 
-  private void addAllRows(Columns source) {
-    if (newRows.length < source.getRowCount()) {
-      newRows = new int[source.getRowCount()];
-    }
-    int newCount = seenKeys.addKeys(source, newRows);
-    for (int start = 0; start < newCount; ) {
-      int count = Math.min(newCount - start, CHUNK_ROW_COUNT - chunk.getRowCount());
-      copyNewRows(source, start, count);
-      start += count;
-      if (chunk.getRowCount() == CHUNK_ROW_COUNT) {
-        encodeChunks();
-      }
+  private void encodeFullChunks() {
+    if (pendingRows.getRowCount() >= MIN_CHUNK_ROW_COUNT) {
+      encodeChunks();
     }
   }
 
-  private void copyNewRows(Columns source, int start, int count) {
-    int firstRow = chunk.addRows(count);
-    for (int fieldIndex = 0; fieldIndex < chunk.getSchema().getFieldCount(); fieldIndex++) {
-      if (chunk.getSchema().getField(fieldIndex).type() == FieldType.STRING) {
-        for (int index = 0; index < count; index++) {
-          chunk.copyCell(fieldIndex, firstRow + index, source, fieldIndex, newRows[start + index]);
-        }
-      } else {
-        long[] sourceColumn = source.getColumn(fieldIndex);
-        long[] targetColumn = chunk.getColumn(fieldIndex);
-        for (int index = 0; index < count; index++) {
-          targetColumn[firstRow + index] = sourceColumn[newRows[start + index]];
-        }
-      }
+  /**
+   * Stores in {@code newRows} the rows with a new key that pass the filter; returns their count.
+   */
+  private int selectNewRows(Columns source, KeyFilter filter) {
+    if (filter.fieldIndexes().isEmpty()) {
+      return addKeys(source);
     }
+    Columns matches = new Columns(source.getSchema(), 0);
+    IntList matchRows = new IntArrayList();
+    for (int row = filter.findMatch(source, 0); row >= 0; row = filter.findMatch(source, row + 1)) {
+      matches.appendRow(source, row);
+      matchRows.add(row);
+    }
+    int newCount = addKeys(matches);
+    for (int index = 0; index < newCount; index++) {
+      newRows[index] = matchRows.getInt(newRows[index]);
+    }
+    return newCount;
+  }
+
+  private int addKeys(Columns source) {
+    if (newRows.length < source.getRowCount()) {
+      newRows = new int[source.getRowCount()];
+    }
+    return seenKeys.addKeys(source, newRows);
   }
 }

@@ -28,8 +28,8 @@ class AuditStateTest {
     Random random = new Random(seed);
     long[] bases = {0, 1L << 40, Long.MAX_VALUE - 199};
     Set<List<Long>> acceptedIds = new HashSet<>();
-    AuditState writer = new AuditState();
-    AuditState reader = new AuditState();
+    AuditState writer = new AuditState(1);
+    AuditState reader = new AuditState(1);
     for (int batch = 1; batch <= 10; batch++) {
       RunList runs = new RunList();
       List<List<Long>> expected = new ArrayList<>();
@@ -51,7 +51,7 @@ class AuditStateTest {
       writer.applySummary(summary, decoded);
       reader.applySummary(summary, decoded);
       assertThat(listRows(decoded)).containsExactlyInAnyOrderElementsOf(expected);
-      reader = AuditState.decodeCheckpoint(batch, reader.encodeCheckpoint());
+      reader = AuditState.decodeCheckpoint(batch, reader.encodeCheckpoint(), batch);
     }
     for (long base : bases) {
       for (long offset = 0; offset < 200; offset++) {
@@ -63,7 +63,7 @@ class AuditStateTest {
 
   @Test
   void continuingRunTakesOneByteAndALateRunFillsItsGap() {
-    AuditState state = new AuditState();
+    AuditState state = new AuditState(1);
     applyRun(state, 100, 20);
     assertThat(applyRun(state, 120, 20)).isEqualTo(1);
     applyRun(state, 150, 5);
@@ -75,7 +75,7 @@ class AuditStateTest {
   @Property(tries = 3000, seed = "2")
   void decodersRefuseMutatedInputCleanly(@ForAll long seed) {
     Random random = new Random(seed);
-    AuditState state = new AuditState();
+    AuditState state = new AuditState(1);
     RunList runs = new RunList();
     for (int index = 0; index < 6; index++) {
       runs.addRun(index % 3, random.nextInt(2), 1000L * index, 1 + random.nextInt(100), 0);
@@ -92,8 +92,8 @@ class AuditStateTest {
             .build();
     List<Runnable> decoders =
         List.of(
-            () -> AuditState.decodeCheckpoint(1, checkpoint).listGaps(),
-            () -> new AuditState().applySummary(summary, decoded),
+            () -> AuditState.decodeCheckpoint(1, checkpoint, 1).listGaps(),
+            () -> new AuditState(1).applySummary(summary, decoded),
             () -> new PackedRows(random.nextInt() >> random.nextInt(32), rows).decodeInto(decoded));
     for (Runnable decoder : decoders) {
       Throwable thrown = catchThrowable(decoder::run);

@@ -7,6 +7,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.api.sink.PackedRows;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +42,12 @@ class RowMergerTest {
         EncodedRowsCodec.appendValues(rows, row.get(0), row.get(1), row.get(2));
         expected.putIfAbsent(row.subList(0, keyFieldCount), row);
       }
-      merger.addOlderRows(rows, new KeyFilter(List.of(), rows));
+      KeyFilter everyKey = new KeyFilter(List.of(), rows);
+      if (random.nextBoolean()) {
+        merger.addOlderRows(rows, everyKey);
+      } else {
+        merger.addOlderRows(PackedRows.encodeRows(rows), everyKey);
+      }
     }
     rows.clear();
     merger.encodeChunks().forEach(chunk -> chunk.appendTo(rows));

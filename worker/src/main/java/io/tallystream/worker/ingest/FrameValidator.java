@@ -52,7 +52,7 @@ final class FrameValidator {
       BitPacking.Bounds bounds = skipColumn(field, input, recordCount);
       if (fieldIndex != eventTimeIndex
           && field.type() != FieldType.STRING
-          && acceptsRange(field, bounds.minimum(), bounds.maximum())) {
+          && field.acceptsRange(bounds.minimum(), bounds.maximum())) {
         continue;
       }
       ByteSlice column = body.slice(columnOffset, body.length() - columnOffset);
@@ -100,7 +100,7 @@ final class FrameValidator {
       minimum = Math.min(minimum, values[index]);
       maximum = Math.max(maximum, values[index]);
     }
-    if (!acceptsRange(field, minimum, maximum)) {
+    if (!field.acceptsRange(minimum, maximum)) {
       for (int index = 0; index < recordCount; index++) {
         if (!field.accepts(values[index])) {
           throw new MalformedDataException(
@@ -112,12 +112,6 @@ final class FrameValidator {
   }
 
   /** Returns whether {@code field} accepts every value from {@code minimum} to {@code maximum}. */
-  private static boolean acceptsRange(Field field, long minimum, long maximum) {
-    // Valid digit strings of one length are contiguous, and other lengths are over 5 times apart.
-    boolean contiguous = field.type() != FieldType.DIGITS || maximum / 2 < minimum;
-    return contiguous && field.accepts(minimum) && field.accepts(maximum);
-  }
-
   private String describeError(Field field, int index) {
     if (field.type() == FieldType.DIGITS) {
       return "%s=%d must be a 1 followed by 1 to 18 digits".formatted(field.name(), values[index]);
