@@ -49,87 +49,101 @@ interface KeySet {
    * probe touches one cache line.
    */
   final class LongKeys implements KeySet {
-    private final long[] hashes = new long[256];
+    private static final int GROUP_SIZE = 256;
+
+    private final long[] hashes = new long[GROUP_SIZE];
+    private final int[] probedSlots = new int[GROUP_SIZE];
+    private final int[] pending = new int[GROUP_SIZE];
+
+    /** 1 for each key of the group that is new, otherwise 0. */
+    private final int[] newFlags = new int[GROUP_SIZE];
+
     private long[] slots;
     private int count;
-
-    /** Keeps the compiler from removing the loads that only warm the cache. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
 
     /** The hash 0 marks an empty slot, so its key is tracked here. */
     private boolean hasZeroHash;
 
     private LongKeys(int expectedCount) {
-      slots = new long[4 * Integer.highestOneBit(expectedCount + 1)];
+      slots = new long[Math.multiplyExact(expectedCount, 2) + 2];
     }
 
     @Override
     public int addKeys(Columns source, int[] newRows) {
       int rowCount = source.getRowCount();
-      while (slots.length < 2L * (count + rowCount)) {
-        growTable();
-      }
       int newCount = 0;
-      for (int start = 0; start < rowCount; start += hashes.length) {
-        int groupSize = Math.min(hashes.length, rowCount - start);
+      for (int start = 0; start < rowCount; start += GROUP_SIZE) {
+        int groupSize = Math.min(GROUP_SIZE, rowCount - start);
+        while (3L * slots.length < 4L * (count + newCount + groupSize)) {
+          growTable();
+        }
         KeyHash.hashRows(source, 1, start, groupSize, 0, hashes);
-        prefetchSlots(groupSize);
-        newCount = insertHashes(start, groupSize, newRows, newCount);
+        insertHashes(groupSize);
+        for (int index = 0; index < groupSize; index++) {
+          newRows[newCount] = start + index;
+          newCount += newFlags[index];
+        }
       }
       count += newCount;
       return newCount;
     }
 
-    /** No branch depends on these loads, so their cache misses overlap. */
-    private void prefetchSlots(int groupSize) {
-      long[] table = slots;
-      long sum = 0;
+    /**
+     * Each round advances all unresolved probes by one slot. No branch depends on a slot's value,
+     * so the cache misses overlap. Equal hashes keep their order, and thus the first one is new.
+     */
+    private void insertHashes(int groupSize) {
+      int pendingCount = 0;
       for (int index = 0; index < groupSize; index++) {
-        sum += table[(int) hashes[index] & (table.length - 1)];
-      }
-      prefetchSum += sum;
-    }
-
-    private int insertHashes(int firstRow, int groupSize, int[] newRows, int previousNewCount) {
-      long[] table = slots;
-      int newCount = previousNewCount;
-      for (int index = 0; index < groupSize; index++) {
-        long hash = hashes[index];
-        newRows[newCount] = firstRow + index;
-        if (hash == 0) {
-          newCount += hasZeroHash ? 0 : 1;
+        if (hashes[index] == 0) {
+          newFlags[index] = hasZeroHash ? 0 : 1;
           hasZeroHash = true;
-          continue;
+        } else {
+          probedSlots[index] = getFirstSlot(hashes[index], slots.length);
+          pending[pendingCount++] = index;
         }
-        int slot = findSlot(table, hash);
-        // Whether a key is new is unpredictable, so no branch depends on it.
-        newCount += (int) (~getNonZeroSign(table[slot]) >>> 63);
-        table[slot] = hash;
       }
-      return newCount;
+      while (pendingCount > 0) {
+        pendingCount = probeSlots(pendingCount);
+      }
     }
 
-    /** Returns the first slot in the probe sequence that is empty or holds {@code hash}. */
-    private static int findSlot(long[] table, long hash) {
-      int mask = table.length - 1;
-      int slot = (int) hash & mask;
-      while ((getNonZeroSign(table[slot]) & getNonZeroSign(table[slot] ^ hash)) < 0) {
-        slot = (slot + 1) & mask;
+    private int probeSlots(int pendingCount) {
+      long[] table = slots;
+      int remainingCount = 0;
+      for (int position = 0; position < pendingCount; position++) {
+        int index = pending[position];
+        long hash = hashes[index];
+        int slot = probedSlots[index];
+        long stored = table[slot];
+        long occupiedMask = getNonZeroMask(stored);
+        table[slot] = stored | (hash & ~occupiedMask);
+        newFlags[index] = 1 + (int) occupiedMask;
+        probedSlots[index] = slot + 1 == table.length ? 0 : slot + 1;
+        pending[remainingCount] = index;
+        remainingCount -= (int) (occupiedMask & getNonZeroMask(stored ^ hash));
       }
-      return slot;
+      return remainingCount;
     }
 
-    /** Returns a value that is negative unless {@code value} is 0. */
-    private static long getNonZeroSign(long value) {
-      return value | -value;
+    private static int getFirstSlot(long hash, int slotCount) {
+      return (int) (((hash >>> 32) * slotCount) >>> 32);
+    }
+
+    /** Returns 0 if {@code value} is 0, otherwise -1. */
+    private static long getNonZeroMask(long value) {
+      return (value | -value) >> 63;
     }
 
     private void growTable() {
       long[] grown = new long[Math.multiplyExact(slots.length, 2)];
       for (long hash : slots) {
         if (hash != 0) {
-          grown[findSlot(grown, hash)] = hash;
+          int slot = getFirstSlot(hash, grown.length);
+          while (grown[slot] != 0) {
+            slot = slot + 1 == grown.length ? 0 : slot + 1;
+          }
+          grown[slot] = hash;
         }
       }
       slots = grown;
