@@ -52,12 +52,8 @@ interface KeySet {
     private static final int GROUP_SIZE = 256;
 
     private final long[] hashes = new long[GROUP_SIZE];
-    private final int[] probedSlots = new int[GROUP_SIZE];
-    private final int[] pending = new int[GROUP_SIZE];
-
-    /** 1 for each key of the group that is new, otherwise 0. */
-    private final int[] newFlags = new int[GROUP_SIZE];
-
+    private final long[] firstSlotValues = new long[GROUP_SIZE];
+    private final int[] candidates = new int[GROUP_SIZE];
     private long[] slots;
     private int count;
 
@@ -78,10 +74,11 @@ interface KeySet {
           growTable();
         }
         KeyHash.hashRows(source, 1, start, groupSize, 0, hashes);
-        insertHashes(groupSize);
-        for (int index = 0; index < groupSize; index++) {
-          newRows[newCount] = start + index;
-          newCount += newFlags[index];
+        int candidateCount = selectCandidates(groupSize);
+        for (int position = 0; position < candidateCount; position++) {
+          if (insertHash(hashes[candidates[position]])) {
+            newRows[newCount++] = start + candidates[position];
+          }
         }
       }
       count += newCount;
@@ -89,64 +86,59 @@ interface KeySet {
     }
 
     /**
-     * Each round advances all unresolved probes by one slot. No branch depends on a slot's value,
-     * so the cache misses overlap. Equal hashes keep their order, and thus the first one is new.
+     * Drops the keys that are in their first slot, which most are. No branch depends on the loads,
+     * so their cache misses overlap.
      */
-    private void insertHashes(int groupSize) {
-      int pendingCount = 0;
+    private int selectCandidates(int groupSize) {
+      long[] table = slots;
       for (int index = 0; index < groupSize; index++) {
-        if (hashes[index] == 0) {
-          newFlags[index] = hasZeroHash ? 0 : 1;
-          hasZeroHash = true;
-        } else {
-          probedSlots[index] = getFirstSlot(hashes[index], slots.length);
-          pending[pendingCount++] = index;
-        }
+        firstSlotValues[index] = table[getFirstSlot(hashes[index], table.length)];
       }
-      while (pendingCount > 0) {
-        pendingCount = probeSlots(pendingCount);
+      int candidateCount = 0;
+      for (int index = 0; index < groupSize; index++) {
+        long stored = firstSlotValues[index];
+        candidates[candidateCount] = index;
+        candidateCount += (int) (getNonZeroBit(stored ^ hashes[index]) | (1 ^ getNonZeroBit(stored)));
       }
+      return candidateCount;
     }
 
-    private int probeSlots(int pendingCount) {
-      long[] table = slots;
-      int remainingCount = 0;
-      for (int position = 0; position < pendingCount; position++) {
-        int index = pending[position];
-        long hash = hashes[index];
-        int slot = probedSlots[index];
-        long stored = table[slot];
-        long occupiedMask = getNonZeroMask(stored);
-        table[slot] = stored | (hash & ~occupiedMask);
-        newFlags[index] = 1 + (int) occupiedMask;
-        probedSlots[index] = slot + 1 == table.length ? 0 : slot + 1;
-        pending[remainingCount] = index;
-        remainingCount -= (int) (occupiedMask & getNonZeroMask(stored ^ hash));
+    /** Returns whether {@code hash} is new. */
+    private boolean insertHash(long hash) {
+      if (hash == 0) {
+        boolean absent = !hasZeroHash;
+        hasZeroHash = true;
+        return absent;
       }
-      return remainingCount;
+      long[] table = slots;
+      int slot = getFirstSlot(hash, table.length);
+      while (table[slot] != 0) {
+        if (table[slot] == hash) {
+          return false;
+        }
+        slot = slot + 1 == table.length ? 0 : slot + 1;
+      }
+      table[slot] = hash;
+      return true;
     }
 
     private static int getFirstSlot(long hash, int slotCount) {
       return (int) (((hash >>> 32) * slotCount) >>> 32);
     }
 
-    /** Returns 0 if {@code value} is 0, otherwise -1. */
-    private static long getNonZeroMask(long value) {
-      return (value | -value) >> 63;
+    /** Returns 0 if {@code value} is 0, otherwise 1. */
+    private static long getNonZeroBit(long value) {
+      return (value | -value) >>> 63;
     }
 
     private void growTable() {
-      long[] grown = new long[Math.multiplyExact(slots.length, 2)];
-      for (long hash : slots) {
+      long[] previous = slots;
+      slots = new long[Math.multiplyExact(previous.length, 2)];
+      for (long hash : previous) {
         if (hash != 0) {
-          int slot = getFirstSlot(hash, grown.length);
-          while (grown[slot] != 0) {
-            slot = slot + 1 == grown.length ? 0 : slot + 1;
-          }
-          grown[slot] = hash;
+          insertHash(hash);
         }
       }
-      slots = grown;
     }
   }
 }
