@@ -72,7 +72,7 @@ final class SiteBalancer {
       Load heavy = loads.get(heavyIndex);
       long gap = heavy.recordsPerSecond() - light.recordsPerSecond();
       double rate = Math.min(deficit, heavy.recordsPerSecond() - meanRate);
-      if (gap < Math.max(minTransferRate, 2 * TOLERANCE * meanRate) || rate <= 0) {
+      if (gap < Math.max((double) minTransferRate, 2 * TOLERANCE * meanRate) || rate <= 0) {
         return;
       }
       heavy
