@@ -25,9 +25,12 @@ final class ArrayCodec {
 
   private ArrayCodec() {}
 
-  /** Returns the select list that {@link #readRows} expects. */
-  static String formatSelectList(Schema schema) {
-    return SqlFields.joinFields(schema.getFieldCount(), index -> "array_send(f" + index + ")");
+  /**
+   * Returns the select list that {@link #readRows} expects, with {@code slice} after each array.
+   */
+  static String formatSelectList(Schema schema, String slice) {
+    return SqlFields.joinFields(
+        schema.getFieldCount(), index -> "array_send(f" + index + slice + ")");
   }
 
   /**
@@ -38,7 +41,7 @@ final class ArrayCodec {
     List<PackedRows> chunks =
         session.queryRows(
             row -> PackedRows.encodeRows(readRows(row, new Columns(schema, 0))),
-            "SELECT " + formatSelectList(schema) + " FROM " + fromClause,
+            "SELECT " + formatSelectList(schema, "") + " FROM " + fromClause,
             parameters);
     return chunks.isEmpty() ? PackedRows.EMPTY : chunks.get(0);
   }

@@ -15,19 +15,18 @@ import java.util.List;
 /** Reads and writes the table {@code total_chunks}, whose precedences schema.sql explains. */
 final class TotalChunks {
   /**
-   * Selects the chunks that make up a partition as of a batch: partition, batch, snapshot batch.
+   * The chunks that make up a partition as of a batch, newest first. The parameters are the
+   * partition, the batch and the snapshot's batch.
    */
-  private static final String VERSION_CONDITION =
-      "partition = ? AND precedence <= 2 * ? + 1 AND precedence NOT BETWEEN 1 AND 2 * ? + 1";
+  private static final String VERSION_CHUNKS =
+      "total_chunks WHERE partition = ? AND precedence <= 2 * ? + 1 AND precedence NOT BETWEEN 1 AND 2 * ? + 1 ORDER BY precedence DESC";
 
   private final JobSchemas schemas;
   private final Schema schema;
-  private final String selectClause;
 
   TotalChunks(JobSchemas schemas) {
     this.schemas = schemas;
     schema = schemas.outputSchema();
-    selectClause = "SELECT " + ArrayCodec.formatSelectList(schema) + " FROM total_chunks WHERE ";
   }
 
   static long getPrecedence(long batch, Sink.Output output) {
@@ -84,12 +83,15 @@ final class TotalChunks {
   List<PackedRows> mergeVersion(
       Session session, int partition, long snapshotBatch, long batch, KeyFilter filter)
       throws SQLException {
-    StringBuilder sql = new StringBuilder(selectClause).append(VERSION_CONDITION);
     List<Object> parameters = new ArrayList<>(List.of(partition, batch, snapshotBatch));
-    // The server skips the chunks that lack a value, and the merger selects the rows.
-    for (int fieldIndex : filter.fieldIndexes()) {
-      sql.append(" AND ? = ANY (f").append(fieldIndex).append(')');
+    String sql;
+    if (filter.fieldIndexes().isEmpty()) {
+      sql = "SELECT " + ArrayCodec.formatSelectList(schema, "") + " FROM " + VERSION_CHUNKS;
+    } else {
+      int fieldIndex = filter.fieldIndexes().get(0);
+      sql = formatFilteredQuery(fieldIndex);
       parameters.add(
+          0,
           schema.getField(fieldIndex).type() == FieldType.STRING
               ? filter.values().getUtf8(fieldIndex, 0).toByteArray()
               : filter.values().getLong(fieldIndex, 0));
@@ -98,8 +100,22 @@ final class TotalChunks {
     Columns rows = new Columns(schema, 0);
     session.streamRows(
         row -> merger.addOlderRows(ArrayCodec.readRows(row, rows), filter),
-        sql + " ORDER BY precedence DESC",
+        sql,
         parameters.toArray());
     return merger.encodeChunks();
+  }
+
+  /**
+   * Returns a query for the slice of each chunk from the first to the last row that has a value in
+   * field {@code fieldIndex}. The value is the first parameter.
+   */
+  private String formatFilteredQuery(int fieldIndex) {
+    // OFFSET 0 has each array searched once. A whole key needs only its newest chunk.
+    return "SELECT %s FROM (SELECT *, array_positions(f%d, ?) AS indexes FROM %s OFFSET 0) chunks WHERE cardinality(indexes) > 0 ORDER BY precedence DESC%s"
+        .formatted(
+            ArrayCodec.formatSelectList(schema, "[indexes[1]:indexes[cardinality(indexes)]]"),
+            fieldIndex,
+            VERSION_CHUNKS,
+            schemas.keyFieldCount() == 1 ? " LIMIT 1" : "");
   }
 }
