@@ -8,6 +8,7 @@ import io.tallystream.cluster.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +92,44 @@ class ExampleJobsIT {
                       .singleElement()
                       .asString()
                       .contains("\"sensor\":\"boiler\"", "1970-01-01T00:00:04", "\"reading\":95"));
+    }
+  }
+
+  @Test
+  void errorOfTheJobRaisesAnAlarmAndRefusesAnUpgradeUntilItsCauseIsRemoved() throws IOException {
+    ExampleProject recursive = new ExampleProject(directory);
+    recursive.replaceSourceText(
+        "WordCountJob", "row.getString(WORD).length() >= minLength)", "countDown(100_000) == 0)");
+    recursive.replaceSourceText(
+        "WordCountJob",
+        "  private static void splitWords",
+        "static int countDown(int depth) { return depth == 0 ? 0 : countDown(depth - 1); } private static void splitWords");
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster(
+          "--job-jar", recursive.buildJar(false), "--job", "com.example.WordCountJob");
+      cluster.sendFile(project.directory.resolve("messages.csv")).requireSuccess();
+      Object[] upgrade = {
+        "job", "upgrade", "-d", cluster.directory, "--job-option", "min_length=none"
+      };
+
+      // The option is invalid, so an upgrade that is not refused for the stall plans nothing.
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(runTally(upgrade).errors())
+                      .contains("nothing was changed, because batch 1 has been stalled"));
+      assertThat(cluster.runClusterCommand("status").requireSuccess())
+          .containsPattern("ALARM: .*StackOverflowError at .*WordCountJob.countDown");
+
+      cluster.runClusterCommand("stop").requireSuccess();
+      Files.writeString(
+          cluster.openCluster().getConfig().file(),
+          "jvm_options.worker = [\"-Xss64m\"]\n",
+          StandardOpenOption.APPEND);
+      cluster.runClusterCommand("start").requireSuccess();
+      waitForWordCounts(cluster, 3, 1);
+      runTally("job", "upgrade", "-d", cluster.directory, "--job-jar", originalJar)
+          .requireSuccess();
     }
   }
 

@@ -90,6 +90,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().map(Leader::getPendingRecords);
   }
 
+  /** Describes why the job keeps the next batch from being published, if so and this node leads. */
+  public Optional<String> findJobStall() {
+    return getLeader().flatMap(Leader::findJobStall);
+  }
+
   /** Returns the applied metadata, which the caller must not modify. */
   public Metadata getMetadata() {
     return metadata;

@@ -213,7 +213,7 @@ final class BatchChanges {
     try {
       return pipeline.finalPredicate().isPresent()
           && pipeline.finalPredicate().get().test(stateRow.moveTo(rowIndex));
-    } catch (Exception exception) {
+    } catch (Exception | AssertionError exception) {
       // No record is at fault, and keeping the key loses nothing.
       return false;
     }

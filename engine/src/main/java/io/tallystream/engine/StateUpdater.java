@@ -110,7 +110,7 @@ final class StateUpdater {
         for (int index = start; index < end; index++) {
           changes.getTouchedRows().addRow(rowIndexes[index]);
         }
-      } catch (Exception exception) {
+      } catch (Exception | AssertionError exception) {
         restoreRows(start, end, resetCount);
         rejections.rejectOrigin(origins[start], STEP_NAME, exception);
       }
@@ -157,7 +157,7 @@ final class StateUpdater {
       probeRow.clear();
       rows.gatherRows(rowIndexes, 1, probeRow);
       return RowDigest.computeDigest(probeRow);
-    } catch (Exception exception) {
+    } catch (Exception | AssertionError exception) {
       return exception.getClass().getName().hashCode();
     } finally {
       restoreRows(0, 1, resetCount);

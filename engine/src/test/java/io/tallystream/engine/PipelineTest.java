@@ -71,12 +71,8 @@ class PipelineTest {
   @Test
   void countsFilteredRecordsAndRejectsThoseOnWhichAFunctionThrows() {
     JobTester tester = createTester(sumByName(INPUT.filter(row -> 10 / row.getLong(AMOUNT) > 1)));
-    BatchResult result =
-        tester
-            .addRecord("a", START, 10)
-            .addRecord("b", START, 0)
-            .addRecord("c", START, 2)
-            .runBatch();
+    tester.addRecord("a", START, 10).addRecord("b", START, 0).addRecord("c", START, 2);
+    BatchResult result = tester.runBatch();
 
     assertThat(result.changedRows()).containsExactly(createRow("c", 2));
     assertThat(result.filteredCount()).isEqualTo(1);
@@ -110,6 +106,32 @@ class PipelineTest {
     }
 
     assertThat(tester.runBatch().changedRows()).containsExactly(createRow("a", 40_000));
+  }
+
+  @Test
+  void rejectsARecordOnWhichAnAssertionOfTheJobFails() {
+    JobTester tester =
+        createTester(
+            INPUT
+                .filter(row -> checkAmount(row.getLong(AMOUNT), 1) > 0)
+                .keyBy(NAME)
+                .process(
+                    List.of(RESULT),
+                    List.of(),
+                    (row, state) -> state.setLong(RESULT, checkAmount(row.getLong(AMOUNT), 2))));
+    tester.addRecord("a", START, 1).addRecord("b", START, 2).addRecord("c", START, 3);
+
+    assertThat(tester.runBatch().getRejectReasons())
+        .hasSize(2)
+        .allMatch(reason -> reason.endsWith("threw java.lang.AssertionError"));
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("c", 3));
+  }
+
+  private static long checkAmount(long amount, long invalidAmount) {
+    if (amount == invalidAmount) {
+      throw new AssertionError("amount=" + amount);
+    }
+    return amount;
   }
 
   @Test

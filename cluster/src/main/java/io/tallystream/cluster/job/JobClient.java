@@ -84,7 +84,7 @@ public final class JobClient {
     if (!Polling.waitUntil(
         timeout, () -> shards.stream().anyMatch(shard -> getVisibleBatch(shard) >= batch))) {
       throw new ClusterException(
-          "the change is planned in batch %d and will take effect, but that batch was not visible within %d s"
+          "the change is planned in batch %d and takes effect once all earlier batches are published, but that batch was not visible within %d s; see 'tally cluster status'"
               .formatted(batch, timeout.toSeconds()));
     }
   }

@@ -17,6 +17,7 @@ import io.tallystream.runtime.http.HttpRequest;
 import io.tallystream.runtime.http.HttpResponder;
 import io.tallystream.runtime.http.HttpResponse;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -118,12 +119,15 @@ public final class JobRoutes {
     }
     JobVersion version = coordinator.getMetadata().getJobRegistry().getVersion();
     OptionalLong plannedBatch = coordinator.getMetadata().findCommandBatch(command.getId());
+    Optional<String> jobStall = coordinator.findJobStall();
     if (plannedBatch.isPresent()) {
       responder.sendResponse(createResult(plannedBatch));
     } else if (baseVersionNumber > version.getNumber()) {
       responder.sendResponse(createUnavailable()); // A deposed leader may be behind the sender.
     } else if (baseVersionNumber < version.getNumber()) {
       responder.sendResponse(createResult(OptionalLong.of(JobCommands.REFUSED_BATCH)));
+    } else if (jobStall.isPresent()) {
+      responder.sendResponse(createStallRefusal(jobStall.get()));
     } else {
       ByteSlice jar = getJar(version);
       runJobCode(
@@ -168,6 +172,13 @@ public final class JobRoutes {
         ? HttpResponse.createError(
             409, "another upgrade or load of the same table came first; run the command again")
         : HttpResponse.createJson(200, "{\"batch\": %d}".formatted(batch.getAsLong()));
+  }
+
+  private static HttpResponse createStallRefusal(String stall) {
+    return HttpResponse.createError(
+        409,
+        "nothing was changed, because %s A change applies only to later batches, since rerunning a planned batch with other code could mix the results of two versions. See \"The job stalls a batch\" in docs/runbook.md"
+            .formatted(stall.endsWith(".") ? stall : stall + "."));
   }
 
   private static HttpResponse createRefusal(Throwable failure) {

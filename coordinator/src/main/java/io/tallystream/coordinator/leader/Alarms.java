@@ -3,7 +3,9 @@ package io.tallystream.coordinator.leader;
 import io.tallystream.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +17,7 @@ final class Alarms {
     CHECKPOINT_MISSING,
     BLOCKS_MISSING,
     AUDIT_TRAIL_MISSING,
+    JOB_ERROR,
     CHECKSUM_CONFLICT,
     CONTROL_TOTALS,
     SEQUENCE_CONFLICT
@@ -42,6 +45,15 @@ final class Alarms {
   List<String> listMessages() {
     removeExpired();
     return alarms.values().stream().map(Alarm::message).toList();
+  }
+
+  /** Returns the message of an alarm that the job's code may have caused. */
+  Optional<String> findJobAlarm() {
+    removeExpired();
+    return Stream.of(Kind.JOB_ERROR, Kind.CHECKSUM_CONFLICT, Kind.CONTROL_TOTALS)
+        .flatMap(kind -> Stream.ofNullable(alarms.get(kind)))
+        .map(Alarm::message)
+        .findFirst();
   }
 
   private void removeExpired() {

@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.WorkerReport;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -103,6 +104,10 @@ public final class Leader {
     return statusReporter.getStatus();
   }
 
+  public Optional<String> findJobStall() {
+    return publisher.findJobStall();
+  }
+
   public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
     commands.submitCommand(command, onResult);
   }
@@ -129,6 +134,11 @@ public final class Leader {
     boolean wasLive = worker.live;
     if (!workers.acceptReport(worker, report)) {
       return;
+    }
+    if (!report.getJobError().isEmpty()) {
+      context.alarms.raiseAlarm(
+          Alarms.Kind.JOB_ERROR,
+          "A task of the job failed on %s with %s.".formatted(sender, report.getJobError()));
     }
     StorageInventory inventory = report.getStorage();
     blocks.replaceInventory(worker, previous.getStorage(), inventory);

@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Publish;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -19,12 +20,19 @@ final class Publisher {
   private static final long REQUEST_TIMEOUT_MILLIS = 500;
   private static final long DISCARD_DELAY_MILLIS = 5_000;
 
+  /** Two discards have not helped by then. */
+  private static final long JOB_STALL_MILLIS = 2 * DISCARD_DELAY_MILLIS;
+
   private final LeaderContext context;
   private final Metadata metadata;
   private final ShardRegistry shards;
   private final Timelines timelines;
   private long publishedBatch;
   private long progressMillis;
+
+  /** Like {@link #progressMillis}, but a discard does not reset it. */
+  private long stallStartMillis;
+
   private boolean fencedAll;
   private boolean loggingIntent;
 
@@ -35,7 +43,7 @@ final class Publisher {
     metadata = context.metadata;
     publishedBatch =
         Math.max(metadata.getIntentBatch() - 1, metadata.getLatestReleasedCheckpointBatch());
-    progressMillis = context.getMonotonicMillis();
+    recordProgress();
   }
 
   /** Returns the latest batch that every shard has published, even if one has lost it since. */
@@ -46,6 +54,19 @@ final class Publisher {
   /** Returns how long the next batch has been both planned and next. */
   long getWaitMillis() {
     return context.getMonotonicMillis() - progressMillis;
+  }
+
+  /** Describes the stall, if the next batch is overdue during an alarm about the job. */
+  Optional<String> findJobStall() {
+    long stallMillis = context.getMonotonicMillis() - stallStartMillis;
+    return context
+        .alarms
+        .findJobAlarm()
+        .filter(alarm -> stallMillis >= JOB_STALL_MILLIS)
+        .map(
+            alarm ->
+                "batch %d has been stalled for %d s: %s"
+                    .formatted(publishedBatch + 1, stallMillis / 1000, alarm));
   }
 
   /** Returns whether every shard has been fenced in this epoch, and agreed with the log. */
@@ -81,7 +102,7 @@ final class Publisher {
 
   void advancePublication(Runnable onProgress) {
     if (publishedBatch == metadata.getPlannedBatch()) {
-      progressMillis = context.getMonotonicMillis();
+      recordProgress();
     }
     if (!shards.getShards().stream().allMatch(shard -> shard.fenced)) {
       return;
@@ -94,7 +115,7 @@ final class Publisher {
             .orElseThrow();
     if (leastBatch > publishedBatch) {
       publishedBatch = leastBatch;
-      progressMillis = context.getMonotonicMillis();
+      recordProgress();
       timelines.recordStage(publishedBatch, Timelines.Stage.PUBLISHED);
     }
     boolean recovering = false;
@@ -104,6 +125,11 @@ final class Publisher {
     if (!recovering && leastBatch < metadata.getPlannedBatch()) {
       publishBatch(leastBatch + 1, onProgress);
     }
+  }
+
+  private void recordProgress() {
+    progressMillis = context.getMonotonicMillis();
+    stallStartMillis = progressMillis;
   }
 
   /** Returns whether {@code shard} cannot take part in publishing yet. */

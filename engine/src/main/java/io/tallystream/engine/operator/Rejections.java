@@ -13,7 +13,7 @@ public final class Rejections {
   }
 
   /** Rejects an origin because the function of {@code stepName} threw {@code exception}. */
-  public void rejectOrigin(int origin, String stepName, Exception exception) {
+  public void rejectOrigin(int origin, String stepName, Throwable exception) {
     // The JIT compiler may omit an exception's message, so only the class is reproducible.
     rejectOrigin(
         origin,

@@ -66,7 +66,12 @@ public final class Executor {
     Executor executor =
         new Executor(
             new ExecutorContext(
-                worker.environment(), worker.cluster(), worker.messenger(), job, storage),
+                worker.environment(),
+                worker.cluster(),
+                worker.messenger(),
+                job,
+                storage,
+                new JobErrorTracker(worker.getEventLoop())),
             worker,
             steering);
     executor.registerHandlers(worker.messenger());
@@ -210,6 +215,7 @@ public final class Executor {
             .setStorage(context.storage().applyOrders(orders))
             .setAssignmentVersion(assignmentVersion)
             .addAllRecordLookups(lookups)
+            .setJobError(context.jobErrors().describeRecentError())
             .addAllStageTimes(stageTimer.listTimes())
             .setMembershipVersion(roster.getVersion())
             .setReceivedRecordCount(steering.getReceivedRecordCount())

@@ -13,7 +13,8 @@ record ExecutorContext(
     ClusterSpec cluster,
     Messenger messenger,
     CompiledJob job,
-    WorkerStorage storage) {
+    WorkerStorage storage,
+    JobErrorTracker jobErrors) {
   long getMonotonicMillis() {
     return environment.getEventLoop().getMonotonicMillis();
   }

@@ -136,6 +136,7 @@ final class MapRunner {
             },
             failure -> {
               pendingCount--;
+              context.jobErrors().recordFailure(failure);
               LOGGER.warn("Map task of batch={} failed: {}", batch, failure.toString());
               context
                   .getMetric(

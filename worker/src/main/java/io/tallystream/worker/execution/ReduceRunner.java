@@ -262,6 +262,7 @@ final class ReduceRunner {
               onProgress.run();
             },
             failure -> {
+              context.jobErrors().recordFailure(failure);
               owners.forEach(attempt -> attempts.failAttempt(attempt, failure.toString()));
               onProgress.run();
             });
