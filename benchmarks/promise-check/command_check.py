@@ -8,18 +8,10 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import interface
 from cluster import TALLY_PATH, Cluster, is_process_running, run_tally, wait_until
 from history import CSV_TYPE, Record, encode_csv, encode_json_lines, parse_totals
-from interface import (
-    REFUSED_RECORD,
-    REFUSED_SUBSCRIBER_ID,
-    expect_equal,
-    expect_fragments,
-    expect_totals,
-    expect_types,
-    list_csv_forms,
-    list_invalid_inputs,
-)
+from interface import expect_equal, expect_fragments, expect_totals, expect_types
 
 MAX_STATUS_DURATION_S = 3
 NODE_TYPES = {"name": str, "role": str, "pid": int, "running": bool, "data_directory": str}
@@ -87,9 +79,9 @@ def check_status(cluster: Cluster, base_port: int) -> Iterator[str]:
 
 
 def check_send(cluster: Cluster) -> Iterator[str]:
-    forms = list(list_csv_forms(site_id=2))
-    invalid_inputs = list(list_invalid_inputs())[::5]
-    records = [REFUSED_RECORD._replace(sequence=index) for index in range(200_000)]
+    forms = list(interface.list_csv_forms(site_id=2))
+    invalid_inputs = list(interface.list_invalid_inputs())[::5]
+    records = [interface.REFUSED_RECORD._replace(sequence=index) for index in range(200_000)]
     invalid_inputs.append((CSV_TYPE, encode_csv(records) + b"1,1,1,1,0,0,x7,1\n", ["line 200002"]))
     with ThreadPoolExecutor(3) as executor:
         refusals = [
@@ -111,7 +103,7 @@ def check_send(cluster: Cluster) -> Iterator[str]:
         yield from expect_equal("send JSON", send_file(cluster, "a.jsonl", content).returncode, 0)
     cluster.signal_nodes(["worker-0"], signal.SIGCONT)
     yield from expect_totals(cluster, "overlapping files", "009", (1000, 2000, 1000))
-    response = cluster.read_ledger(f"/v1/totals?subscriber_id={REFUSED_SUBSCRIBER_ID}")
+    response = cluster.read_ledger(f"/v1/totals?subscriber_id={interface.REFUSED_SUBSCRIBER_ID}")
     yield from expect_equal("refused files", response.body, b"")
 
 

@@ -15,28 +15,11 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The ledger's read API and the commands on it, with two shards. Each test has its own site. */
-class AuditIT {
+class AuditIT extends SharedClusterTestBase {
   private static final String TOO_LARGE = "9000000000000000000";
-
-  @TempDir static Path scratchDirectory;
-  private static ClusterFixture cluster;
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = new ClusterFixture(scratchDirectory.resolve("cluster"));
-    cluster.createCluster("--ledger-shards", 2);
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
-  }
 
   @Test
   void correctionsAreBilledOnceAndEveryRecordIsAccountedFor() throws Exception {
@@ -150,7 +133,7 @@ class AuditIT {
     assertThat(runCommand("ledger", "get", "41").exitCode()).isEqualTo(ExitCode.FAILURE);
   }
 
-  private static String reconcileSite(int siteId) {
+  private String reconcileSite(int siteId) {
     return runCommand("audit", "reconcile", "--by-site", "--format", "csv")
         .requireSuccess()
         .lines()
@@ -159,14 +142,14 @@ class AuditIT {
         .orElse("");
   }
 
-  private static JsonNode readRows(Object... arguments) throws IOException {
+  private JsonNode readRows(Object... arguments) throws IOException {
     return Json.parseJson(
             runCommand(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray())
                 .requireSuccess())
         .path("rows");
   }
 
-  private static Tally.Result runCommand(Object... arguments) {
+  private Tally.Result runCommand(Object... arguments) {
     return Tally.runTally(
         Stream.concat(Stream.of(arguments), Stream.of("--directory", cluster.directory)).toArray());
   }

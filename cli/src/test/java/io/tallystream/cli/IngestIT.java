@@ -17,29 +17,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** HTTP ingest, {@code tally send} and monitoring on one cluster. Each test has its own ids. */
-class IngestIT {
-  @TempDir static Path scratchDirectory;
-  private static ClusterFixture cluster;
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = new ClusterFixture(scratchDirectory.resolve("cluster"));
-    cluster.createCluster("--ledger-shards", 2);
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
-  }
-
+class IngestIT extends SharedClusterTestBase {
   @Test
   void httpResendToAnotherWorkerIsBilledOnce() throws Exception {
     String record =
@@ -163,7 +146,7 @@ class IngestIT {
             });
   }
 
-  private static Path writeFile(String name, String text) throws IOException {
+  private Path writeFile(String name, String text) throws IOException {
     return Files.writeString(scratchDirectory.resolve(name), text);
   }
 }

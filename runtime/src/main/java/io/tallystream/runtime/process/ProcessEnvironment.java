@@ -2,11 +2,10 @@ package io.tallystream.runtime.process;
 
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.tallystream.runtime.AbstractNodeEnvironment;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.EventLoop;
-import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.Network;
-import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.net.NettyNetwork;
 import io.tallystream.runtime.net.Sockets;
@@ -25,7 +24,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * The environment of a real node or client. A process may have several, each with its own event
  * loop. All threads are daemons; {@link #getTermination} tells a main thread when to exit.
  */
-public final class ProcessEnvironment implements NodeEnvironment, AutoCloseable {
+public final class ProcessEnvironment extends AbstractNodeEnvironment implements AutoCloseable {
   /** The exit status of a process that {@link #haltNode} stopped. */
   public static final int HALT_EXIT_STATUS = 70;
 
@@ -60,8 +58,6 @@ public final class ProcessEnvironment implements NodeEnvironment, AutoCloseable 
   private final @Nullable FileSystemDisk disk;
   private final @Nullable TlsContext tlsContext;
   private final long originNanos = System.nanoTime();
-  private final Metrics metrics = new Metrics();
-  private final RandomGenerator random = new SecureRandom();
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final List<SingleThreadIoEventLoop> ioLoops = new CopyOnWriteArrayList<>();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
@@ -71,6 +67,7 @@ public final class ProcessEnvironment implements NodeEnvironment, AutoCloseable 
   private final NettyNetwork network;
 
   private ProcessEnvironment(Options options, @Nullable FileSystemDisk disk) {
+    super(new SecureRandom());
     this.options = options;
     this.disk = disk;
     tlsContext = options.credential() == null ? null : new TlsContext(options.credential());
@@ -189,18 +186,8 @@ public final class ProcessEnvironment implements NodeEnvironment, AutoCloseable 
   }
 
   @Override
-  public RandomGenerator getRandom() {
-    return random;
-  }
-
-  @Override
   public long getWallClockMillis() {
     return System.currentTimeMillis();
-  }
-
-  @Override
-  public Metrics getMetrics() {
-    return metrics;
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -116,15 +117,11 @@ abstract class NetworkContract {
 
   @Test
   void deliversLastMessageBeforeClose() {
-    listen(
-        endpoint,
-        Audience.SITES,
-        connection ->
-            RecordingHandler.createHandler(
-                message -> {
-                  connection.sendMessage(message);
-                  connection.close();
-                }));
+    listenForSites(
+        (connection, message) -> {
+          connection.sendMessage(message);
+          connection.close();
+        });
 
     sendMessages(Audience.SITES, List.of(new byte[] {7}), clientHandler);
 
@@ -136,15 +133,11 @@ abstract class NetworkContract {
   void disabledReadsHoldBackTheSender() {
     AtomicInteger messageCount = new AtomicInteger();
     AtomicReference<Connection> accepted = new AtomicReference<>();
-    listen(
-        endpoint,
-        Audience.SITES,
-        connection ->
-            RecordingHandler.createHandler(
-                message -> {
-                  connection.setReadEnabled(messageCount.incrementAndGet() > 1);
-                  accepted.set(connection);
-                }));
+    listenForSites(
+        (connection, message) -> {
+          connection.setReadEnabled(messageCount.incrementAndGet() > 1);
+          accepted.set(connection);
+        });
     List<byte[]> messages = Collections.nCopies(64, new byte[1 << 20]);
     Connection connection = sendMessages(Audience.SITES, messages, clientHandler);
     await().during(Duration.ofMillis(300)).until(() -> messageCount.get() == 1);
@@ -175,6 +168,14 @@ abstract class NetworkContract {
     sendMessages(Audience.NODES, List.of(), clientHandler);
 
     await().until(() -> server.getTermination().isCompletedExceptionally());
+  }
+
+  private void listenForSites(BiConsumer<Connection, ByteSlice> onMessage) {
+    listen(
+        endpoint,
+        Audience.SITES,
+        connection ->
+            RecordingHandler.createHandler(message -> onMessage.accept(connection, message)));
   }
 
   void listen(

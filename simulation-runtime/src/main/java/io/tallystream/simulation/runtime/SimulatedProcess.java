@@ -1,9 +1,8 @@
 package io.tallystream.simulation.runtime;
 
+import io.tallystream.runtime.AbstractNodeEnvironment;
 import io.tallystream.runtime.Disk;
-import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.Network;
-import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +10,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** One start of a node. Once it has stopped, nothing that its code does has any effect. */
-final class SimulatedProcess implements NodeEnvironment {
+final class SimulatedProcess extends AbstractNodeEnvironment {
   private static final double STRAGGLER_PROBABILITY = 0.005;
 
   /** Keeps a task from outlasting by minutes the slowdown during which it started. */
@@ -24,16 +23,15 @@ final class SimulatedProcess implements NodeEnvironment {
   private final SimulatedExecutor computeExecutor;
   private final SocketTable sockets;
   private final Disk disk;
-  private final RandomGenerator random;
-  private final Metrics metrics = new Metrics();
   private final long monotonicOffsetMillis;
   private boolean running = true;
   private boolean paused;
 
   SimulatedProcess(Simulator simulator, SimulatedHost host) {
+    super(new SplittableRandom(simulator.getRandom().nextLong()));
     this.simulator = simulator;
     this.host = host;
-    this.random = new SplittableRandom(simulator.getRandom().nextLong());
+    RandomGenerator random = getRandom();
     this.monotonicOffsetMillis = random.nextLong(1L << 32);
     this.mainThread = createEventLoop("main");
     List<SimulatedThread> computeThreads = new ArrayList<>();
@@ -80,18 +78,8 @@ final class SimulatedProcess implements NodeEnvironment {
   }
 
   @Override
-  public RandomGenerator getRandom() {
-    return random;
-  }
-
-  @Override
   public long getWallClockMillis() {
     return host.getWallClockMillis();
-  }
-
-  @Override
-  public Metrics getMetrics() {
-    return metrics;
   }
 
   @Override

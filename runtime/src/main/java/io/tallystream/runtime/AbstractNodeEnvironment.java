@@ -1,0 +1,23 @@
+package io.tallystream.runtime;
+
+import java.util.random.RandomGenerator;
+
+/** The parts of an environment that are the same in a process and in the simulator. */
+public abstract class AbstractNodeEnvironment implements NodeEnvironment {
+  private final RandomGenerator random;
+  private final Metrics metrics = new Metrics();
+
+  protected AbstractNodeEnvironment(RandomGenerator random) {
+    this.random = random;
+  }
+
+  @Override
+  public final RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public final Metrics getMetrics() {
+    return metrics;
+  }
+}
