@@ -56,6 +56,7 @@ final class ClusterInitCommand implements Callable<Integer> {
           clusterOptions.createTemplate().setTls(true).setHostResolver(this::selectHost);
       ClusterConfig planned = template.createConfig(file);
       LocalCluster.checkNoOrphanedData(planned);
+      LocalCluster.createDirectory(directoryOption.directory);
       OwnerOnlyFiles.writeText(file, template.formatConfig());
     } else if (given.matchedOptionsSet().size() > 1) {
       throw new ConfigurationException(

@@ -71,6 +71,10 @@ final class ClusterStartCommand implements Runnable {
     for (String difference : newClusterOptions.listIgnoredOptions(config, given)) {
       progress.printf("Ignored: %s; edit %s to change it.%n", difference, config.file());
     }
+    if (given.hasMatchedOption("--job-jar")) {
+      progress.println(
+          "Ignored: --job-jar; 'tally job upgrade' changes an existing cluster's code.");
+    }
     return cluster;
   }
 }

@@ -56,7 +56,8 @@ final class CredentialsCommand {
     }
     ClusterConfig config = directoryOption.openCluster().getConfig();
     CredentialStore store = config.getCredentialStore();
-    List<Principal> principals = holders.listPrincipals(config);
+    List<Principal> principals =
+        holders.listPrincipals(name -> CredentialStore.getPrincipal(config.getNode(name)));
     store.issueCredentials(principals, config.spec(), Duration.ofDays(validityDays));
     PrintWriter out = command.commandLine().getOut();
     for (Principal principal : principals) {
@@ -82,7 +83,8 @@ final class CredentialsCommand {
       throws IOException {
     ClusterConfig config = directoryOption.openCluster().getConfig();
     RevocationPublisher.Result result =
-        RevocationPublisher.revokePrincipals(config, holders.listPrincipals(config));
+        RevocationPublisher.revokePrincipals(
+            config, holders.listPrincipals(name -> findRevocableNode(config, name)));
     int nodeCount = config.spec().nodes().size();
     command
         .commandLine()
@@ -100,5 +102,12 @@ final class CredentialsCommand {
             "tally: not confirmed by %s; repeat this command if no coordinator confirmed%n",
             String.join(", ", result.unconfirmedNodes()));
     return 1;
+  }
+
+  /** Only a worker can leave the configuration, and the file of its credential stays. */
+  private static Principal findRevocableNode(ClusterConfig config, String name) {
+    return config.spec().findNode(name).isEmpty() && config.getCredentialStore().hasWorkerFile(name)
+        ? new Principal(Principal.Kind.WORKER, name)
+        : CredentialStore.getPrincipal(config.getNode(name));
   }
 }

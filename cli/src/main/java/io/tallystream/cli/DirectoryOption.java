@@ -3,16 +3,36 @@ package io.tallystream.cli;
 import io.tallystream.cluster.LaunchOptions;
 import io.tallystream.cluster.LocalCluster;
 import java.nio.file.Path;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code --directory} option of commands that act on a cluster. */
 public final class DirectoryOption {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
   @Option(
       names = {"-d", "--directory"},
       required = true,
       paramLabel = "DIR",
       description = "The directory that holds the cluster's cluster.conf.")
   Path directory;
+
+  /** Opens the cluster for a command that waits for its nodes, and warns if none is running. */
+  public LocalCluster openRunningCluster() {
+    LocalCluster cluster = openCluster();
+    if (cluster.isStopped()) {
+      command
+          .root()
+          .commandLine()
+          .getErr()
+          .printf(
+              "The cluster is stopped. Waiting for: tally cluster start --directory %s%n",
+              directory);
+    }
+    return cluster;
+  }
 
   public LocalCluster openCluster() {
     return LocalCluster.openCluster(directory, LaunchOptions.DEFAULT);

@@ -1,13 +1,12 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.Principal.Kind;
 import io.tallystream.runtime.security.Identity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Option;
 
@@ -34,12 +33,16 @@ final class HolderOptions {
   @Option(names = "--admin", paramLabel = "NAME", description = "Administers the cluster.")
   private List<String> administrators = new ArrayList<>();
 
-  @Option(names = "--node", paramLabel = "NAME", description = "A node in cluster.conf.")
+  @Option(
+      names = "--node",
+      paramLabel = "NAME",
+      description = "A node in cluster.conf or, to revoke, a removed worker.")
   private List<String> nodeNames = new ArrayList<>();
 
-  List<Principal> listPrincipals(ClusterConfig config) {
+  /** Returns the holders; {@code findNodePrincipal} resolves the names of nodes. */
+  List<Principal> listPrincipals(Function<String, Principal> findNodePrincipal) {
     List<Principal> principals = new ArrayList<>();
-    nodeNames.forEach(name -> principals.add(CredentialStore.getPrincipal(config.getNode(name))));
+    nodeNames.forEach(name -> principals.add(findNodePrincipal.apply(name)));
     gateways.forEach(name -> principals.add(new Principal(Kind.GATEWAY, name)));
     readers.forEach(name -> principals.add(new Principal(Kind.READER, name)));
     monitors.forEach(name -> principals.add(new Principal(Kind.MONITOR, name)));

@@ -1,12 +1,18 @@
 package io.tallystream.cli;
 
+import io.tallystream.cluster.Json;
 import io.tallystream.cluster.job.JobClient;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options of the commands that read or change a running cluster's job. */
 final class JobClientOptions {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
   @Mixin private DirectoryOption directoryOption;
 
   @Option(
@@ -17,9 +23,14 @@ final class JobClientOptions {
   private Duration timeout = Duration.ofSeconds(60);
 
   @Option(names = "--json", description = "Print the result as JSON.")
-  boolean json;
+  private boolean json;
 
   JobClient createClient() {
-    return new JobClient(directoryOption.openCluster().getConfig(), timeout);
+    return new JobClient(directoryOption.openRunningCluster().getConfig(), timeout);
+  }
+
+  /** Prints {@code result} with {@code --json}, and otherwise {@code text}. */
+  void printResult(Object result, String text) {
+    command.commandLine().getOut().println(json ? Json.formatJson(result) : text);
   }
 }

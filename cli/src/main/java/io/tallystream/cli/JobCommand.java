@@ -2,24 +2,22 @@ package io.tallystream.cli;
 
 import io.tallystream.api.data.Field;
 import io.tallystream.cli.send.InputFile;
-import io.tallystream.cluster.Json;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobClient;
 import io.tallystream.cluster.job.JobStatus;
 import io.tallystream.cluster.job.LookupTableUpload;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code tally job}. */
 @Command(
@@ -30,24 +28,24 @@ import picocli.CommandLine.Spec;
 final class JobCommand {
   private JobCommand() {}
 
-  static void printStatus(JobStatus status, boolean json, PrintWriter output) {
-    if (json) {
-      output.println(Json.formatJson(status));
-      return;
-    }
-    output.printf(
-        "%s, version %d, from batch %d%n", status.job(), status.version(), status.firstBatch());
+  private static void printStatus(JobStatus status, JobClientOptions options) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "%s, version %d, from batch %d"
+            .formatted(status.job(), status.version(), status.firstBatch()));
     if (!status.jarHash().isEmpty()) {
-      output.printf("JAR SHA-256 %s%n", status.jarHash());
+      lines.add("JAR SHA-256 " + status.jarHash());
     }
-    status.parameters().forEach((name, value) -> output.printf("option %s=%s%n", name, value));
+    status.parameters().forEach((name, value) -> lines.add("option %s=%s".formatted(name, value)));
     for (JobStatus.Table table : status.lookupTables()) {
-      output.printf(
-          "lookup table %s %s: %s%n",
-          table.name(),
-          table.toDefinition().getSchema().fields().stream().map(Field::name).toList(),
-          table.version() == 0 ? "never loaded" : "loaded in batch " + table.version());
+      lines.add(
+          "lookup table %s %s: %s"
+              .formatted(
+                  table.name(),
+                  table.toDefinition().getSchema().fields().stream().map(Field::name).toList(),
+                  table.version() == 0 ? "never loaded" : "loaded in batch " + table.version()));
     }
+    options.printResult(status, String.join("\n", lines));
   }
 
   @Command(
@@ -55,12 +53,11 @@ final class JobCommand {
       description = "Show the job's version, options and lookup tables.",
       footer = "  tally job status --directory my-cluster")
   static final class Status implements Runnable {
-    @Spec private CommandSpec command;
     @Mixin private JobClientOptions options;
 
     @Override
     public void run() {
-      printStatus(options.createClient().getStatus(), options.json, command.commandLine().getOut());
+      printStatus(options.createClient().getStatus(), options);
     }
   }
 
@@ -73,7 +70,6 @@ final class JobCommand {
         "  tally job upgrade --directory my-cluster --job-option max_record_age=P35D"
       })
   static final class Upgrade implements Callable<Integer> {
-    @Spec private CommandSpec command;
     @Mixin private JobClientOptions options;
 
     @Option(names = "--job-jar", paramLabel = "FILE", description = "The new code.")
@@ -96,7 +92,7 @@ final class JobCommand {
       JobClient client = options.createClient();
       client.waitUntilVisible(
           client.upgradeJob(client.getStatus(), jobName, jarFile, parameterChanges));
-      printStatus(client.getStatus(), options.json, command.commandLine().getOut());
+      printStatus(client.getStatus(), options);
       return ExitCode.SUCCESS;
     }
   }
@@ -106,7 +102,6 @@ final class JobCommand {
       description = "Load a new version of a lookup table. All of it takes effect in one batch.",
       footer = "  tally job load cycle_days cycle-days.csv --directory my-cluster")
   static final class Load implements Callable<Integer> {
-    @Spec private CommandSpec command;
     @Mixin private JobClientOptions options;
 
     @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name in the job.")
@@ -133,14 +128,10 @@ final class JobCommand {
                 merge);
       }
       client.waitUntilVisible(result.version());
-      command
-          .commandLine()
-          .getOut()
-          .println(
-              options.json
-                  ? Json.formatJson(result)
-                  : "Loaded %d rows into %s, in effect from batch %d."
-                      .formatted(result.rowCount(), result.table(), result.version()));
+      options.printResult(
+          result,
+          "Loaded %d rows into %s, in effect from batch %d."
+              .formatted(result.rowCount(), result.table(), result.version()));
       return ExitCode.SUCCESS;
     }
   }

@@ -4,6 +4,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.JobConfig;
+import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.postgresql.Database;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
@@ -71,6 +72,11 @@ final class NewClusterOptions {
   @Mixin private LedgerOptions ledgerOptions;
 
   ClusterTemplate createTemplate() {
+    if (!jobClasspath.isEmpty() && BuiltInJobs.NAMES.contains(jobName)) {
+      throw new ConfigurationException(
+          "job=%s is built in; name the class in %s with --job"
+              .formatted(jobName, jobClasspath.get(0)));
+    }
     return new ClusterTemplate()
         .setWorkerCount(workerCount)
         .setCoordinatorCount(coordinatorCount)

@@ -1,7 +1,6 @@
 package io.tallystream.cli;
 
 import io.tallystream.api.job.JobParameters;
-import io.tallystream.cluster.Json;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobClient;
 import io.tallystream.cluster.job.JobStatus;
@@ -12,16 +11,14 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code tally period}. */
 @Command(
     name = "period",
     description = "Manage the billing periods of the period-totals job.",
-    footer = "  tally period close 2027-01-01 --directory my-cluster",
+    footer = "  tally period close 2026-01-01 --directory my-cluster",
     subcommands = PeriodCommand.Close.class)
 final class PeriodCommand {
   private PeriodCommand() {}
@@ -33,9 +30,8 @@ final class PeriodCommand {
       name = "close",
       description =
           "Make the totals of every period that starts on or before a date final. Later records become adjustments. This cannot be undone.",
-      footer = "  tally period close 2027-01-01 --directory my-cluster")
+      footer = "  tally period close 2026-01-01 --directory my-cluster")
   static final class Close implements Callable<Integer> {
-    @Spec private CommandSpec command;
     @Mixin private JobClientOptions options;
 
     @Parameters(paramLabel = "PERIOD", description = "The period's first day, as YYYY-MM-DD.")
@@ -67,14 +63,10 @@ final class PeriodCommand {
         client.waitUntilVisible(batch);
       }
       CloseResult result = new CloseResult(LocalDate.ofEpochDay(lastClosedDay).toString(), batch);
-      command
-          .commandLine()
-          .getOut()
-          .println(
-              options.json
-                  ? Json.formatJson(result)
-                  : "Periods that start on or before %s are final as of batch %d."
-                      .formatted(result.closedThrough(), result.batch()));
+      options.printResult(
+          result,
+          "Periods that start on or before %s are final as of batch %d."
+              .formatted(result.closedThrough(), result.batch()));
       return ExitCode.SUCCESS;
     }
 

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -74,7 +75,15 @@ public final class TallyCommand {
       command.usage(command.getErr());
     } else {
       String name = command.getCommandSpec().qualifiedName();
-      command.getErr().printf("tally: %s (see '%s --help')%n", failure.getMessage(), name);
+      List<String> suggestions =
+          failure instanceof UnmatchedArgumentException unmatched
+              ? unmatched.getSuggestions()
+              : List.of();
+      String hint =
+          suggestions.isEmpty()
+              ? ""
+              : "; did you mean %s?".formatted(String.join(" or ", suggestions));
+      command.getErr().printf("tally: %s%s (see '%s --help')%n", failure.getMessage(), hint, name);
     }
     return ExitCode.USAGE;
   }

@@ -56,11 +56,18 @@ class ClusterLifecycleIT {
     assertThat(List.of(stopped.get("leader"), stopped.get("epoch"), stopped.get("visible_batch")))
         .allMatch(JsonNode::isNull);
 
+    assertThat(Tally.runTally("job", "status", "-d", cluster.directory, "--timeout=1s").errors())
+        .contains("The cluster is stopped");
+    assertThat(cluster.directory.resolve(".gitignore")).hasContent("*");
+
+    Path logFile = Files.write(cluster.openCluster().getLogFile("worker-2"), new byte[8 << 20]);
     Tally.Result restart = cluster.runClusterCommand("start", "--workers", 5);
     restart.requireSuccess();
     assertThat(restart.errors()).contains("Ignored: --workers 5");
     cluster.postCsvRows("worker-2", "1,1,1,007,0,1,1\n1,1,2,007,0,1,1\n");
     cluster.waitForTotals("007", 12, 102, 3);
+    assertThat(Path.of(logFile + ".1")).isNotEmptyFile();
+    assertThat(Files.size(logFile)).isLessThan(1 << 20);
   }
 
   @Test
@@ -87,7 +94,11 @@ class ClusterLifecycleIT {
         configFile, Files.readString(configFile).replace("partitions = 8", "partitions = 9"));
     Tally.Result refusal = Tally.runTally(nodeArguments);
     assertThat(refusal.exitCode()).isEqualTo(ExitCode.USAGE);
-    assertThat(refusal.errors()).hasLineCount(1).contains("partitions-8", "partitions-9");
+    assertThat(refusal.output()).isEmpty();
+    assertThat(refusal.errors().lines().filter(line -> !line.endsWith("compiler directives added")))
+        .singleElement()
+        .asString()
+        .contains("partitions-8", "partitions-9");
     assertThat(cluster.runClusterCommand("start").errors())
         .contains("worker-0 exited", "partitions-8");
   }

@@ -9,8 +9,11 @@ import io.tallystream.cluster.LaunchOptions;
 import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.Ports;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
+import io.tallystream.runtime.security.Identity;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -197,6 +200,31 @@ class SecurityIT {
     runTally("credentials", "issue", "-d", directory, "--site", "3").requireSuccess();
     clientsByCredential.remove("site/3");
     waitUpToTimeout().until(() -> postRecord("site/3", "worker-2", 3, 0) == 200);
+  }
+
+  @Test
+  void revokesTheCredentialOfARemovedWorker(@TempDir Path parent) throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(parent.resolve("cluster"))) {
+      cluster.createTlsCluster();
+      cluster.runClusterCommand("remove-worker", "worker-2").requireSuccess();
+
+      runTally("credentials", "revoke", "-d", cluster.directory, "--node", "worker-2")
+          .requireSuccess();
+
+      CredentialStore store = cluster.openCluster().getConfig().getCredentialStore();
+      Principal removed = new Principal(Principal.Kind.WORKER, "worker-2");
+      assertThat(
+              store
+                  .readRevocations(store.readCredential(removed).authorityCertificate())
+                  .isRevoked(new Identity(removed, 0)))
+          .isTrue();
+      assertThat(
+              runTally("credentials", "revoke", "-d", cluster.directory, "--node", "wroker-2")
+                  .errors())
+          .contains("no node named wroker-2");
+      cluster.runClusterCommand("add-worker").requireSuccess();
+      assertThat(cluster.getStatus().findValuesAsText("name")).contains("worker-3");
+    }
   }
 
   private LocalCluster openHost(String host) {

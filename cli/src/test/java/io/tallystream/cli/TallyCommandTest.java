@@ -45,6 +45,9 @@ class TallyCommandTest {
           start  | --set=typo=1         | unknown setting typo
           start  | --base-port=65530    | base port=65530 must be between
           start  | --wrokers=3          | Unknown option
+          start  | --worker=3           | did you mean --workers
+          strat  |                      | did you mean
+          start  | --job-jar=job.jar    | name the class in job.jar with --job
           """)
   void refusesInvalidUsageWithoutCreatingFiles(String verb, String option, String expectedMessage) {
     Object[] arguments = {"cluster", verb, "--directory", directory, option};
@@ -83,6 +86,14 @@ class TallyCommandTest {
     writeConfig();
     assertFails(
         ExitCode.USAGE, "no such file", "send", directory.resolve("absent.csv"), "-d", directory);
+  }
+
+  @Test
+  void refusesDirectoryForFileAndFileForDirectory() throws IOException {
+    writeConfig();
+    Path file = directory.resolve(LocalCluster.CONFIG_FILE_NAME);
+    assertFails(ExitCode.USAGE, "is a directory", "send", directory, "-d", directory);
+    assertFails(ExitCode.USAGE, "is a file", "cluster", "start", "-d", file);
   }
 
   @Test

@@ -52,6 +52,11 @@ public final class ClusterResizer {
                 candidate ->
                     config.spec().findNode(candidate).isEmpty()
                         && !Files.exists(config.getDataDirectory(candidate)))
+            // The credential of a removed worker may have been revoked.
+            .filter(
+                candidate ->
+                    config.credentialsDirectory() == null
+                        || !config.getCredentialStore().hasWorkerFile(candidate))
             .findFirst()
             .orElseThrow();
     int lastPort =

@@ -6,10 +6,12 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.DeterminismScanner;
 import io.tallystream.cluster.job.JobFiles;
 import io.tallystream.cluster.job.JobLoader;
+import io.tallystream.cluster.node.NodeMain;
 import io.tallystream.cluster.security.SecureClusterSetup;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.process.OwnerOnlyFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -61,6 +63,9 @@ public final class LocalCluster {
   /** Writes the configuration of a new cluster, without starting it. */
   public static LocalCluster createCluster(
       Path directory, ClusterTemplate template, LaunchOptions launchOptions) {
+    if (Files.isRegularFile(directory)) {
+      throw new ConfigurationException("%s is a file, not a directory".formatted(directory));
+    }
     Path file = directory.toAbsolutePath().normalize().resolve(CONFIG_FILE_NAME);
     ClusterConfig config = template.createConfig(file);
     checkNoOrphanedData(config);
@@ -76,7 +81,7 @@ public final class LocalCluster {
       throw new ClusterException(String.valueOf(unusable.getMessage()), unusable);
     }
     try {
-      Files.createDirectories(directory);
+      createDirectory(directory);
       template.setJob(JobFiles.copyJars(config.job(), directory));
       Files.writeString(
           file, template.formatConfig(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
@@ -87,6 +92,16 @@ public final class LocalCluster {
       throw new ClusterException("cannot create %s: %s".formatted(file, failure), failure);
     }
     return openCluster(directory, launchOptions);
+  }
+
+  /**
+   * Creates a cluster's directory unless it exists. Git ignores a new one, because it is often
+   * inside a checkout and may hold private keys.
+   */
+  public static void createDirectory(Path directory) throws IOException {
+    if (!Files.exists(directory)) {
+      OwnerOnlyFiles.writeText(directory.toAbsolutePath().resolve(".gitignore"), "*\n");
+    }
   }
 
   /** Refuses to create {@code config} beside the data of a cluster whose file is missing. */
@@ -123,6 +138,12 @@ public final class LocalCluster {
   /** Returns the node's process if it is running or paused. */
   public Optional<ProcessHandle> findProcess(String nodeName) {
     return processes.findProcess(nodeName);
+  }
+
+  /** Returns whether every node was started from this directory, and none is running now. */
+  public boolean isStopped() {
+    return config.spec().nodes().stream()
+        .allMatch(node -> processes.hasPidFile(node.name()) && findProcess(node.name()).isEmpty());
   }
 
   /** Queries the nodes, which takes at most about one second. */
@@ -188,9 +209,9 @@ public final class LocalCluster {
       }
       for (NodeSpec node : stoppedNodes) {
         List<String> command = new ArrayList<>(launchOptions.commandPrefix().apply(node));
-        command.addAll(
-            NodeCommand.createCommand(
-                config, node, sizing, launchOptions.jvmOptions().apply(node)));
+        List<String> jvmOptions = new ArrayList<>(launchOptions.jvmOptions().apply(node));
+        jvmOptions.add("-D" + NodeMain.LOG_FILE_PROPERTY + "=" + getLogFile(node.name()));
+        command.addAll(NodeCommand.createCommand(config, node, sizing, jvmOptions));
         processes.startProcess(node.name(), command);
       }
     } catch (IOException failure) {

@@ -35,6 +35,10 @@ public final class NodeCommand {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getProcessMarker(config, node.name()));
+    // The JVM's own messages belong in the node's log, which is standard error.
+    command.addAll(
+        List.of(
+            "-XX:+DisplayVMOutputToStderr", "-Xlog:disable", "-Xlog:all=warning,cds*=off:stderr"));
     command.addAll(sizing.createOptions(node.role()));
     if (!sizing.isLean(node.role())) {
       command.addAll(

@@ -1,6 +1,7 @@
 package io.tallystream.cli.send;
 
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.formats.TextFormat;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -35,6 +36,9 @@ public final class InputFile implements Closeable {
     boolean standardInput = file.toString().equals("-");
     if (!standardInput && !Files.exists(file)) {
       throw new NoSuchFileException(file.toString());
+    }
+    if (!standardInput && Files.isDirectory(file)) {
+      throw new ConfigurationException("%s is a directory, not a file".formatted(file));
     }
     sizeBytes = standardInput ? 0 : Files.size(file);
     InputStream raw =

@@ -79,7 +79,9 @@ public final class SendCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    ClusterConfig config = directoryOption.openCluster().getConfig();
+    ClusterConfig config =
+        (checkOnly ? directoryOption.openCluster() : directoryOption.openRunningCluster())
+            .getConfig();
     Schema schema = JobLoader.loadJob(config.job()).getSchemas().inputSchema();
     try (ChunkSpool spool = new ChunkSpool(schema)) {
       StreamIdentity assignedStream = checkFile(schema, spool);

@@ -16,7 +16,9 @@ import io.tallystream.runtime.process.ProcessEnvironment;
 import io.tallystream.runtime.security.Credential;
 import io.tallystream.runtime.security.TlsContext;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -30,15 +32,20 @@ import org.slf4j.LoggerFactory;
  * start-up path, is exercised by every restart.
  */
 public final class NodeMain {
+  /** Names the file to which standard error is appended, if the node is to bound its size. */
+  public static final String LOG_FILE_PROPERTY = "tallystream.logFile";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
   private static final int START_FAILURE_EXIT_CODE = 1;
   private static final int CONFIGURATION_EXIT_CODE = 2;
   private static final int MAX_COMPUTE_THREADS = 16;
+  private static final long MAX_LOG_BYTES = 8 << 20;
 
   private NodeMain() {}
 
   public static void main(String[] arguments) {
     try {
+      installLogRotation();
       ClusterConfig config = ClusterConfig.readFile(Path.of(arguments[0]));
       startNode(config, config.getNode(arguments[1])).getTermination().join();
     } catch (ConfigurationException invalid) {
@@ -73,6 +80,17 @@ public final class NodeMain {
     HttpServer.startServer(environment, node.getHttpEndpoint(), routes);
     LOGGER.info("Started {} with pid={}", node, ProcessHandle.current().pid());
     return environment;
+  }
+
+  private static void installLogRotation() throws IOException {
+    String logFile = System.getProperty(LOG_FILE_PROPERTY);
+    if (logFile != null) {
+      System.setErr(
+          new PrintStream(
+              new RotatingLogStream(System.err, Path.of(logFile), MAX_LOG_BYTES),
+              true,
+              StandardCharsets.UTF_8));
+    }
   }
 
   private static NodeContext startRole(

@@ -118,6 +118,11 @@ public record CredentialStore(Path directory) {
             .resolve(principal.name() + ".pem");
   }
 
+  /** Returns whether a worker named {@code name}, current or removed, has a credential here. */
+  public boolean hasWorkerFile(String name) {
+    return Files.exists(getFile(new Principal(Kind.WORKER, name)));
+  }
+
   /** Reads the credential of {@code principal}, and refuses one that names another holder. */
   public Credential readCredential(Principal principal) throws IOException {
     Path file = getFile(principal);

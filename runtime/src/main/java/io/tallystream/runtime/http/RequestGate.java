@@ -124,7 +124,10 @@ final class RequestGate {
   private HttpRoutes.Match findRoute(String method, String path) throws RefusedRequestException {
     List<HttpRoutes.Match> matches = routes.findMatches(path);
     if (matches.isEmpty()) {
-      throw new RefusedRequestException(404, "path=%s does not exist on this node".formatted(path));
+      throw new RefusedRequestException(
+          404,
+          "path=%s does not exist on this node; workers accept records, ledger shards answer reads, and coordinators serve the dashboard"
+              .formatted(path));
     }
     for (HttpRoutes.Match match : matches) {
       if (match.method().equals(method.equals("HEAD") ? "GET" : method)) {
