@@ -3,7 +3,6 @@ package io.tallystream.engine;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.job.KeyedState;
-import io.tallystream.api.job.MutableRow;
 import io.tallystream.api.job.RecordRejectedException;
 import io.tallystream.engine.operator.RowView;
 import io.tallystream.protocol.table.RowStore;
@@ -52,17 +51,6 @@ final class StateRow extends RowView implements KeyedState {
   @Override
   public void clearState() {
     cleared = true;
-  }
-
-  @Override
-  public long getLong(Field field) {
-    return getCell(resolveLong(field));
-  }
-
-  @Override
-  public MutableRow setLong(Field field, long value) {
-    setCell(checkValue(resolveLong(field), value), value);
-    return this;
   }
 
   @Override

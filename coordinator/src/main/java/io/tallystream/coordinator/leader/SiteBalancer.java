@@ -64,7 +64,8 @@ final class SiteBalancer {
   private void orderTransfers(List<Load> loads) {
     loads.sort(Comparator.comparingLong(Load::recordsPerSecond));
     double meanRate = loads.stream().mapToLong(Load::recordsPerSecond).average().orElse(0);
-    long minTransferRate = context.getSetting(CoordinatorSettings.MIN_SITE_TRANSFER_RATE);
+    double minTransferRate =
+        (double) context.getSetting(CoordinatorSettings.MIN_SITE_TRANSFER_RATE);
     int lightIndex = 0;
     double deficit = loads.isEmpty() ? 0 : meanRate - loads.get(0).recordsPerSecond();
     for (int heavyIndex = loads.size() - 1; heavyIndex > lightIndex; heavyIndex--) {

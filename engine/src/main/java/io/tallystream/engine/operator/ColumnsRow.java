@@ -2,8 +2,6 @@ package io.tallystream.engine.operator;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.Field;
-import io.tallystream.api.job.MutableRow;
 
 /** A movable view of one row of a table. */
 public final class ColumnsRow extends RowView {
@@ -26,18 +24,6 @@ public final class ColumnsRow extends RowView {
     for (int fieldIndex = 0; fieldIndex < columns.getSchema().getFieldCount(); fieldIndex++) {
       setCell(fieldIndex, 0);
     }
-    return this;
-  }
-
-  // Each view has its own getLong and setLong, so that the JIT compiler profiles them apart.
-  @Override
-  public long getLong(Field field) {
-    return getCell(resolveLong(field));
-  }
-
-  @Override
-  public MutableRow setLong(Field field, long value) {
-    setCell(checkValue(resolveLong(field), value), value);
     return this;
   }
 

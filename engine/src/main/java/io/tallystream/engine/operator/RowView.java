@@ -40,6 +40,17 @@ public abstract class RowView implements MutableRow {
   }
 
   @Override
+  public final long getLong(Field field) {
+    return getCell(resolveLong(field));
+  }
+
+  @Override
+  public final MutableRow setLong(Field field, long value) {
+    setCell(checkValue(resolveLong(field), value), value);
+    return this;
+  }
+
+  @Override
   public final BatchContext getBatchContext() {
     return context;
   }
