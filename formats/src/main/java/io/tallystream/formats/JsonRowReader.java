@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
@@ -36,6 +37,11 @@ final class JsonRowReader implements RowReader {
   private final FieldNames names;
   private final JsonFactory factory;
   private final boolean[] presentFields;
+  private final SerializedString[] fieldNames;
+
+  /** The field that last followed each field, and at the end the one that last began a row. */
+  private final int[] successorFields;
+
   private JsonParser parser;
   private long lineNumber;
 
@@ -43,6 +49,11 @@ final class JsonRowReader implements RowReader {
     this.names = names;
     schema = names.getSchema();
     presentFields = new boolean[schema.getFieldCount()];
+    fieldNames =
+        schema.fields().stream()
+            .map(field -> new SerializedString(field.name()))
+            .toArray(SerializedString[]::new);
+    successorFields = new int[fieldNames.length + 1];
     // A factory per input, so that no input's field names stay in a shared symbol table.
     factory =
         JsonFactory.builder()
@@ -100,13 +111,24 @@ final class JsonRowReader implements RowReader {
     int rowIndex = target.addRows(1);
     Arrays.fill(presentFields, false);
     String unknownName = null;
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      int fieldIndex = names.findFieldIndex(name);
+    int previousField = fieldNames.length;
+    while (true) {
+      // Rows tend to repeat one order of fields, and comparing a name costs less than looking it
+      // up.
+      int fieldIndex = successorFields[previousField];
+      if (!parser.nextFieldName(fieldNames[fieldIndex])) {
+        if (parser.currentToken() != JsonToken.FIELD_NAME) {
+          break;
+        }
+        fieldIndex = names.findFieldIndex(parser.currentName());
+      }
       parser.nextToken();
       if (fieldIndex == UNKNOWN_FIELD) {
-        unknownName = name;
+        unknownName = parser.currentName();
         parser.skipChildren();
       } else {
+        successorFields[previousField] = fieldIndex;
+        previousField = fieldIndex;
         names.markPresent(presentFields, fieldIndex);
         parseValue(target, fieldIndex, rowIndex);
       }

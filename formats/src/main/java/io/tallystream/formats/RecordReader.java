@@ -33,20 +33,21 @@ public final class RecordReader {
 
   private final Schema inputSchema;
   private final RowReader reader;
-  private final Columns rows;
+  private final Schema schema;
   private final int siteField;
   private final int streamField;
   private final int sequenceField;
   private final int[] stringFields;
   private @Nullable ContentHash contentHash;
   private long nextAssignedSequence;
+  private int previousRowCount;
 
   /** Reads the id fields and those of {@code inputSchema}. The caller closes {@code input}. */
   public RecordReader(TextFormat format, InputStream input, Schema inputSchema) throws IOException {
     this.inputSchema = inputSchema;
-    Schema schema = appendIdFields(inputSchema);
+    schema = appendIdFields(inputSchema);
     reader = format.openReader(input, new FieldNames(schema, inputSchema.getFieldCount()));
-    rows = new Columns(schema, 64);
+
     siteField = inputSchema.getFieldCount();
     streamField = siteField + 1;
     sequenceField = siteField + 2;
@@ -77,12 +78,14 @@ public final class RecordReader {
    * the input. Records with equal ids keep their input order.
    */
   public Chunk readChunk(int maxRowCount, int maxRunLength) throws IOException {
-    readRows(maxRowCount);
-    return RunGrouper.groupRows(rows, inputSchema, maxRunLength);
+    return RunGrouper.groupRows(readRows(maxRowCount), inputSchema, maxRunLength);
   }
 
-  private void readRows(int maxRowCount) throws IOException {
-    rows.clear();
+  /**
+   * Returns up to {@code maxRowCount} new rows for {@link RunGrouper}, and none only at the end.
+   */
+  public Columns readRows(int maxRowCount) throws IOException {
+    Columns rows = new Columns(schema, previousRowCount == maxRowCount ? maxRowCount : 64);
     long stringBytes = 0;
     while (rows.getRowCount() < maxRowCount
         && stringBytes < MAX_CHUNK_STRING_BYTES
@@ -92,15 +95,17 @@ public final class RecordReader {
               | rows.getLong(streamField, rowIndex)
               | rows.getLong(sequenceField, rowIndex))
           == NO_ID) {
-        handleMissingId(rowIndex);
+        handleMissingId(rows, rowIndex);
       }
       for (int fieldIndex : stringFields) {
         stringBytes += rows.getUtf8(fieldIndex, rowIndex).length();
       }
     }
+    previousRowCount = rows.getRowCount();
+    return rows;
   }
 
-  private void handleMissingId(int rowIndex) {
+  private void handleMissingId(Columns rows, int rowIndex) {
     if (contentHash == null) {
       String missingNames =
           IntStream.rangeClosed(siteField, sequenceField)

@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.DirectoryOption;
@@ -12,7 +13,6 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.formats.ContentHash;
 import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.formats.RecordReader;
-import io.tallystream.formats.RecordReader.Chunk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,8 +42,6 @@ import picocli.CommandLine.Spec;
 public final class SendCommand implements Callable<Integer> {
   /** Records are grouped by stream within a chunk, so a larger one gives longer frames. */
   private static final int CHUNK_ROW_COUNT = 1 << 19;
-
-  private static final int MAX_RUN_LENGTH = 4096;
 
   /** The output of {@code --json}. */
   record Result(long records, long acknowledged, long elapsedMillis) {}
@@ -94,17 +92,22 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   /** Parses the file into {@code spool}, and returns the stream of its records without an id. */
-  private StreamIdentity checkFile(Schema schema, ChunkSpool spool) throws IOException {
+  private StreamIdentity checkFile(Schema schema, ChunkSpool spool)
+      throws IOException, InterruptedException {
     try (InputFile input = new InputFile(file);
-        ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking")) {
+        ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking");
+        SpoolWriter writer = new SpoolWriter(spool, schema)) {
       RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
       ContentHash hash = assignIds ? reader.allowMissingIds() : null;
-      for (Chunk chunk = reader.readChunk(CHUNK_ROW_COUNT, MAX_RUN_LENGTH);
-          !chunk.runs().isEmpty();
-          chunk = reader.readChunk(CHUNK_ROW_COUNT, MAX_RUN_LENGTH)) {
-        spool.writeChunk(chunk);
-        progress.updateProgress(input.getReadBytes(), input.getSizeBytes(), spool.getRecordCount());
+      long recordCount = 0;
+      for (Columns rows = reader.readRows(CHUNK_ROW_COUNT);
+          rows.getRowCount() > 0;
+          rows = reader.readRows(CHUNK_ROW_COUNT)) {
+        recordCount += rows.getRowCount();
+        writer.submitRows(rows);
+        progress.updateProgress(input.getReadBytes(), input.getSizeBytes(), recordCount);
       }
+      writer.awaitWrite();
       return hash == null
           ? new StreamIdentity(RecordReader.NO_ID, RecordReader.NO_ID)
           : hash.finishIdentity();

@@ -7,7 +7,6 @@ import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Principal;
-import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.worker.storage.BlockLog.AppendListener;
 import io.tallystream.worker.storage.WorkerContext;
 import java.io.ByteArrayInputStream;
@@ -16,11 +15,10 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Ingests CSV or JSON Lines, with any sites and ids in any order. A request is parsed completely
- * before any of it is logged, on a thread of its own so that it delays neither sites nor batches.
+ * before any of it is logged, on a thread of the {@link ParserPool}.
  */
 public final class TextIngest {
   /** Records are sorted into runs in chunks of this many, which bounds the parser's memory. */
@@ -34,13 +32,14 @@ public final class TextIngest {
   private final Schema schema;
   private final Metric refusalCount;
   private final Metric deferralCount;
-  private @Nullable TaskExecutor parseExecutor;
+  private final ParserPool parsers;
   private long pendingBytes;
 
   public TextIngest(WorkerContext context, Receiver receiver, Schema schema) {
     this.context = context;
     this.receiver = receiver;
     this.schema = schema;
+    parsers = new ParserPool(context.environment());
     refusalCount = context.getMetric("ingest_request_refusals_total", "Refused HTTP requests.");
     deferralCount = context.getMetric("ingest_request_deferrals_total", "Deferred HTTP requests.");
   }
@@ -62,11 +61,11 @@ public final class TextIngest {
       request.deferRequest(Deferral.OUT_OF_MEMORY);
       return;
     }
-    if (parseExecutor == null) {
-      parseExecutor = context.environment().createSerialExecutor("text-ingest");
-    }
-    parseExecutor.submitTask(
-        () -> parseFrames(format, text), request::submitFrames, request::handleParseFailure);
+    parsers.submitTask(
+        chargedBytes,
+        () -> parseFrames(format, text),
+        request::submitFrames,
+        request::handleParseFailure);
   }
 
   private List<ValidFrame> parseFrames(TextFormat format, ByteSlice text) throws IOException {
