@@ -46,6 +46,7 @@ final class SettingRanges {
           new Range(IngestSettings.MAX_BLOCK_RECORDS, 0.2, 1, 50),
           new Range(IngestSettings.MAX_BLOCK_RUNS, 0.2, 1, 4),
           new Range(IngestSettings.MAX_PENDING_BYTES, 0.2, 1_024, 20_000),
+          new Range(IngestSettings.READ_WINDOW_BYTES, 0.2, 1_024, 20_000),
           new Range(StorageSettings.MAX_LOG_BYTES, 0.3, 8_192, 100_000),
           new Range(StorageSettings.LOG_FILE_BYTES, 0.9, 256, 16_384),
           new Range(StorageSettings.SYNC_DELAY_MILLIS, 0.3, 1, 50),

@@ -26,13 +26,15 @@ final class DiskDamage {
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final Faults faults;
+  private final Runnable onRepaired;
   private final Map<SimulatedNode, List<SimulatedDisk.Image>> imagesByNode = new HashMap<>();
   private final List<SimulatedNode> damagedNodes = new ArrayList<>();
 
   /** A flipped bit can stay undetected for the rest of a run, so its domain stays damaged. */
   private boolean hasLatentDamage;
 
-  DiskDamage(SimulatedCluster cluster, Faults faults) {
+  DiskDamage(SimulatedCluster cluster, Faults faults, Runnable onRepaired) {
+    this.onRepaired = onRepaired;
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.faults = faults;
@@ -118,6 +120,10 @@ final class DiskDamage {
       simulator.recordFault("damage_repaired", damagedNodes);
       damagedNodes.clear();
       cluster.getDamagedDomains().clear();
+      // During a resize, the leader may count other domains than those that have a running worker.
+      if (!faults.getResizer().isResizing()) {
+        onRepaired.run();
+      }
     }
     simulator.schedule(POLL_INTERVAL_MILLIS, this::checkRepair);
   }

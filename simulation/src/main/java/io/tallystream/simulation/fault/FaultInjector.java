@@ -51,12 +51,13 @@ public final class FaultInjector {
   private int faultCount;
   private boolean stopped;
 
-  public FaultInjector(SimulatedCluster cluster, Faults faults) {
+  /** {@code onRepaired} runs when the leader has reported that damaged disks are repaired. */
+  public FaultInjector(SimulatedCluster cluster, Faults faults, Runnable onRepaired) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.random = simulator.getRandom();
     this.faults = faults;
-    this.diskDamage = new DiskDamage(cluster, faults);
+    this.diskDamage = new DiskDamage(cluster, faults, onRepaired);
     double enabledShare = random.nextDouble(0.1, 1);
     while (weightedKinds.isEmpty()) {
       for (FaultKind kind : FaultKind.values()) {

@@ -25,6 +25,9 @@ interface Invariant {
 
   default void checkDurableState(DurableState state) {}
 
+  /** Runs when the leader has reported that damaged disks are repaired. */
+  default void checkRepairedState(DurableState state) {}
+
   default void checkLedgerRead(LedgerRead read) {}
 
   default void checkLeaderStatus(LeaderStatus status) {}

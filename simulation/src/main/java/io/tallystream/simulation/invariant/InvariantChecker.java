@@ -13,6 +13,7 @@ import io.tallystream.simulation.runtime.Simulator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Observes a cluster and passes what it sees to every {@link Invariant}. */
@@ -46,6 +47,7 @@ public final class InvariantChecker {
             publications,
             new StaleEpochsAreRejected(cluster),
             new LineageIsRetained(history, partitionCount),
+            new RepairRestoresAllCopies(cluster, history),
             new SavedRecordsAreBilledOnce(history),
             new OutputsAreVisibleOnce(cluster, history),
             new TotalsAreBatchPrefix(history),
@@ -73,11 +75,15 @@ public final class InvariantChecker {
 
   /** Checks what the workers' disks would hold after a power loss. */
   public void auditDurableState() {
-    simulator.countOccurrence("durability_audit");
-    runCheck(
-        () -> {
-          DurableState state = new DurableState(cluster);
-          checkAll(invariant -> invariant.checkDurableState(state));
+    runAudit(Invariant::checkDurableState);
+  }
+
+  /** Like {@link #auditDurableState}, when the leader has reported that damage is repaired. */
+  public void auditRepairedState() {
+    runAudit(
+        (invariant, state) -> {
+          invariant.checkDurableState(state);
+          invariant.checkRepairedState(state);
         });
   }
 
@@ -134,6 +140,15 @@ public final class InvariantChecker {
     if (simulator.drawChance(probability)) {
       auditDurableState();
     }
+  }
+
+  private void runAudit(BiConsumer<Invariant, DurableState> check) {
+    simulator.countOccurrence("durability_audit");
+    runCheck(
+        () -> {
+          DurableState state = new DurableState(cluster);
+          checkAll(invariant -> check.accept(invariant, state));
+        });
   }
 
   private void checkAll(Consumer<Invariant> check) {

@@ -1,10 +1,7 @@
 package io.tallystream.simulation.invariant;
 
-import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
-import io.tallystream.protocol.proto.BlockInterval;
-import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.simulation.cluster.DurableState;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
@@ -39,18 +36,20 @@ record PlansAreCommittedAndDurable(BatchHistory history) implements Invariant {
   @Override
   public void checkDurableState(DurableState state) {
     for (long batch = history.getReleasedBatch() + 1; batch <= history.getPlannedBatch(); batch++) {
-      for (PlanRange range : history.getPlan(batch).getRangesList()) {
-        BlockInterval blocks = range.getBlocks();
-        SegmentId segment = SegmentId.fromProto(blocks.getSegment());
-        for (long index = blocks.getStart(); index < blocks.getEnd(); index++) {
+      checkBlocks(state, batch);
+    }
+  }
+
+  private void checkBlocks(DurableState state, long batch) {
+    history.visitBlocks(
+        batch,
+        (segment, index) -> {
           Set<String> domains = state.findBlockDomains(segment, index);
           if (!state.isDurable(domains)) {
             throw createViolation(
                 "block=%d of segment=%s in unreleased batch=%d is synced only in domains=%s"
                     .formatted(index, segment, batch, domains));
           }
-        }
-      }
-    }
+        });
   }
 }

@@ -61,6 +61,16 @@ public final class BatchHistory {
     return plans.get((int) batch - 1);
   }
 
+  /** Passes the segment and the index of every block of {@code batch}. */
+  public void visitBlocks(long batch, ObjLongConsumer<SegmentId> visitor) {
+    for (PlanRange range : getPlan(batch).getRangesList()) {
+      BlockInterval blocks = range.getBlocks();
+      for (long index = blocks.getStart(); index < blocks.getEnd(); index++) {
+        visitor.accept(SegmentId.fromProto(blocks.getSegment()), index);
+      }
+    }
+  }
+
   /** Returns the output of {@code batch}; that of batch 0 is empty. */
   public ExpectedOutput getExpectedOutput(long batch) {
     return outputs.get((int) batch);
