@@ -199,6 +199,21 @@ class RecoveryTest {
   }
 
   @Test
+  void restartReadsIndexImageFromSnapshotLog() {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
+    for (long batch = 1; batch <= 20; batch++) {
+      ledger.publishThrough(batch);
+      ledger.simulator.runFor(300);
+    }
+    assertThat(ledger.getMetric("ledger-0", "ledger_index_images_total")).isGreaterThan(1);
+    ledger.getHost("ledger-0").cutPower();
+    ledger.getHost("ledger-0").restartProcess();
+    assertThat(ledger.fenceShard(0).getPublishedBatch()).isEqualTo(20);
+    assertThat(ledger.getMetric("ledger-0", "ledger_sink_damage_total")).isZero();
+    ledger.checkLedger(1, 20);
+  }
+
+  @Test
   void failedWritesReopenTheStorage() {
     LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
     SimulatedDisk disk = ledger.getHost("ledger-0").getDisk();

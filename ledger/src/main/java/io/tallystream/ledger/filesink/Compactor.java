@@ -64,6 +64,7 @@ final class Compactor {
   /** Returns whether a partition was merged or verified. */
   boolean runStep(Retention retention) throws IOException {
     trimHistory(retention);
+    files.compactIndexIfDue();
     boolean merged = mergeNextPartition(retention);
     if (stepCount++ % STEPS_PER_CLEANUP == 0) {
       deleteUnreferencedFiles();
@@ -189,7 +190,9 @@ final class Compactor {
     }
     files.commitLog.deleteFilesBefore(firstCommitFileId);
     for (long fileId : files.snapshotLog.listFileIds()) {
-      if (fileId < activeSnapshotFileId && !snapshotFileIds.contains(fileId)) {
+      if (fileId < activeSnapshotFileId
+          && fileId != files.getImageFileId()
+          && !snapshotFileIds.contains(fileId)) {
         files.snapshotLog.deleteFile(fileId);
       }
     }

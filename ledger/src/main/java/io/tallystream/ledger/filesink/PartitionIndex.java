@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where one partition's rows are: a snapshot, the published deltas after it, and later commits. */
@@ -33,14 +34,22 @@ final class PartitionIndex {
     unpublished.addAll(stored.getUnpublishedList());
   }
 
-  StoredPartition toStored() {
+  /** Copies the references now, and builds the message when the result is called. */
+  Supplier<StoredPartition> captureState() {
     StoredPartition.Builder stored =
         StoredPartition.newBuilder().setOutputHash(outputHash).addAllUnpublished(unpublished);
-
-    deltas.forEach(
-        delta ->
-            stored.addDeltas(StoredDelta.newBuilder().setBatch(delta.batch).setRows(delta.rows)));
-    return snapshot == null ? stored.build() : stored.setSnapshot(snapshot).build();
+    if (snapshot != null) {
+      stored.setSnapshot(snapshot);
+    }
+    // A typed array would check, and so load, each of up to a million elements.
+    Object[] capturedDeltas = deltas.toArray();
+    return () -> {
+      for (Object captured : capturedDeltas) {
+        Layer delta = (Layer) captured;
+        stored.addDeltas(StoredDelta.newBuilder().setBatch(delta.batch).setRows(delta.rows));
+      }
+      return stored.build();
+    };
   }
 
   boolean isSeeded() {

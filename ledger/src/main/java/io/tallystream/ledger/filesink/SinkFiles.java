@@ -13,6 +13,7 @@ import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryEntry;
+import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.SinkChange;
 import io.tallystream.protocol.proto.SinkImage;
 import io.tallystream.protocol.proto.StoredCommit;
@@ -20,8 +21,11 @@ import io.tallystream.protocol.proto.StoredSnapshot;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +52,12 @@ final class SinkFiles {
 
   private boolean failed;
 
+  /** The record of the snapshot log that the index log's image refers to, if any. */
+  private RecordReference baseImage = RecordReference.getDefaultInstance();
+
+  /** While an image is being written, the changes since it was captured. */
+  private @Nullable List<SinkChange> laterChanges;
+
   /** Recovers the files, or starts empty if any record that the totals need is damaged. */
   SinkFiles(SinkSpec spec, StoreContext context, Resources resources) throws IOException {
     this.spec = spec;
@@ -57,24 +67,62 @@ final class SinkFiles {
     snapshotLog =
         resources.addResource(new DataLog(context, "sink-snapshots", RECYCLED_FILE_COUNT));
     index = recoverIndex();
-    indexLog.writeImage(index.toImage());
+    indexLog.writeImage(index.captureImage().get());
   }
 
   /**
    * Makes {@code change} durable and then visible. The records that it refers to must be synced.
    */
   synchronized void writeChange(SinkChange.Builder builder) throws IOException {
-    if (failed) {
-      throw new IOException("the ledger's index is read-only after a failure");
-    }
+    checkWritable();
     SinkChange change = builder.build();
     failed = true;
     indexLog.writeChange(change);
     synchronized (index) {
       index.applyChange(change);
     }
-    indexLog.compactIfDue(index::toImage);
+    if (laterChanges != null) {
+      laterChanges.add(change);
+    }
     failed = false;
+  }
+
+  /**
+   * Replaces the index log's changes by an image if that is due. The image is encoded and written
+   * outside the write lock, since that takes over 100 ms with short batches.
+   */
+  void compactIndexIfDue() throws IOException {
+    Supplier<SinkImage> image;
+    List<SinkChange> changes = new ArrayList<>();
+    synchronized (this) {
+      if (!indexLog.isImageDue(baseImage.getLength())) {
+        return;
+      }
+      image = index.captureImage();
+      laterChanges = changes;
+    }
+    RecordReference reference = snapshotLog.appendBytes(ByteSlice.wrap(image.get().toByteArray()));
+    snapshotLog.sync();
+    synchronized (this) {
+      checkWritable();
+      failed = true;
+      indexLog.writeImage(
+          SinkImage.newBuilder().setBaseImage(reference).addAllLaterChanges(changes).build());
+      baseImage = reference;
+      laterChanges = null;
+      failed = false;
+    }
+    context
+        .metrics()
+        .getMetric(
+            "ledger_index_images_total",
+            "Images that replaced the changes in the sink's index log.")
+        .increment();
+  }
+
+  /** Returns the file of the snapshot log that holds the index's image, or 0. */
+  synchronized long getImageFileId() {
+    return baseImage.getFileId();
   }
 
   /**
@@ -157,12 +205,27 @@ final class SinkFiles {
     }
   }
 
+  private void checkWritable() throws IOException {
+    if (failed) {
+      throw new IOException("the ledger's index is read-only after a failure");
+    }
+  }
+
+  private SinkIndex readImage(ByteSlice encoded) throws IOException {
+    SinkImage image = ByteStrings.parseMessage(SinkImage.parser(), encoded);
+    SinkIndex recovered =
+        image.hasBaseImage()
+            ? readImage(snapshotLog.readBytes(image.getBaseImage()))
+            : new SinkIndex(spec, image);
+    image.getLaterChangesList().forEach(recovered::applyChange);
+    return recovered;
+  }
+
   private SinkIndex recoverIndex() throws IOException {
     try {
       List<ByteSlice> records = indexLog.takeRecoveredRecords();
       if (!records.isEmpty()) {
-        SinkIndex recovered =
-            new SinkIndex(spec, ByteStrings.parseMessage(SinkImage.parser(), records.get(0)));
+        SinkIndex recovered = readImage(records.get(0));
         for (ByteSlice record : records.subList(1, records.size())) {
           recovered.applyChange(ByteStrings.parseMessage(SinkChange.parser(), record));
         }

@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.StoredSnapshot;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * The file sink's metadata, as a state machine without I/O. Writes and recovery both go through
@@ -54,17 +55,20 @@ final class SinkIndex {
     return image.build();
   }
 
-  SinkImage toImage() {
-    return SinkImage.newBuilder()
-        .setIdentity(spec.getIdentity())
-        .setEpoch(token.epoch())
-        .setGeneration(token.generation())
-        .setPublishedBatch(publishedBatch)
-        .setPlanHash(planHash)
-        .setReseeding(reseeding)
-        .addAllPartitions(listPartitions().stream().map(PartitionIndex::toStored).toList())
-        .addAllHistory(history.values())
-        .build();
+  /** Captures the state quickly. The result builds its image, once, and needs no lock. */
+  Supplier<SinkImage> captureImage() {
+    List<Supplier<StoredPartition>> captured =
+        listPartitions().stream().map(PartitionIndex::captureState).toList();
+    SinkImage.Builder image =
+        SinkImage.newBuilder()
+            .setIdentity(spec.getIdentity())
+            .setEpoch(token.epoch())
+            .setGeneration(token.generation())
+            .setPublishedBatch(publishedBatch)
+            .setPlanHash(planHash)
+            .setReseeding(reseeding)
+            .addAllHistory(history.values());
+    return () -> image.addAllPartitions(captured.stream().map(Supplier::get).toList()).build();
   }
 
   void applyChange(SinkChange change) {

@@ -84,9 +84,18 @@ public final class IndexLog implements Closeable {
 
   /** Writes a new image once the changes are large enough to repay it. */
   public void compactIfDue(Supplier<MessageLite> imageSupplier) throws IOException {
-    if (changeBytes > Math.max(minRewriteBytes, 2 * imageBytes)) {
+    if (isImageDue(0)) {
       writeImage(imageSupplier.get());
     }
+  }
+
+  /**
+   * Returns whether the changes are large enough to repay a new image.
+   *
+   * @param referencedBytes the size of the part of the last image that is stored elsewhere
+   */
+  public boolean isImageDue(long referencedBytes) {
+    return changeBytes > Math.max(minRewriteBytes, 2 * (imageBytes + referencedBytes));
   }
 
   @Override
