@@ -8,7 +8,7 @@ public final class ExecutionSettings {
   public static final Setting CHECKPOINT_INCREMENT_PERCENT =
       new Setting(
           "checkpoint_increment_percent",
-          150,
+          60,
           0,
           1_000,
           "Size of a partition's incremental checkpoints, relative to its full one, at which the next is full again. A higher value saves CPU, and costs disk space and loading time.");
