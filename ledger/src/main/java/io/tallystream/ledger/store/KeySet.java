@@ -98,7 +98,8 @@ interface KeySet {
       for (int index = 0; index < groupSize; index++) {
         long stored = firstSlotValues[index];
         candidates[candidateCount] = index;
-        candidateCount += (int) (getNonZeroBit(stored ^ hashes[index]) | (1 ^ getNonZeroBit(stored)));
+        candidateCount +=
+            (int) (getNonZeroBit(stored ^ hashes[index]) | (1 ^ getNonZeroBit(stored)));
       }
       return candidateCount;
     }
