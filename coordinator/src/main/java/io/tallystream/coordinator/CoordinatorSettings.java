@@ -99,7 +99,7 @@ public final class CoordinatorSettings {
           5_000,
           100,
           86_400_000,
-          "Time over which the leader compares the receivers' input before it moves sites.");
+          "Time over which the leader compares the workers' input and CPU use before it moves load.");
   public static final Setting MIN_SITE_TRANSFER_RATE =
       new Setting(
           "min_site_transfer_rate",
@@ -107,6 +107,14 @@ public final class CoordinatorSettings {
           1,
           Long.MAX_VALUE,
           "Difference between two receivers, in records per second, below which moving sites saves less than the reconnects cost.");
+
+  public static final Setting MAX_LOAD_SHARE_PERCENT =
+      new Setting(
+          "max_load_share_percent",
+          140,
+          100,
+          170,
+          "Most partitions and input, relative to an even share, that a worker takes from busier machines; 100 keeps the shares even.");
 
   public static final List<Setting> ALL =
       List.of(
@@ -124,6 +132,7 @@ public final class CoordinatorSettings {
           STANDBY_PERCENT,
           RELAY_WORKER_COUNT,
           SITE_BALANCE_INTERVAL,
+          MAX_LOAD_SHARE_PERCENT,
           MIN_SITE_TRANSFER_RATE);
 
   private CoordinatorSettings() {}

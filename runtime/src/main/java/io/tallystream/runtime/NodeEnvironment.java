@@ -32,6 +32,9 @@ public interface NodeEnvironment {
   /** Returns the wall clock, which may jump. Timeouts use {@link EventLoop#getMonotonicMillis}. */
   long getWallClockMillis();
 
+  /** Returns the CPU time of the whole machine, without blocking. */
+  MachineCpuTime readMachineCpuTime();
+
   Metrics getMetrics();
 
   /** Stops the node at once, as a crash would, after logging {@code cause}. Any thread may call. */

@@ -38,6 +38,7 @@ class RandomRunTest {
           "ledger_duplicate_writes_total",
           "ledger_reseeds_total",
           "ledger_stale_epoch_writes_total",
+          "load_share_changes_total",
           "metadata_snapshots_installed_total",
           "no_space_left",
           "partition_moves_total",

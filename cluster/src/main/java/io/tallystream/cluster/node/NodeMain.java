@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * The entry point of a node process. Its arguments are the configuration file and the node's name.
  *
  * <p>There is no shutdown sequence: SIGTERM ends the JVM as a crash would, so recovery, the only
- * start-up path, is exercised by every restart.
+ * start-up path, is exercised by every restart. A {@link LedgerShutdownHook} only chooses the
+ * moment.
  */
 public final class NodeMain {
   /** Names the file to which standard error is appended, if the node is to bound its size. */

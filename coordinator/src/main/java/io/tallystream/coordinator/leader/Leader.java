@@ -39,6 +39,7 @@ public final class Leader {
   private final MembershipManager members;
   private final SiteBalancer siteBalancer;
   private final Timelines timelines;
+  private final LoadShareController loadShares;
   private final StatusReporter statusReporter;
   private boolean reconcileScheduled;
   private boolean reportsChanged;
@@ -69,6 +70,7 @@ public final class Leader {
             context, workers, publisher, attempts, placer, checkpoints, checkpointScheduler);
     repairer = new Repairer(context, workers, blocks, checkpoints);
     members = new MembershipManager(context, workers, repairer, blocks, checkpoints, attempts);
+    loadShares = new LoadShareController(context, workers);
     siteBalancer = new SiteBalancer(context, workers);
     statusReporter =
         new StatusReporter(
@@ -183,6 +185,7 @@ public final class Leader {
     checkpointScheduler.checkpointIfDue();
     rebalancer.rebalanceIfDue();
     members.reconcileMembers();
+    loadShares.adjustSharesIfDue();
     siteBalancer.balanceIfDue();
     boolean steady = isSteady();
     poller.pollIfDue(steady);

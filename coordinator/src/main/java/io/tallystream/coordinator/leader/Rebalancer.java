@@ -87,32 +87,37 @@ final class Rebalancer {
   }
 
   private void planMoves(long nowMillis) {
+    List<WorkerView> targets = workers.listEligible();
+    if (targets.isEmpty()) {
+      return;
+    }
     int partitionCount = context.cluster.partitionCount();
     double[] weights = computeWeights();
+    // Each load is the excess over the worker's share.
     Map<WorkerView, Double> loads = new TreeMap<>();
+    double weightPerShare =
+        partitionCount / targets.stream().mapToDouble(WorkerView::getLoadShare).sum();
     for (WorkerView worker : workers.getWorkers()) {
       if (worker.live) {
         loads.put(
             worker,
             worker.attempts.values().stream()
-                .filter(this::isPreferred)
-                .mapToDouble(attempt -> weights[attempt.partition])
-                .sum());
+                    .filter(this::isPreferred)
+                    .mapToDouble(attempt -> weights[attempt.partition])
+                    .sum()
+                - worker.getLoadShare() * weightPerShare);
       }
     }
     double toleratedGap = 0.15 * partitionCount / Math.max(1, loads.size());
     Comparator<WorkerView> byLoad =
         Comparator.comparingDouble(worker -> loads.getOrDefault(worker, 0.0));
-    List<WorkerView> targets = workers.listEligible();
     // Only the most loaded workers are sources, which keeps a round linear in the worker count.
     Comparator<WorkerView> byUrgency =
         Comparator.comparing((WorkerView worker) -> !worker.isEligible()).thenComparing(byLoad);
     List<WorkerView> sources =
         new ArrayList<>(
             loads.keySet().stream().sorted(byUrgency.reversed()).limit(MAX_SOURCE_COUNT).toList());
-    while (movesByPartition.size() < Math.max(1, partitionCount / 16)
-        && !sources.isEmpty()
-        && !targets.isEmpty()) {
+    while (movesByPartition.size() < Math.max(1, partitionCount / 16) && !sources.isEmpty()) {
       WorkerView source = sources.stream().max(byUrgency).orElseThrow();
       // The lightest worker may already run every partition that a draining one has left.
       WorkerView target =

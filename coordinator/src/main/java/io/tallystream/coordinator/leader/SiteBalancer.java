@@ -7,12 +7,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 
-/** Asks the receivers with the most input to send sites to those with the least. */
+/** Asks the receivers with more than their share of the input to send sites to those with less. */
 final class SiteBalancer {
+  /**
+   * The gap between two receivers, relative to the mean rate, below which they keep their sites.
+   */
+  private static final double EVEN_TOLERANCE = 0.5;
 
-  /** A receiver within this share of the mean rate keeps its sites. */
-  private static final double TOLERANCE = 0.25;
+  /** The same once the shares differ, which shows that some machine is busy. */
+  private static final double UNEVEN_TOLERANCE = 0.1;
 
   private record Load(WorkerView worker, long recordsPerSecond) {}
 
@@ -62,20 +67,31 @@ final class SiteBalancer {
   }
 
   private void orderTransfers(List<Load> loads) {
-    loads.sort(Comparator.comparingLong(Load::recordsPerSecond));
-    double meanRate = loads.stream().mapToLong(Load::recordsPerSecond).average().orElse(0);
-    double minTransferRate =
-        (double) context.getSetting(CoordinatorSettings.MIN_SITE_TRANSFER_RATE);
+    double totalRate = loads.stream().mapToLong(Load::recordsPerSecond).sum();
+    double ratePerShare =
+        totalRate / loads.stream().mapToDouble(load -> load.worker().getLoadShare()).sum();
+    ToDoubleFunction<Load> getExcess =
+        load -> load.recordsPerSecond() - ratePerShare * load.worker().getLoadShare();
+    loads.sort(Comparator.comparingDouble(getExcess));
+    boolean evenShares = loads.stream().allMatch(load -> load.worker().getLoadShare() == 1);
+    double minGap =
+        Math.max(
+            (double) context.getSetting(CoordinatorSettings.MIN_SITE_TRANSFER_RATE),
+            (evenShares ? EVEN_TOLERANCE : UNEVEN_TOLERANCE) * ratePerShare);
     int lightIndex = 0;
-    double deficit = loads.isEmpty() ? 0 : meanRate - loads.get(0).recordsPerSecond();
+    double receivedRate = 0;
     for (int heavyIndex = loads.size() - 1; heavyIndex > lightIndex; heavyIndex--) {
       Load light = loads.get(lightIndex);
       Load heavy = loads.get(heavyIndex);
-      long gap = heavy.recordsPerSecond() - light.recordsPerSecond();
-      double rate = Math.min(deficit, heavy.recordsPerSecond() - meanRate);
-      if (gap < Math.max((double) minTransferRate, 2 * TOLERANCE * meanRate) || rate <= 0) {
+      double deficit = -getExcess.applyAsDouble(light) - receivedRate;
+      double excess = getExcess.applyAsDouble(heavy);
+      if (excess - getExcess.applyAsDouble(light) < minGap
+          || excess <= 0
+          || deficit + excess <= 0) {
         return;
       }
+      // A receiver with a large excess passes its target's share; later rounds spread that further.
+      double rate = Math.min(excess, (excess + deficit) / 2);
       heavy
           .worker()
           .nextPoll
@@ -83,9 +99,11 @@ final class SiteBalancer {
               SiteTransfer.newBuilder()
                   .setReceiver(light.worker().node.getSiteEndpoint().toString())
                   .setRecordsPerSecond((long) rate));
-      deficit -= rate;
-      if (deficit < 1) {
-        deficit = meanRate - loads.get(++lightIndex).recordsPerSecond();
+      receivedRate += rate;
+      if (lightIndex + 1 < heavyIndex
+          && deficit - rate < -getExcess.applyAsDouble(loads.get(lightIndex + 1))) {
+        lightIndex++;
+        receivedRate = 0;
       }
     }
   }

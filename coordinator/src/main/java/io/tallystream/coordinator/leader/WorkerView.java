@@ -37,6 +37,9 @@ final class WorkerView implements Comparable<WorkerView> {
   /** The later of the last report and the first poll that followed a complete answer. */
   long awaitedSinceMillis;
 
+  /** The share that this leader has set, or 0. */
+  int loadSharePercent;
+
   long sentPollNumber;
 
   /** The latest poll that a brief or full report has answered. */
@@ -58,6 +61,12 @@ final class WorkerView implements Comparable<WorkerView> {
   /** Returns whether new attempts and copies may be placed here. */
   boolean isEligible() {
     return live && !draining;
+  }
+
+  /** Returns the intended load of this worker, where 1 is an even share. */
+  double getLoadShare() {
+    int percent = loadSharePercent > 0 ? loadSharePercent : report.getLoadSharePercent();
+    return percent > 0 ? percent / 100.0 : 1;
   }
 
   @Override

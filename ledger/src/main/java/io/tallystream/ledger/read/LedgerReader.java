@@ -40,6 +40,7 @@ public final class LedgerReader {
   private final SinkSpec spec;
   private final QueryRouter router;
   private final BatchWaiters waiters;
+  private long lastPublishMillis = Long.MIN_VALUE / 2;
   private int scanCount;
 
   /** The scans that read more than the rows of one partition key. */
@@ -86,7 +87,13 @@ public final class LedgerReader {
 
   /** Wakes the long polls after any shard has published a batch. */
   public void notifyPublished() {
+    lastPublishMillis = environment.getEventLoop().getMonotonicMillis();
     waiters.checkAllWaiters();
+  }
+
+  /** Returns the time since any shard last published a batch, which is very long if none has. */
+  public long getMillisSincePublish() {
+    return environment.getEventLoop().getMonotonicMillis() - lastPublishMillis;
   }
 
   public void readBatch(

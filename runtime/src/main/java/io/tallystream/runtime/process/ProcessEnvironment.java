@@ -5,6 +5,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tallystream.runtime.AbstractNodeEnvironment;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.net.NettyNetwork;
@@ -183,6 +184,11 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
       throw new IllegalStateException("%s has no data directory".formatted(options.name()));
     }
     return disk;
+  }
+
+  @Override
+  public MachineCpuTime readMachineCpuTime() {
+    return ProcStat.readCpuTime();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tallystream.simulation.runtime;
 
+import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -22,6 +23,8 @@ public final class SimulatedHost {
   private long clockOffsetMillis;
   private int slowdownFactor = 1;
   private boolean poweredOn = true;
+  private int cpuUtilizationPercent;
+  private MachineCpuTime cpuTime = MachineCpuTime.UNKNOWN;
 
   SimulatedHost(Simulator simulator, String name) {
     this.simulator = simulator;
@@ -115,6 +118,12 @@ public final class SimulatedHost {
     slowdownFactor = factor;
   }
 
+  /** Sets how busy the machine reports to be. It does not affect any duration. */
+  public void setCpuUtilizationPercent(int percent) {
+    readCpuTime();
+    cpuUtilizationPercent = percent;
+  }
+
   /**
    * From now on, measures the real CPU time of this host's actions, and keeps their threads busy
    * for as long in simulated time. The run then no longer repeats exactly.
@@ -161,6 +170,15 @@ public final class SimulatedHost {
 
   int getSlowdownFactor() {
     return slowdownFactor;
+  }
+
+  /** A slowed machine is fully busy. */
+  MachineCpuTime readCpuTime() {
+    long totalTicks = 100 * simulator.getNowMillis();
+    long elapsedMillis = (totalTicks - cpuTime.totalTicks()) / 100;
+    int percent = slowdownFactor > 1 ? 100 : cpuUtilizationPercent;
+    cpuTime = new MachineCpuTime(cpuTime.busyTicks() + elapsedMillis * percent, totalTicks);
+    return cpuTime;
   }
 
   long getWallClockMillis() {

@@ -2,6 +2,7 @@ package io.tallystream.simulation.runtime;
 
 import io.tallystream.runtime.AbstractNodeEnvironment;
 import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.TaskExecutor;
 import java.util.ArrayList;
@@ -75,6 +76,11 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
   @Override
   public Disk getDisk() {
     return disk;
+  }
+
+  @Override
+  public MachineCpuTime readMachineCpuTime() {
+    return host.readCpuTime();
   }
 
   @Override

@@ -35,6 +35,7 @@ final class SettingRanges {
           new Range(CoordinatorSettings.STANDBY_PERCENT, 0.2, 10, 100),
           new Range(CoordinatorSettings.RELAY_WORKER_COUNT, 0.3, 2, 4),
           new Range(CoordinatorSettings.SITE_BALANCE_INTERVAL, 0.6, 200, 2_000),
+          new Range(CoordinatorSettings.MAX_LOAD_SHARE_PERCENT, 0.2, 100, 170),
           new Range(CoordinatorSettings.MIN_SITE_TRANSFER_RATE, 0.6, 1, 20),
           new Range(MetadataLogSettings.LEADER_TIMEOUT_MILLIS, 0.2, 300, 1_500),
           new Range(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES, 0.4, 1_024, 30_000),

@@ -36,6 +36,7 @@ public final class Executor {
   private final AttemptSet attempts;
   private final ShuffleInbox inbox = new ShuffleInbox();
   private final StageTimer stageTimer;
+  private final LoadReporter loadReporter;
   private final MapRunner mapRunner;
   private final ReduceRunner reduceRunner;
   private final LedgerWriter ledgerWriter;
@@ -56,6 +57,7 @@ public final class Executor {
     attempts = new AttemptSet(context);
     mapRunner = new MapRunner(context);
     stageTimer = new StageTimer(context);
+    loadReporter = new LoadReporter(context, worker.cluster());
     reduceRunner = new ReduceRunner(context, attempts, inbox, stageTimer, this::scheduleAdvance);
     ledgerWriter = new LedgerWriter(context, attempts, worker.cluster());
     rejectFetcher = new RejectFetcher(attempts);
@@ -136,6 +138,7 @@ public final class Executor {
       ledgerWriter.setEpoch(epoch);
     }
     roster.applyMembership(poll.getMembership());
+    loadReporter.handlePoll(poll);
     if (poll.hasSiteTransfer()) {
       steering.startTransfer(poll.getSiteTransfer());
     }
@@ -220,6 +223,7 @@ public final class Executor {
             .setMembershipVersion(roster.getVersion())
             .setReceivedRecordCount(steering.getReceivedRecordCount())
             .setPendingMapCount(mapRunner.getPendingCount());
+    loadReporter.addToReport(report);
     Map<Long, BitSet> receivedByBatch = new TreeMap<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       long nextBatch = attempt.appliedBatch + 1;

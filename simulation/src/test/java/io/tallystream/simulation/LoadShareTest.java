@@ -1,0 +1,60 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.config.Role;
+import java.util.List;
+
+/** Partitions leave a machine that is busier than the others. */
+class LoadShareTest extends ScenarioTestBase {
+  private static final int PARTITION_COUNT = 48;
+  private static final int EVEN_COUNT = PARTITION_COUNT / 4;
+
+  @SeededTest
+  void movesPartitionsOffBusyMachineAndKeepsSharesAfterFailover(long seed) {
+    runWithUtilizations(seed, 95, 40);
+    assertThat(listAttemptCounts().get(0)).isLessThanOrEqualTo(EVEN_COUNT / 2);
+
+    setUtilizations(40, 40);
+    faults.killNodes(List.of(getLeader())).endFault();
+    simulator.runFor(15_000);
+    assertThat(listAttemptCounts().get(0)).isLessThanOrEqualTo(EVEN_COUNT / 2);
+    run.finishRun();
+  }
+
+  @SeededTest
+  void keepsEvenSharesWhileNoMachineIsBusy(long seed) {
+    runWithUtilizations(seed, 45, 5);
+    assertThat(getCount("load_share_changes_total")).isZero();
+    assertThat(listAttemptCounts()).allMatch(count -> count >= EVEN_COUNT - 3);
+  }
+
+  @SeededTest
+  void keepsEvenSharesIfMaximumIsEven(long seed) {
+    shape.putSetting(CoordinatorSettings.MAX_LOAD_SHARE_PERCENT, 100);
+    runWithUtilizations(seed, 95, 40);
+    assertThat(listAttemptCounts()).allMatch(count -> count >= EVEN_COUNT - 3);
+  }
+
+  private void runWithUtilizations(long seed, int firstPercent, int otherPercent) {
+    shape
+        .setPartitionCount(PARTITION_COUNT)
+        .putSetting(CoordinatorSettings.SITE_BALANCE_INTERVAL, 2_000);
+    startCluster(seed);
+    setUtilizations(firstPercent, otherPercent);
+    simulator.runFor(25_000);
+  }
+
+  private void setUtilizations(int firstPercent, int otherPercent) {
+    faults.listHosts(Role.WORKER).forEach(host -> host.setCpuUtilizationPercent(otherPercent));
+    getWorker(0).getHost().setCpuUtilizationPercent(firstPercent);
+  }
+
+  private List<Integer> listAttemptCounts() {
+    return cluster.findLeader().orElseThrow().status().workers().stream()
+        .map(WorkerStatus::attemptCount)
+        .toList();
+  }
+}

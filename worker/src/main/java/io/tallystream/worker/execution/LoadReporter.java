@@ -1,0 +1,48 @@
+package io.tallystream.worker.execution;
+
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.runtime.MachineCpuTime;
+
+/** Reports how busy this worker's machine is, and keeps its load share for the next leader. */
+final class LoadReporter {
+  private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
+
+  private final ExecutorContext context;
+
+  /** Workers on one machine would all report the same. */
+  private final boolean enabled;
+
+  private MachineCpuTime cpuTime = MachineCpuTime.UNKNOWN;
+  private long nextSampleMillis = Long.MIN_VALUE;
+  private int sharePercent;
+
+  LoadReporter(ExecutorContext context, ClusterSpec cluster) {
+    this.context = context;
+    enabled = cluster.getNodes(Role.WORKER).stream().map(NodeSpec::host).distinct().count() > 1;
+  }
+
+  void handlePoll(WorkerPoll poll) {
+    if (poll.getLoadSharePercent() > 0) {
+      sharePercent = poll.getLoadSharePercent();
+      context
+          .getMetric(
+              "load_share_percent", "This worker's intended load, relative to an even share.")
+          .set(sharePercent);
+    }
+  }
+
+  void addToReport(WorkerReport.Builder report) {
+    if (enabled && context.getMonotonicMillis() >= nextSampleMillis) {
+      nextSampleMillis = context.getMonotonicMillis() + SAMPLE_INTERVAL_MILLIS;
+      cpuTime = context.environment().readMachineCpuTime();
+    }
+    report
+        .setBusyCpuTicks(cpuTime.busyTicks())
+        .setTotalCpuTicks(cpuTime.totalTicks())
+        .setLoadSharePercent(sharePercent);
+  }
+}
