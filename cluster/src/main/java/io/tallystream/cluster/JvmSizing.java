@@ -58,7 +58,7 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
               // Most methods run a few times a second, and would stay interpreted for minutes.
               "-XX:CompileThresholdScaling=0.25",
               "-Xms32m",
-              "-Xmn16m",
+              "-Xmn8m",
               "-XX:ReservedCodeCacheSize=32m"));
     } else {
       options.addAll(

@@ -191,7 +191,11 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  HandshakeScheduler getHandshakeScheduler() {
+  SitePoller getSitePoller() {
+return sitePoller;
+}
+
+HandshakeScheduler getHandshakeScheduler() {
     return handshakeScheduler;
   }
 

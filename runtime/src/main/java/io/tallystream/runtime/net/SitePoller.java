@@ -29,6 +29,7 @@ final class SitePoller {
   private final Set<RawSocket> polledSockets = new HashSet<>();
   private @Nullable ManualIoEventLoop polledLoop;
   private long intervalMillis;
+private boolean moreInputExpected;
   private @Nullable Future<?> scheduledPoll;
 
   SitePoller(SingleThreadIoEventLoop mainLoop, long intervalMillis) {
@@ -63,21 +64,32 @@ final class SitePoller {
     polledSockets.remove(socket);
   }
 
-  /** Reads the sockets that are ready and, if that drains them, postpones the next regular poll. */
-  void pollNow(long postponementMillis) {
-    if (polledLoop == null || scheduledPoll == null) {
-      return;
-    }
-    boolean moreReady = true;
-    for (int round = 0; moreReady && round < MAX_ROUNDS_ON_DEMAND; round++) {
-      moreReady = polledLoop.runNow() >= MAX_EVENTS_PER_POLL;
-    }
-    scheduledPoll.cancel(false);
-    scheduledPoll = null;
-    schedulePoll(polledLoop, moreReady ? 0 : postponementMillis + intervalMillis);
-  }
+  /** Notes that a read ended inside a message or at its quota. */
+void expectMoreInput() {
+moreInputExpected = true;
+}
 
-  private void schedulePoll(ManualIoEventLoop loop, long delayMillis) {
+/** Reads the sockets that are ready and, if that drains them, postpones the next regular poll. */
+void pollNow(long postponementMillis) {
+if (polledLoop == null || scheduledPoll == null) {
+return;
+}
+boolean moreReady = true;
+moreInputExpected = false;
+for (int round = 0; (moreReady || moreInputExpected) && round < MAX_ROUNDS_ON_DEMAND; round++) {
+boolean incomplete = moreInputExpected;
+moreInputExpected = false;
+int eventCount = polledLoop.runNow();
+moreReady = eventCount >= MAX_EVENTS_PER_POLL;
+moreInputExpected |= incomplete && eventCount == 0;
+}
+scheduledPoll.cancel(false);
+scheduledPoll = null;
+long delayMillis = intervalMillis + (moreInputExpected ? 0 : postponementMillis);
+schedulePoll(polledLoop, moreReady ? 0 : delayMillis);
+}
+
+private void schedulePoll(ManualIoEventLoop loop, long delayMillis) {
     if (scheduledPoll == null && !mainLoop.isShuttingDown()) {
       scheduledPoll =
           mainLoop.schedule(() -> pollSockets(loop), delayMillis, TimeUnit.MILLISECONDS);

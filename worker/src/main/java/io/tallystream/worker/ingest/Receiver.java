@@ -35,6 +35,7 @@ public final class Receiver {
   private final long intervalMillis;
   private final long phaseMillis;
   private final long maxPendingBytes;
+private final long readWindowBytes;
   private final Metric acknowledgedFrameCount;
   private final Metric acknowledgedRecordCount;
   private final Metric blockCount;
@@ -60,7 +61,8 @@ public final class Receiver {
     phaseMillis = (long) (log.getRingIndex() * PHASE_STEP_MILLIS);
     lastCommitMillis = context.getMonotonicMillis() - 2 * intervalMillis;
     maxPendingBytes = context.getScaledSetting(IngestSettings.MAX_PENDING_BYTES);
-    acknowledgedFrameCount = context.getMetric("ingest_frames_total", "Frames made durable.");
+    readWindowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);
+acknowledgedFrameCount = context.getMetric("ingest_frames_total", "Frames made durable.");
     acknowledgedRecordCount = context.getMetric("ingest_records_total", "Records made durable.");
     blockCount = context.getMetric("ingest_blocks_total", "Blocks that this receiver made.");
     pendingBytesGauge = context.getMetric("ingest_pending_bytes", "Unacknowledged input.");
@@ -150,7 +152,11 @@ public final class Receiver {
     intervalBytes += frame.body().length();
     openBytes += frame.getChargedBytes();
     pendingBytes += frame.getChargedBytes();
-    if (!commitScheduled) {
+// Otherwise a heavy site could send only one read window per interval.
+if (openBytes >= readWindowBytes / 2) {
+commitBlock();
+}
+if (!commitScheduled) {
       scheduleCommit();
     }
   }
