@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
+      <artifactId>protobuf-javalite</artifactId>
       <version>${protobuf.version}</version>
     </dependency>
   </dependencies>
@@ -30,6 +30,7 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
+          <liteOnly>true</liteOnly>
         </configuration>
         <executions>
           <execution>
