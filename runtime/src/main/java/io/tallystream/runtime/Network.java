@@ -60,6 +60,9 @@ public interface Network {
    */
   default void pollSites(long nextCallMillis) {}
 
+  /** Allows input on site connections that open later to wait up to {@code delayMillis} unread. */
+  default void allowSiteReadDelay(long delayMillis) {}
+
   /**
    * Reads site connections only while {@code hasCapacity} holds, each in its turn. One read may
    * deliver several messages, so this limits the load and is no exact bound.

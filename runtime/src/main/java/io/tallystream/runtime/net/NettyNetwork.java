@@ -121,6 +121,11 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public void allowSiteReadDelay(long delayMillis) {
+    sitePoller.pollAllConnections(delayMillis);
+  }
+
+  @Override
   public void pollSites(long nextCallMillis) {
     sitePoller.pollNow(nextCallMillis);
   }
@@ -192,10 +197,10 @@ public final class NettyNetwork implements Network {
   }
 
   SitePoller getSitePoller() {
-return sitePoller;
-}
+    return sitePoller;
+  }
 
-HandshakeScheduler getHandshakeScheduler() {
+  HandshakeScheduler getHandshakeScheduler() {
     return handshakeScheduler;
   }
 

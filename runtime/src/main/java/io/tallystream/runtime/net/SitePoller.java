@@ -24,12 +24,16 @@ final class SitePoller {
 
   private static final int MAX_ROUNDS_ON_DEMAND = 4;
 
+  /** The longest time until the next poll while the rest of a message is due. */
+  private static final long FOLLOW_UP_MILLIS = 10;
+
   private final SingleThreadIoEventLoop mainLoop;
   private final Set<RawSocket> wakingSockets = new HashSet<>();
   private final Set<RawSocket> polledSockets = new HashSet<>();
   private @Nullable ManualIoEventLoop polledLoop;
+  private int maxWakingCount = MAX_WAKING_CONNECTIONS;
   private long intervalMillis;
-private boolean moreInputExpected;
+  private boolean moreInputExpected;
   private @Nullable Future<?> scheduledPoll;
 
   SitePoller(SingleThreadIoEventLoop mainLoop, long intervalMillis) {
@@ -41,9 +45,17 @@ private boolean moreInputExpected;
     intervalMillis = newIntervalMillis;
   }
 
+  /** Lengthens the interval and lets no further connection wake the loop, unless polling is off. */
+  void pollAllConnections(long minIntervalMillis) {
+    if (intervalMillis > 0) {
+      intervalMillis = Math.max(intervalMillis, minIntervalMillis);
+      maxWakingCount = 0;
+    }
+  }
+
   /** Returns the loop with which to register {@code socket}. */
   IoEventLoop assignLoop(RawSocket socket) {
-    if (intervalMillis == 0 || wakingSockets.size() < MAX_WAKING_CONNECTIONS) {
+    if (intervalMillis == 0 || wakingSockets.size() < maxWakingCount) {
       wakingSockets.add(socket);
       return mainLoop;
     }
@@ -65,31 +77,36 @@ private boolean moreInputExpected;
   }
 
   /** Notes that a read ended inside a message or at its quota. */
-void expectMoreInput() {
-moreInputExpected = true;
-}
+  void expectMoreInput() {
+    moreInputExpected = true;
+  }
 
-/** Reads the sockets that are ready and, if that drains them, postpones the next regular poll. */
-void pollNow(long postponementMillis) {
-if (polledLoop == null || scheduledPoll == null) {
-return;
-}
-boolean moreReady = true;
-moreInputExpected = false;
-for (int round = 0; (moreReady || moreInputExpected) && round < MAX_ROUNDS_ON_DEMAND; round++) {
-boolean incomplete = moreInputExpected;
-moreInputExpected = false;
-int eventCount = polledLoop.runNow();
-moreReady = eventCount >= MAX_EVENTS_PER_POLL;
-moreInputExpected |= incomplete && eventCount == 0;
-}
-scheduledPoll.cancel(false);
-scheduledPoll = null;
-long delayMillis = intervalMillis + (moreInputExpected ? 0 : postponementMillis);
-schedulePoll(polledLoop, moreReady ? 0 : delayMillis);
-}
+  /** Reads the sockets that are ready and, if that drains them, postpones the next regular poll. */
+  void pollNow(long postponementMillis) {
+    if (polledLoop == null || scheduledPoll == null) {
+      return;
+    }
+    boolean moreReady = true;
+    moreInputExpected = false;
+    for (int round = 0; (moreReady || moreInputExpected) && round < MAX_ROUNDS_ON_DEMAND; round++) {
+      boolean incomplete = moreInputExpected;
+      moreInputExpected = false;
+      int eventCount = polledLoop.runNow();
+      moreReady = eventCount >= MAX_EVENTS_PER_POLL;
+      moreInputExpected |= incomplete && eventCount == 0;
+    }
+    scheduledPoll.cancel(false);
+    scheduledPoll = null;
+    schedulePoll(polledLoop, moreReady ? 0 : computeDelayMillis(postponementMillis));
+  }
 
-private void schedulePoll(ManualIoEventLoop loop, long delayMillis) {
+  private long computeDelayMillis(long postponementMillis) {
+    return moreInputExpected
+        ? Math.min(intervalMillis, FOLLOW_UP_MILLIS)
+        : intervalMillis + postponementMillis;
+  }
+
+  private void schedulePoll(ManualIoEventLoop loop, long delayMillis) {
     if (scheduledPoll == null && !mainLoop.isShuttingDown()) {
       scheduledPoll =
           mainLoop.schedule(() -> pollSockets(loop), delayMillis, TimeUnit.MILLISECONDS);
@@ -98,11 +115,12 @@ private void schedulePoll(ManualIoEventLoop loop, long delayMillis) {
 
   private void pollSockets(ManualIoEventLoop loop) {
     scheduledPoll = null;
+    moreInputExpected = false;
     long startNanos = System.nanoTime();
     boolean moreReady = loop.runNow() >= MAX_EVENTS_PER_POLL;
     if (!polledSockets.isEmpty()) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-      schedulePoll(loop, moreReady ? 0 : Math.max(0, intervalMillis - elapsedMillis));
+      schedulePoll(loop, moreReady ? 0 : Math.max(0, computeDelayMillis(0) - elapsedMillis));
     }
   }
 

@@ -22,6 +22,9 @@ public final class Receiver {
 
   private static final long MAX_DEFAULT_INTERVAL_MILLIS = 500;
 
+  /** From this interval on, a frame gains too little from being read at once to pay a wake-up. */
+  private static final long LONG_INTERVAL_MILLIS = 100;
+
   /** From this much input per interval, one read per interval could limit a site's rate. */
   private static final int HEAVY_INPUT_BYTES = 200 << 10;
 
@@ -35,7 +38,7 @@ public final class Receiver {
   private final long intervalMillis;
   private final long phaseMillis;
   private final long maxPendingBytes;
-private final long readWindowBytes;
+  private final long readWindowBytes;
   private final Metric acknowledgedFrameCount;
   private final Metric acknowledgedRecordCount;
   private final Metric blockCount;
@@ -59,10 +62,13 @@ private final long readWindowBytes;
     openingLimiter = new OpeningLimiter(context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR));
     intervalMillis = computeIntervalMillis(context);
     phaseMillis = (long) (log.getRingIndex() * PHASE_STEP_MILLIS);
+    if (intervalMillis >= LONG_INTERVAL_MILLIS) {
+      context.environment().getNetwork().allowSiteReadDelay(intervalMillis / 3);
+    }
     lastCommitMillis = context.getMonotonicMillis() - 2 * intervalMillis;
     maxPendingBytes = context.getScaledSetting(IngestSettings.MAX_PENDING_BYTES);
     readWindowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);
-acknowledgedFrameCount = context.getMetric("ingest_frames_total", "Frames made durable.");
+    acknowledgedFrameCount = context.getMetric("ingest_frames_total", "Frames made durable.");
     acknowledgedRecordCount = context.getMetric("ingest_records_total", "Records made durable.");
     blockCount = context.getMetric("ingest_blocks_total", "Blocks that this receiver made.");
     pendingBytesGauge = context.getMetric("ingest_pending_bytes", "Unacknowledged input.");
@@ -152,11 +158,11 @@ acknowledgedFrameCount = context.getMetric("ingest_frames_total", "Frames made d
     intervalBytes += frame.body().length();
     openBytes += frame.getChargedBytes();
     pendingBytes += frame.getChargedBytes();
-// Otherwise a heavy site could send only one read window per interval.
-if (openBytes >= readWindowBytes / 2) {
-commitBlock();
-}
-if (!commitScheduled) {
+    // Otherwise a heavy site could send only one read window per interval.
+    if (openBytes >= readWindowBytes / 2) {
+      commitBlock();
+    }
+    if (!commitScheduled) {
       scheduleCommit();
     }
   }
