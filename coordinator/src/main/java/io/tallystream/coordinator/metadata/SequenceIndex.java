@@ -149,23 +149,30 @@ final class SequenceIndex {
   List<RunList> exportIntervals(int maxRunCount) {
     List<RunList> pages = new ArrayList<>(List.of(new RunList()));
     for (Stream stream : streams) {
-      NavigableMap<Long, Interval> intervals = stream.takeIntervals();
-      for (Interval interval : intervals.values()) {
-        if (pages.get(pages.size() - 1).getRunCount() == maxRunCount) {
-          pages.add(new RunList());
+      if (stream.lowerIntervals != null) {
+        for (Interval interval : stream.lowerIntervals.values()) {
+          exportInterval(stream, interval, pages, maxRunCount);
         }
-        pages
-            .get(pages.size() - 1)
-            .addRun(
-                stream.siteId,
-                stream.streamId,
-                interval.first(),
-                interval.last() - interval.first() + 1,
-                interval.maxEventTime());
       }
-      stream.putIntervals(intervals);
+      exportInterval(
+          stream, new Interval(stream.first, stream.last, stream.maxEventTime), pages, maxRunCount);
     }
     return pages;
+  }
+
+  private static void exportInterval(
+      Stream stream, Interval interval, List<RunList> pages, int maxRunCount) {
+    if (pages.get(pages.size() - 1).getRunCount() == maxRunCount) {
+      pages.add(new RunList());
+    }
+    pages
+        .get(pages.size() - 1)
+        .addRun(
+            stream.siteId,
+            stream.streamId,
+            interval.first(),
+            interval.last() - interval.first() + 1,
+            interval.maxEventTime());
   }
 
   /** Adds one list from {@link #exportIntervals}. */
