@@ -6,10 +6,12 @@ import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** Nodes that come back on an old or empty disk, or never, need no manual repair. */
 class RepairTest extends ScenarioTestBase {
@@ -149,6 +151,26 @@ class RepairTest extends ScenarioTestBase {
     }
     run.finishRun();
     assertThat(getCount("map_retries_total")).isPositive();
+  }
+
+  /** One timeout per incomplete batch would exceed the liveness timeout. */
+  @Test
+  void retriesLostSlicesOfLongReplayAfterOneTimeout() {
+    shape
+        .putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 3_600_000)
+        .putSetting(CoordinatorSettings.STRAGGLER_TIMEOUT, 2_000);
+    startCluster(1);
+    run.waitForBatches(100);
+    MessageFaults.Interceptor dropSlices =
+        message ->
+            message.envelope().hasSlice() && message.sender().equals(getWorker(1).toString());
+    cluster.getMessageFaults().addInterceptor(dropSlices);
+    faults.killNodes(List.of(getWorker(0))).endFault();
+    simulator.runFor(1_000);
+    cluster.getMessageFaults().removeInterceptor(dropSlices);
+    run.waitForBatches(10);
+    run.finishRun();
+    assertThat(getCount("map_retries_total")).isGreaterThan(60);
   }
 
   private void waitForResize() {

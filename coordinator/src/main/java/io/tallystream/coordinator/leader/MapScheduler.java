@@ -41,7 +41,7 @@ final class MapScheduler {
     /** The ranges that waiting workers have reported, summed over the workers. */
     long receivedCount;
 
-    long progressMillis;
+    long progressMillis = Long.MIN_VALUE;
 
     Launch(int rangeCount) {
       mappers = new WorkerView[rangeCount];
@@ -206,15 +206,22 @@ final class MapScheduler {
    * needs no retry, which would slow it further; see journal/overload.md.
    */
   private long measureSilenceMillis(long batch, Launch launch) {
-    int rangeCount = launch.mappers.length;
     long receivedCount = 0;
+    long reportedSilenceMillis = Integer.MAX_VALUE;
     for (WorkerView worker : workers.getWorkers()) {
-      receivedCount += rangeCount - findMissingRanges(worker, batch, rangeCount).cardinality();
+      for (ReceivedRanges received : worker.report.getReceivedList()) {
+        if (received.getBatch() == batch) {
+          receivedCount +=
+              BitSet.valueOf(received.getRanges().asReadOnlyByteBuffer()).cardinality();
+          reportedSilenceMillis = Math.min(reportedSilenceMillis, received.getSilenceMillis());
+        }
+      }
     }
     long nowMillis = context.getMonotonicMillis();
     if (receivedCount != launch.receivedCount) {
       launch.receivedCount = receivedCount;
-      launch.progressMillis = nowMillis;
+      // A worker reports only its next batch, whose ranges may have arrived long before.
+      launch.progressMillis = Math.max(launch.progressMillis, nowMillis - reportedSilenceMillis);
     }
     return nowMillis - Math.max(launch.launchMillis, launch.progressMillis);
   }

@@ -244,6 +244,7 @@ public final class Executor {
             report.addReceived(
                 ReceivedRanges.newBuilder()
                     .setBatch(batch)
+                    .setSilenceMillis(inbox.getSilenceMillis(batch, context.getMonotonicMillis()))
                     .setRanges(ByteString.copyFrom(ranges.toByteArray()))));
     sendToLeader(report);
   }

@@ -96,6 +96,14 @@ final class ShuffleInbox {
     return batch == null ? new BitSet() : (BitSet) batch.getInput(partition).receivedRanges.clone();
   }
 
+  /** Returns the time since input of the batch last arrived, or the maximum if none has. */
+  int getSilenceMillis(long batchNumber, long nowMillis) {
+    Batch batch = batches.get(batchNumber);
+    return batch == null
+        ? Integer.MAX_VALUE
+        : (int) Math.min(Integer.MAX_VALUE, nowMillis - batch.updateMillis);
+  }
+
   /**
    * Drops expired input.
    *
