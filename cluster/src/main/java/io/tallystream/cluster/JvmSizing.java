@@ -43,7 +43,10 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
     options.add("-XX:+PerfDisableSharedMem");
     options.add("-XX:CICompilerCount=" + (isLean(role) ? 1 : 2));
     if (isLean(role)) {
-      options.addAll(
+// The serial collector grows the heap only in full collections.
+long shareMebibytes = machine.memoryBytes() / 4 / MIB / countNodes(role);
+long initialMebibytes = Math.max(32, Math.min(MIN_HEAP_BYTES / MIB, shareMebibytes));
+options.addAll(
           List.of(
               "-XX:+UseSerialGC",
               "-XX:TieredStopAtLevel=1",
@@ -57,8 +60,7 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
               "-XX:AsyncDeflationInterval=0",
               // Most methods run a few times a second, and would stay interpreted for minutes.
               "-XX:CompileThresholdScaling=0.25",
-              "-Xms32m",
-              "-Xmn8m",
+              "-Xms" + initialMebibytes + "m", "-Xmn" + initialMebibytes / 4 + "m",
               "-XX:ReservedCodeCacheSize=32m"));
     } else {
       options.addAll(

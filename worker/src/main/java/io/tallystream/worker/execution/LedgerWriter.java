@@ -40,7 +40,9 @@ final class LedgerWriter {
   private final AttemptSet attempts;
   private final List<String> shardNames;
 
-  /** Well below the queue bound at which the messenger would drop commits. */
+  /**
+ * Well below the queue bound at which the messenger would drop commits. It shrinks with the worker count, or the resends of all workers would fill the memory of a slow shard.
+ */
   private final long windowBytes;
 
   private long epoch;
@@ -49,7 +51,9 @@ final class LedgerWriter {
     this.context = context;
     this.attempts = attempts;
     shardNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
-    windowBytes = cluster.getSetting(MessengerSettings.MAX_QUEUED_BYTES) / 4;
+    long queueBytes = cluster.getSetting(MessengerSettings.MAX_QUEUED_BYTES);
+long shareBytes = 2 * queueBytes * shardNames.size() / cluster.getNodes(Role.WORKER).size();
+windowBytes = Math.max(1, Math.min(queueBytes / 4, shareBytes));
   }
 
   /** Writes under {@code newEpoch} from now on, beginning with everything unconfirmed. */
