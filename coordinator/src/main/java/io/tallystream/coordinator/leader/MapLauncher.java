@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader;
 
+import com.google.protobuf.ByteString;
+
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
@@ -28,7 +30,7 @@ final class MapLauncher {
   private final WorkerRegistry workers;
   private List<Attempt> routedTargets = List.of();
   private Map<WorkerView, Routes.Destination.Builder> destinations = Map.of();
-  private Routes routes = Routes.getDefaultInstance();
+  private ByteString routes = ByteString.EMPTY;
   private int routedRowLength;
   private long routesVersion;
   private long launchNumber;
@@ -148,7 +150,7 @@ final class MapLauncher {
       members.forEach(member -> row.addDestinations(destinations.get(member)));
       builder.addRows(row);
     }
-    routes = builder.build();
+    routes = builder.build().toByteString();
     routedRowLength = rowLength;
     routesVersion++;
   }
