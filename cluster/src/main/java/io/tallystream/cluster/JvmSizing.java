@@ -67,9 +67,10 @@ options.addAll(
           List.of(
               "-XX:+UseG1GC",
               "-Xms" + Math.min(heapMebibytes, role == Role.COORDINATOR ? 256 : 512) + "m",
-              // A fixed young generation keeps the heap near the live data, and its pages touched
-              // once.
-              "-Xmn" + Math.min(heapMebibytes / 4, role == Role.COORDINATOR ? 96 : 256) + "m",
+              // The young generation takes the heap's free space, up to a limit. Fresh pages are then
+              // first touched by allocation, not inside a collection's pause.
+              "-XX:NewSize=" + Math.min(heapMebibytes / 4, role == Role.COORDINATOR ? 96 : 256) + "m",
+              "-XX:MaxNewSize=" + Math.min(heapMebibytes / 4, role == Role.COORDINATOR ? 96 : 1024) + "m",
               // Few old objects change, so the young pause scans dirty cards more cheaply than a
               // thread would.
               "-XX:G1ConcRefinementThreads=0",

@@ -71,6 +71,14 @@ public final class CoordinatorSettings {
           1,
           Long.MAX_VALUE,
           "Records in which every partition is checkpointed once, if they arrive sooner than the interval.");
+  public static final Setting CHECKPOINT_MAX_SPEEDUP =
+      new Setting(
+          "checkpoint_max_speedup",
+          2,
+          1,
+          1_000_000,
+          "Factor by which a high record rate may shorten the checkpoint interval. A higher value shortens recovery at such rates, and takes disk bandwidth from input.");
+
   public static final Setting STRAGGLER_TIMEOUT =
       new Setting(
           "straggler_timeout_millis",
@@ -127,8 +135,7 @@ public final class CoordinatorSettings {
           MAX_UNPUBLISHED_BATCHES,
           REPLAY_WINDOW_RECORDS,
           CHECKPOINT_INTERVAL,
-          CHECKPOINT_RECORDS,
-          STRAGGLER_TIMEOUT,
+          CHECKPOINT_RECORDS, CHECKPOINT_MAX_SPEEDUP, STRAGGLER_TIMEOUT,
           STANDBY_PERCENT,
           RELAY_WORKER_COUNT,
           SITE_BALANCE_INTERVAL,
