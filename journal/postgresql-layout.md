@@ -69,6 +69,23 @@ All three runs had 2 million records/s over 90 million subscribers, on the share
 In the last run `total_chunks` had 7.3 GB at 125 s, 8.1 GB at 300 s and 8.35 GB at 620 s. The HTTP lookup misses the 50 ms that the SQL function meets. I did
 not profile it. One suspect is that it fetches every chunk that has the key, whole, which for a busy subscriber is nearly all of them.
 
+## The HTTP lookup
+
+That suspect was right. The server now finds the key's positions and returns only the slice of each array between the first and the last.
+Slicing unpacks each array once, whereas one subscript per match would unpack it per match. For a job with one key field, the query also stops
+at the newest chunk that has the key.
+
+Three alternating runs at the same keys and rate per partition (1.8 million keys in 20 partitions, 40,000 records/s, 600 lookups in 60 s, half of
+them for popular keys), at a load average of 27 to 88 on 32 cores. All were exact. The full size was not run again.
+
+| `GET /v1/totals?subscriber_id=...`, p99 | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| whole chunks | 106 ms | 98 ms | 28 ms |
+| slices | 26 ms | 47 ms | 15 ms |
+
+The plain predicate on the view stays a scan. The planner derives no condition on the partition from `subscriber_id = constant` without a
+custom operator or an extension in C.
+
 ## Faults under load
 
 `PostgresLedgerIT` is the short version. By hand: 2 shards, 100,000 records/s for 190 s, with 16 node faults (workers, the leader and ledger nodes
