@@ -7,7 +7,7 @@ import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
 import java.util.List;
 
-/** Partitions leave a machine that is busier than the others. */
+/** A machine that is busier than the others gets fewer partitions and a longer timeout. */
 class LoadShareTest extends ScenarioTestBase {
   private static final int PARTITION_COUNT = 48;
   private static final int EVEN_COUNT = PARTITION_COUNT / 4;
@@ -36,6 +36,26 @@ class LoadShareTest extends ScenarioTestBase {
     shape.putSetting(CoordinatorSettings.MAX_LOAD_SHARE_PERCENT, 100);
     runWithUtilizations(seed, 95, 40);
     assertThat(listAttemptCounts()).allMatch(count -> count >= EVEN_COUNT - 3);
+  }
+
+  @SeededTest
+  void toleratesLongerSilenceOfBusyMachineOnly(long seed) {
+    runWithUtilizations(seed, 95, 40);
+    long initialCount = getCount("worker_suspicions_total");
+    pauseWorker(0, 1_000);
+    assertThat(getCount("worker_suspicions_total")).isEqualTo(initialCount);
+    pauseWorker(1, 1_000);
+    assertThat(getCount("worker_suspicions_total")).isEqualTo(initialCount + 1);
+    pauseWorker(0, 2_500);
+    assertThat(getCount("worker_suspicions_total")).isEqualTo(initialCount + 2);
+    run.finishRun();
+  }
+
+  private void pauseWorker(int index, long durationMillis) {
+    getWorker(index).getHost().setPaused(true);
+    simulator.runFor(durationMillis);
+    getWorker(index).getHost().setPaused(false);
+    simulator.runFor(5_000);
   }
 
   private void runWithUtilizations(long seed, int firstPercent, int otherPercent) {

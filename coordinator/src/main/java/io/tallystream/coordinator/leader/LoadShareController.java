@@ -44,16 +44,11 @@ final class LoadShareController {
     Map<WorkerView, Double> utilizations = new TreeMap<>();
     for (WorkerView worker : workers.listEligible()) {
       reports.put(worker, worker.report);
-      WorkerReport previous = previousReports.getOrDefault(worker, worker.report);
-      long totalTicks = worker.report.getTotalCpuTicks() - previous.getTotalCpuTicks();
-      if (totalTicks > 0) {
-        long busyTicks = worker.report.getBusyCpuTicks() - previous.getBusyCpuTicks();
-        utilizations.put(worker, (double) busyTicks / totalTicks);
-      }
+      worker
+          .findUtilizationSince(previousReports.getOrDefault(worker, worker.report))
+          .ifPresent(utilization -> utilizations.put(worker, utilization));
     }
-    // The load of a recovery says nothing about a machine's speed.
-    if (workers.getLastChangeMillis() < previousMillis
-        && utilizations.values().stream().anyMatch(value -> value > MIN_PEAK_UTILIZATION)) {
+    if (utilizations.values().stream().anyMatch(value -> value > MIN_PEAK_UTILIZATION)) {
       adjustShares(utilizations);
     }
     previousReports = reports;

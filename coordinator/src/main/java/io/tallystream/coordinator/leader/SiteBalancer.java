@@ -57,27 +57,30 @@ final class SiteBalancer {
       }
     }
     // After a failure, sites return to their own receivers by themselves.
-    if (lastOverloadMillis < previousMillis
-        && workers.getLastChangeMillis() < previousMillis
-        && workers.getLastFailureMillis() < nowMillis - 4 * intervalMillis) {
-      orderTransfers(loads);
+    boolean settled =
+        lastOverloadMillis < previousMillis
+            && workers.getLastChangeMillis() < previousMillis
+            && workers.getLastFailureMillis() < nowMillis - 4 * intervalMillis;
+    // A machine with more input than it can take keeps the cluster from ever settling.
+    boolean evenShares = loads.stream().allMatch(load -> load.worker().getLoadShare() == 1);
+    if (settled || !evenShares) {
+      orderTransfers(loads, evenShares ? EVEN_TOLERANCE : UNEVEN_TOLERANCE);
     }
     previousCounts = counts;
     previousMillis = nowMillis;
   }
 
-  private void orderTransfers(List<Load> loads) {
+  private void orderTransfers(List<Load> loads, double tolerance) {
     double totalRate = loads.stream().mapToLong(Load::recordsPerSecond).sum();
     double ratePerShare =
         totalRate / loads.stream().mapToDouble(load -> load.worker().getLoadShare()).sum();
     ToDoubleFunction<Load> getExcess =
         load -> load.recordsPerSecond() - ratePerShare * load.worker().getLoadShare();
     loads.sort(Comparator.comparingDouble(getExcess));
-    boolean evenShares = loads.stream().allMatch(load -> load.worker().getLoadShare() == 1);
     double minGap =
         Math.max(
             (double) context.getSetting(CoordinatorSettings.MIN_SITE_TRANSFER_RATE),
-            (evenShares ? EVEN_TOLERANCE : UNEVEN_TOLERANCE) * ratePerShare);
+            tolerance * ratePerShare);
     int lightIndex = 0;
     double receivedRate = 0;
     for (int heavyIndex = loads.size() - 1; heavyIndex > lightIndex; heavyIndex--) {

@@ -36,6 +36,9 @@ final class WorkerRegistry {
   private static final long MAX_SHARE_TIMEOUT_MILLIS = 1_500;
   private static final long OVERLOAD_RECORDS_PER_WORKER = 3_000_000;
 
+  private static final long UTILIZATION_DECAY_MILLIS = 20_000;
+  private static final double MAX_BUSY_TIMEOUT_MILLIS = 2_000;
+
   private final LeaderContext context;
   private final Map<String, WorkerView> workersByName = new LinkedHashMap<>();
   private long membershipVersion = -1;
@@ -132,6 +135,17 @@ final class WorkerRegistry {
             > OVERLOAD_RECORDS_PER_WORKER * workersByName.size();
   }
 
+  /**
+   * Returns the timeout of a worker on a busy machine. Queueing delay is inversely proportional to
+   * the idle time, and this equals the least timeout when half of the CPU is idle; see
+   * journal/load-shares.md.
+   */
+  private long getBusyTimeoutMillis(WorkerView worker) {
+    return (long)
+        Math.min(
+            MAX_BUSY_TIMEOUT_MILLIS, getMinTimeoutMillis() * 0.5 / (1 - worker.peakUtilization));
+  }
+
   private long countLatestRecords() {
     long batch = context.metadata.getPlannedBatch();
     return context.metadata.countRecords(Math.max(0, batch - 1), batch);
@@ -152,7 +166,10 @@ final class WorkerRegistry {
       return false;
     }
     recordAnswer(worker, report.getPollNumber());
+    WorkerReport previous = worker.report;
     worker.report = report;
+    worker.peakUtilization =
+        Math.max(worker.peakUtilization, worker.findUtilizationSince(previous).orElse(0));
     worker.disconnected = false;
     setLive(worker, true);
     return true;
@@ -203,7 +220,8 @@ final class WorkerRegistry {
       if (worker.sentPollNumber > worker.answeredPollNumber) {
         worker.silenceMillis += elapsedMillis;
       }
-      if (worker.silenceMillis > timeoutMillis) {
+      worker.peakUtilization *= 1 - (double) elapsedMillis / UTILIZATION_DECAY_MILLIS;
+      if (worker.silenceMillis > Math.max(timeoutMillis, getBusyTimeoutMillis(worker))) {
         setLive(worker, false);
       }
     }

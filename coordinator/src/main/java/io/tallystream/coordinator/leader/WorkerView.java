@@ -5,6 +5,7 @@ import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 
 /** What the leader knows about one worker, and the orders for its next poll. */
@@ -37,6 +38,9 @@ final class WorkerView implements Comparable<WorkerView> {
   /** The later of the last report and the first poll that followed a complete answer. */
   long awaitedSinceMillis;
 
+  /** The highest recent CPU utilization of its machine, from 0 to 1, decaying with time. */
+  double peakUtilization;
+
   /** The share that this leader has set, or 0. */
   int loadSharePercent;
 
@@ -61,6 +65,15 @@ final class WorkerView implements Comparable<WorkerView> {
   /** Returns whether new attempts and copies may be placed here. */
   boolean isEligible() {
     return live && !draining;
+  }
+
+  /** Returns the machine's CPU utilization from {@code earlier} to the latest report, if known. */
+  OptionalDouble findUtilizationSince(WorkerReport earlier) {
+    long totalTicks = report.getTotalCpuTicks() - earlier.getTotalCpuTicks();
+    long busyTicks = report.getBusyCpuTicks() - earlier.getBusyCpuTicks();
+    return totalTicks > 0 && earlier.getTotalCpuTicks() > 0
+        ? OptionalDouble.of(Math.max(0, Math.min(1, (double) busyTicks / totalTicks)))
+        : OptionalDouble.empty();
   }
 
   /** Returns the intended load of this worker, where 1 is an even share. */
