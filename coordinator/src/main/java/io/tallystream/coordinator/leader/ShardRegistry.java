@@ -88,9 +88,18 @@ final class ShardRegistry {
   }
 
   private void handleStatus(ShardView shard, ShardStatus status) {
-    if (status.getStartNonce() == shard.status.getStartNonce()
-        && status.getStatusNumber() <= shard.status.getStatusNumber()) {
+    // Nonces have no order, but the current start soon answers a later fence than any other did.
+    boolean outdated =
+        status.getStartNonce() == shard.status.getStartNonce()
+            ? status.getStatusNumber() <= shard.status.getStatusNumber()
+            : status.getRequestNumber() < shard.answeredRequestNumber;
+    if (outdated) {
       return;
+    }
+    // A higher number is from an earlier epoch, and would make the next start look outdated.
+    if (status.getRequestNumber() <= requestNumber) {
+      shard.answeredRequestNumber =
+          Math.max(shard.answeredRequestNumber, status.getRequestNumber());
     }
     shard.status = status;
     shard.statusMillis = context.getMonotonicMillis();

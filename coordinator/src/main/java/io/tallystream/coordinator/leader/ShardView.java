@@ -14,6 +14,9 @@ final class ShardView {
 
   long statusMillis;
 
+  /** The latest fence of this epoch that any start of the shard has answered. */
+  long answeredRequestNumber;
+
   /** The start nonce that the leader saw before it last confirmed its quorum. */
   long confirmedNonce;
 

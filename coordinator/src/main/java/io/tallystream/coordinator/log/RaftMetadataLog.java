@@ -279,7 +279,7 @@ public final class RaftMetadataLog implements MetadataLog {
   }
 
   private void forwardToReplica(String sender, RaftMessage message) {
-    if (replica == null || !passesGate(message)) {
+    if (replica == null || !countIfBlocked(gate.allowsIncoming(message))) {
       return;
     }
     if (queuedBytes >= MAX_QUEUED_BYTES) {
@@ -291,8 +291,7 @@ public final class RaftMetadataLog implements MetadataLog {
     replica.handleMessage(sender, message, () -> queuedBytes -= byteCount);
   }
 
-  private boolean passesGate(RaftMessage message) {
-    boolean allowed = gate.allowsMessage(message);
+  private boolean countIfBlocked(boolean allowed) {
     if (!allowed) {
       metrics.blockedVotes.increment();
     }
@@ -321,7 +320,7 @@ public final class RaftMetadataLog implements MetadataLog {
 
     @Override
     public void sendMessage(String peerName, RaftMessage message) {
-      if (passesGate(message)) {
+      if (countIfBlocked(gate.allowsMessage(message))) {
         RaftMetadataLog.this.sendMessage(peerName, message);
       }
     }

@@ -88,7 +88,17 @@ final class RestartGate {
     caughtUp |= open && !Positions.isBefore(lastEntry, floor);
   }
 
-  /** Returns whether Raft may send or receive {@code message}. */
+  /**
+   * Returns whether Raft may receive {@code message}. A vote may answer a request of an earlier
+   * start, whose log was longer, so none counts until this log has reached the floor.
+   */
+  boolean allowsIncoming(RaftMessage message) {
+    return (message.hasPreVoteResponse() || message.hasVoteResponse())
+        ? caughtUp
+        : allowsMessage(message);
+  }
+
+  /** Returns whether Raft may send {@code message}; {@link #allowsIncoming} is stricter. */
   boolean allowsMessage(RaftMessage message) {
     return switch (message.getBodyCase()) {
       case PRE_VOTE_REQUEST -> allowsCandidate(message.getPreVoteRequest());
