@@ -22,10 +22,11 @@ final class LogMaintainer {
   /** Compaction starts when pinned bytes exceed the live bytes plus this many files. */
   private static final int TOLERATED_FILE_COUNT = 2;
 
-  // Recovery does not read summarized files, so the first pass starts at once. It accelerates to
-  // the default repair rate when the recovery of partitions no longer competes for the disk.
+  // Recovery does not read summarized files, so the first pass starts at once. It accelerates when
+  // the recovery of partitions no longer competes for the disk: larger steps, with short pauses.
   private static final long FIRST_SCRUB_SLOW_MILLIS = 5_000;
-  private static final int FIRST_SCRUB_SPEED_FACTOR = 32;
+  private static final int FIRST_SCRUB_STEP_FACTOR = 4;
+  private static final long FIRST_SCRUB_PAUSE_MILLIS = 20;
 
   private final WorkerContext context;
   private final RecordStore store;
@@ -118,8 +119,8 @@ final class LogMaintainer {
     List<StoredRecord> records = new ArrayList<>();
     boolean accelerated =
         hasUnverifiedRecords && context.getMonotonicMillis() >= scrubAccelerationMillis;
-    int speedFactor = accelerated ? FIRST_SCRUB_SPEED_FACTOR : 1;
-    scrubCreditBytes = Math.min(scrubCreditBytes, 0) + speedFactor * scrubBytesPerStep;
+    int stepFactor = accelerated ? FIRST_SCRUB_STEP_FACTOR : 1;
+    scrubCreditBytes = Math.min(scrubCreditBytes, 0) + stepFactor * scrubBytesPerStep;
     while (scrubCreditBytes > 0 && !(scrubRecords.isEmpty() && scrubFileIds.isEmpty())) {
       StoredRecord record = scrubRecords.poll();
       if (record == null) {
@@ -131,15 +132,17 @@ final class LogMaintainer {
       }
     }
     scrubbing = true;
-    readRecords(records, payloads -> finishScrubStep());
+    readRecords(records, payloads -> finishScrubStep(accelerated));
   }
 
   /** Runs after the store has dropped the records that the step found damaged. */
-  private void finishScrubStep() {
+  private void finishScrubStep(boolean accelerated) {
     scrubbing = false;
     if (scrubRecords.isEmpty() && scrubFileIds.isEmpty()) {
       nextScrubMillis = context.getMonotonicMillis() + scrubIntervalMillis;
-      hasUnverifiedRecords = false;
+      hasUnverifiedRecords = false; } else if (accelerated) {
+      scrubbing = true;
+      context.getEventLoop().schedule(FIRST_SCRUB_PAUSE_MILLIS, this::scrubNextRecords);
     }
   }
 
