@@ -12,7 +12,7 @@ interface KeySet {
     boolean singleLong =
         schemas.keyFieldCount() == 1
             && schemas.outputSchema().getField(0).type() != FieldType.STRING;
-    return singleLong ? new LongKeys(expectedCount) : new CompositeKeys(schemas, expectedCount);
+    return singleLong ? new NarrowKeySet(expectedCount, new LongKeys(0)) : new CompositeKeys(schemas, expectedCount);
   }
 
   /**
