@@ -41,7 +41,7 @@ public final class LedgerSettings {
   public static final Setting COMPACTION_RATIO_PERCENT =
       new Setting(
           "ledger_compaction_ratio_percent",
-          400,
+          600,
           1,
           10_000,
           "Size of a partition's deltas, relative to its snapshot, at which they are merged. A higher value saves CPU and slows reads.");

@@ -12,7 +12,7 @@ interface KeySet {
     boolean singleLong =
         schemas.keyFieldCount() == 1
             && schemas.outputSchema().getField(0).type() != FieldType.STRING;
-    return singleLong ? new NarrowKeySet(expectedCount, new LongKeys(0)) : new CompositeKeys(schemas, expectedCount);
+    return singleLong ? new LongKeys(expectedCount) : new CompositeKeys(schemas, expectedCount);
   }
 
   /**
@@ -49,97 +49,90 @@ interface KeySet {
    * probe touches one cache line.
    */
   final class LongKeys implements KeySet {
-    private static final int GROUP_SIZE = 256;
-
-    private final long[] hashes = new long[GROUP_SIZE];
-    private final long[] firstSlotValues = new long[GROUP_SIZE];
-    private final int[] candidates = new int[GROUP_SIZE];
+    private final long[] hashes = new long[256];
     private long[] slots;
     private int count;
+
+    /** Keeps the compiler from removing the loads that only warm the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
 
     /** The hash 0 marks an empty slot, so its key is tracked here. */
     private boolean hasZeroHash;
 
     private LongKeys(int expectedCount) {
-      slots = new long[Math.multiplyExact(expectedCount, 2) + 2];
+      slots = new long[4 * Integer.highestOneBit(expectedCount + 1)];
     }
 
     @Override
     public int addKeys(Columns source, int[] newRows) {
       int rowCount = source.getRowCount();
+      while (slots.length < 2L * (count + rowCount)) {
+        growTable();
+      }
       int newCount = 0;
-      for (int start = 0; start < rowCount; start += GROUP_SIZE) {
-        int groupSize = Math.min(GROUP_SIZE, rowCount - start);
-        while (3L * slots.length < 4L * (count + newCount + groupSize)) {
-          growTable();
-        }
+      for (int start = 0; start < rowCount; start += hashes.length) {
+        int groupSize = Math.min(hashes.length, rowCount - start);
         KeyHash.hashRows(source, 1, start, groupSize, 0, hashes);
-        int candidateCount = selectCandidates(groupSize);
-        for (int position = 0; position < candidateCount; position++) {
-          if (insertHash(hashes[candidates[position]])) {
-            newRows[newCount++] = start + candidates[position];
-          }
-        }
+        prefetchSlots(groupSize);
+        newCount = insertHashes(start, groupSize, newRows, newCount);
       }
       count += newCount;
       return newCount;
     }
 
-    /**
-     * Drops the keys that are in their first slot, which most are. No branch depends on the loads,
-     * so their cache misses overlap.
-     */
-    private int selectCandidates(int groupSize) {
+    /** No branch depends on these loads, so their cache misses overlap. */
+    private void prefetchSlots(int groupSize) {
       long[] table = slots;
+      long sum = 0;
       for (int index = 0; index < groupSize; index++) {
-        firstSlotValues[index] = table[getFirstSlot(hashes[index], table.length)];
+        sum += table[(int) hashes[index] & (table.length - 1)];
       }
-      int candidateCount = 0;
-      for (int index = 0; index < groupSize; index++) {
-        long stored = firstSlotValues[index];
-        candidates[candidateCount] = index;
-        candidateCount +=
-            (int) (getNonZeroBit(stored ^ hashes[index]) | (1 ^ getNonZeroBit(stored)));
-      }
-      return candidateCount;
+      prefetchSum += sum;
     }
 
-    /** Returns whether {@code hash} is new. */
-    private boolean insertHash(long hash) {
-      if (hash == 0) {
-        boolean absent = !hasZeroHash;
-        hasZeroHash = true;
-        return absent;
-      }
+    private int insertHashes(int firstRow, int groupSize, int[] newRows, int previousNewCount) {
       long[] table = slots;
-      int slot = getFirstSlot(hash, table.length);
-      while (table[slot] != 0) {
-        if (table[slot] == hash) {
-          return false;
+      int newCount = previousNewCount;
+      for (int index = 0; index < groupSize; index++) {
+        long hash = hashes[index];
+        newRows[newCount] = firstRow + index;
+        if (hash == 0) {
+          newCount += hasZeroHash ? 0 : 1;
+          hasZeroHash = true;
+          continue;
         }
-        slot = slot + 1 == table.length ? 0 : slot + 1;
+        int slot = findSlot(table, hash);
+        // Whether a key is new is unpredictable, so no branch depends on it.
+        newCount += (int) (~getNonZeroSign(table[slot]) >>> 63);
+        table[slot] = hash;
       }
-      table[slot] = hash;
-      return true;
+      return newCount;
     }
 
-    private static int getFirstSlot(long hash, int slotCount) {
-      return (int) (((hash >>> 32) * slotCount) >>> 32);
+    /** Returns the first slot in the probe sequence that is empty or holds {@code hash}. */
+    private static int findSlot(long[] table, long hash) {
+      int mask = table.length - 1;
+      int slot = (int) hash & mask;
+      while ((getNonZeroSign(table[slot]) & getNonZeroSign(table[slot] ^ hash)) < 0) {
+        slot = (slot + 1) & mask;
+      }
+      return slot;
     }
 
-    /** Returns 0 if {@code value} is 0, otherwise 1. */
-    private static long getNonZeroBit(long value) {
-      return (value | -value) >>> 63;
+    /** Returns a value that is negative unless {@code value} is 0. */
+    private static long getNonZeroSign(long value) {
+      return value | -value;
     }
 
     private void growTable() {
-      long[] previous = slots;
-      slots = new long[Math.multiplyExact(previous.length, 2)];
-      for (long hash : previous) {
+      long[] grown = new long[Math.multiplyExact(slots.length, 2)];
+      for (long hash : slots) {
         if (hash != 0) {
-          insertHash(hash);
+          grown[findSlot(grown, hash)] = hash;
         }
       }
+      slots = grown;
     }
   }
 }
