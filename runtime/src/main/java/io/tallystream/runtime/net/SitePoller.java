@@ -24,14 +24,6 @@ final class SitePoller {
 
   private static final int MAX_ROUNDS_ON_DEMAND = 4;
 
-  /**
-   * After this many polls in a row without input, the next ones are at least the idle interval
-   * apart. An idle receiver commits a frame at once, so its latency stays that of a busy one.
-   */
-  private static final int IDLE_POLL_COUNT = 8;
-
-  private static final long IDLE_INTERVAL_MILLIS = 30;
-
   /** The longest time until the next poll while the rest of a message is due. */
   private static final long FOLLOW_UP_MILLIS = 10;
 
@@ -41,7 +33,6 @@ final class SitePoller {
   private @Nullable ManualIoEventLoop polledLoop;
   private int maxWakingCount = MAX_WAKING_CONNECTIONS;
   private long intervalMillis;
-  private long emptyPollCount;
   private boolean moreInputExpected;
   private @Nullable Future<?> scheduledPoll;
 
@@ -104,8 +95,7 @@ final class SitePoller {
       moreReady = eventCount >= MAX_EVENTS_PER_POLL;
       moreInputExpected |= incomplete && eventCount == 0;
     }
-    emptyPollCount = 0;
- scheduledPoll.cancel(false);
+    scheduledPoll.cancel(false);
     scheduledPoll = null;
     schedulePoll(polledLoop, moreReady ? 0 : computeDelayMillis(postponementMillis));
   }
@@ -127,12 +117,10 @@ final class SitePoller {
     scheduledPoll = null;
     moreInputExpected = false;
     long startNanos = System.nanoTime();
-    int eventCount = loop.runNow();
- emptyPollCount = eventCount == 0 ? emptyPollCount + 1 : 0;
- boolean moreReady = eventCount >= MAX_EVENTS_PER_POLL; if (!polledSockets.isEmpty()) {
+    boolean moreReady = loop.runNow() >= MAX_EVENTS_PER_POLL;
+    if (!polledSockets.isEmpty()) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-      long minDelayMillis = emptyPollCount >= IDLE_POLL_COUNT ? IDLE_INTERVAL_MILLIS : 0;
-      schedulePoll(loop, moreReady ? 0 : Math.max(minDelayMillis, computeDelayMillis(0) - elapsedMillis));
+      schedulePoll(loop, moreReady ? 0 : Math.max(0, computeDelayMillis(0) - elapsedMillis));
     }
   }
 
