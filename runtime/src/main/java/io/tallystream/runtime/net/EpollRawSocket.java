@@ -1,5 +1,7 @@
 package io.tallystream.runtime.net;
 
+import io.netty.channel.ManualIoEventLoop;
+
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
@@ -16,11 +18,18 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link RawSocket} on Netty's native epoll transport. */
+/**
+ * A {@link RawSocket} on Netty's native epoll transport. A polled socket is edge-triggered for as
+ * long as one read drains it, which spares the next poll a check of a socket that has left the
+ * cache (journal/site-socket-polling.md).
+ */
 final class EpollRawSocket implements RawSocket, EpollIoHandle {
   private final Socket socket;
   private @Nullable Listener listener;
   private @Nullable IoRegistration registration;
+private boolean edgeTriggered;
+private boolean readable;
+private boolean writable;
 
   EpollRawSocket(Socket socket) {
     this.socket = socket;
@@ -29,6 +38,7 @@ final class EpollRawSocket implements RawSocket, EpollIoHandle {
   @Override
   public void register(IoEventLoop loop, Listener newListener) throws IOException {
     listener = newListener;
+edgeTriggered = loop instanceof ManualIoEventLoop;
     Future<IoRegistration> result = loop.register(this);
     if (!result.isSuccess()) {
       throw new IOException("cannot register a socket", result.cause());
@@ -37,20 +47,38 @@ final class EpollRawSocket implements RawSocket, EpollIoHandle {
   }
 
   @Override
-  public void setInterests(boolean readable, boolean writable) {
-    // A socket submitted with NONE receives no events after a later submission either.
-    EpollIoOps interests = readable ? EpollIoOps.EPOLLIN : EpollIoOps.EPOLLERR;
-    Objects.requireNonNull(registration)
-        .submit(writable ? interests.with(EpollIoOps.EPOLLOUT) : interests);
-  }
+  public void setInterests(boolean newReadable, boolean newWritable) {
+readable = newReadable;
+writable = newWritable;
+// A socket submitted with NONE receives no events after a later submission either.
+EpollIoOps interests = readable ? EpollIoOps.EPOLLIN : EpollIoOps.EPOLLERR;
+if (writable) {
+interests = interests.with(EpollIoOps.EPOLLOUT);
+} else if (readable && edgeTriggered) {
+interests = interests.with(EpollIoOps.EPOLLET).with(EpollIoOps.EPOLLRDHUP);
+}
+Objects.requireNonNull(registration).submit(interests);
+}
 
-  @Override
-  public void handle(IoRegistration source, IoEvent event) {
-    boolean failed = ((EpollIoEvent) event).ops().contains(EpollIoOps.EPOLLERR);
-    Objects.requireNonNull(listener).handleReady(failed);
-  }
+@Override
+public void handle(IoRegistration source, IoEvent event) {
+EpollIoOps events = ((EpollIoEvent) event).ops();
+boolean failed = events.contains(EpollIoOps.EPOLLERR);
+// The end of the stream may share its edge with the data before it.
+if (failed || events.contains(EpollIoOps.EPOLLRDHUP)) {
+switchToLevelTriggered();
+}
+Objects.requireNonNull(listener).handleReady(failed);
+}
 
-  @Override
+private void switchToLevelTriggered() {
+if (edgeTriggered) {
+edgeTriggered = false;
+setInterests(readable, writable);
+}
+}
+
+@Override
   public FileDescriptor fd() {
     return socket;
   }
@@ -77,6 +105,9 @@ final class EpollRawSocket implements RawSocket, EpollIoHandle {
   public int readBytes(ByteBuffer target) throws IOException {
     int count = socket.recvAddress(Buffer.memoryAddress(target), target.position(), target.limit());
     target.position(target.position() + Math.max(0, count));
+if (!target.hasRemaining()) {
+switchToLevelTriggered();
+}
     return count;
   }
 
