@@ -72,6 +72,8 @@ class ReplicationTest {
     TestWorkers cluster = new TestWorkers(1, "abcde", Map.of());
     TestSite site = cluster.connectSite(0);
     site.sendAcknowledgedFrames(3, 10);
+    // A third copy still in flight would reveal one peer's fault before the measured frame.
+    cluster.simulator.runFor(100);
     cluster.workers.subList(1, 3).forEach(fault.getInjector());
     cluster.simulator.runFor(600);
     assertThat(site.waitForAnswer(site.sendNextFrame(10), 500)).isInstanceOf(Acknowledgement.class);
