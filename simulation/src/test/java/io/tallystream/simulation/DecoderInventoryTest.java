@@ -22,6 +22,8 @@ class DecoderInventoryTest {
 
   private static final String COLUMNS = "ColumnsTest.decodesOrRefusesArbitraryBytes";
   private static final String TEXT = "TextFormatTest.reportsAnyCorruptionWithLineNumber";
+  private static final String COMMITS =
+      "RowValidatorTest.acceptsAndMergesMutatedRowsOnlyIfTheyDecodeToValidValues";
   private static final String FILES = "CorruptFilesTest.recoversFromArbitrarilyCorruptFiles";
 
   private static final Map<String, String> FUZZ_TESTS_BY_DECODER =
@@ -54,6 +56,8 @@ class DecoderInventoryTest {
           entry("RecordHeader", FILES),
           entry("ReduceTask", "DecoderFuzzTest.fuzzesMapSections"),
           entry("RowCodec", "DecoderFuzzTest.fuzzesMapSections"),
+          entry("RowMerger", COMMITS),
+          entry("RowValidator", COMMITS),
           entry("RunList", "DecoderFuzzTest.fuzzesRunLists"),
           entry("Sections", "SectionsTest.decodesOrRefusesMutatedBytes"),
           entry("SiteCodec", "SiteCodecTest.throwsOnlyMalformedDataForMutationsWithValidChecksum"),

@@ -55,6 +55,9 @@ public final class RowMerger {
    */
   public Columns addOlderRows(PackedRows source, KeyFilter filter) {
     keys.clear();
+    if (source.rowCount() == 0) {
+      return keys;
+    }
     keys.readRows(new ByteReader(source.bytes()), source.rowCount());
     int newCount = selectNewRows(keys, filter);
     pendingRows.readSelectedRows(

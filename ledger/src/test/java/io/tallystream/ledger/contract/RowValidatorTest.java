@@ -1,0 +1,84 @@
+package io.tallystream.ledger.contract;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.RowMerger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class RowValidatorTest {
+  private static final Schema SCHEMA =
+      Schema.of(Field.ofDigits("subscriber_id"), Field.ofInteger("total", 0, 1000));
+  private static final JobSchemas SCHEMAS = new JobSchemas(Schema.of(), SCHEMA, 1, 1);
+
+  /** The validator and the merger skip decoding, so a full decoding is the oracle of both. */
+  @Property(tries = 5_000, seed = "1")
+  void acceptsAndMergesMutatedRowsOnlyIfTheyDecodeToValidValues(@ForAll long seed) {
+    PackedRows mutated = createMutatedRows(new Random(seed));
+    RowValidator validator = new RowValidator(SCHEMAS);
+    Columns decoded = new Columns(SCHEMA, 0);
+    if (!decodesToValidValues(mutated, decoded)) {
+      assertThatThrownBy(() -> validator.checkRows(EncodedRowsCodec.toEncoded(mutated)))
+          .isInstanceOf(MalformedDataException.class);
+      return;
+    }
+    KeyFilter everyKey = new KeyFilter(List.of(), decoded);
+    RowMerger actual = new RowMerger(SCHEMAS, 0);
+    actual.addOlderRows(validator.checkRows(EncodedRowsCodec.toEncoded(mutated)), everyKey);
+    RowMerger expected = new RowMerger(SCHEMAS, 0);
+    expected.addOlderRows(decoded, everyKey);
+    assertThat(listEncodedChunks(actual)).isEqualTo(listEncodedChunks(expected));
+  }
+
+  private static PackedRows createMutatedRows(Random random) {
+    Columns rows = new Columns(SCHEMA, 0);
+    long firstKey = Digits.encodeDigits(random.nextBoolean() ? "000" : "900");
+    int totalLimit = 1 + random.nextInt(1001);
+    for (int count = 1 + random.nextInt(8); count > 0; count--) {
+      EncodedRowsCodec.appendValues(
+          rows, firstKey + random.nextInt(100), random.nextInt(totalLimit));
+    }
+    byte[] bytes = PackedRows.encodeRows(rows).bytes().toByteArray();
+    int rowCount = rows.getRowCount();
+    switch (random.nextInt(8)) {
+      case 0 -> bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length + 3));
+      case 1 -> rowCount = random.nextInt(-1, 100);
+      default -> bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
+    }
+    return new PackedRows(rowCount, ByteSlice.wrap(bytes));
+  }
+
+  private static boolean decodesToValidValues(PackedRows packed, Columns decoded) {
+    try {
+      packed.decodeInto(decoded);
+    } catch (MalformedDataException refusal) {
+      return false;
+    }
+    return IntStream.range(0, decoded.getRowCount())
+        .allMatch(
+            row ->
+                SCHEMA.getField(0).accepts(decoded.getLong(0, row))
+                    && SCHEMA.getField(1).accepts(decoded.getLong(1, row)));
+  }
+
+  private static List<String> listEncodedChunks(RowMerger merger) {
+    return merger.encodeChunks().stream()
+        .map(chunk -> chunk.rowCount() + Arrays.toString(chunk.bytes().toByteArray()))
+        .toList();
+  }
+}
