@@ -64,7 +64,9 @@ public final class StorageService implements WorkerStorage {
         .setHandler(
             Envelope.BodyCase.STORAGE,
             (sender, envelope) -> service.handleMessage(sender, envelope.getStorage()));
-    context.getEventLoop().scheduleRepeating(LogMaintainer.STEP_MILLIS, service::runMaintenance);
+    context
+        .getEventLoop()
+        .scheduleRepeating(LogMaintainer.getStepMillis(context), service::runMaintenance);
     return service;
   }
 
