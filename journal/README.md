@@ -9,7 +9,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Preliminary study: hardware limits](preliminary-roofline-study.md) | Costs of the primitives, measured with small Java 17 programs before any pipeline existed, and the roofline summed from them. |
 | [The baseline](baseline.md) | The tag `baseline` marks commit `0b6a6b10d690218be0705a7c56e243b43c1bf98b`, the first that was seen to hold the whole Tuvara workload exactly with a visible p99 under 2 s. |
 | [Blocks are tracked as interval sets, with one segment per worker start](block-intervals.md) | Replacing "a cursor per segment, and replicas are contiguous" by plain sets of blocks removed three special cases and one source of duplicates. |
-| [Bugs found by simulation](bugs-found-by-simulation.md) | The simulator found no wrong total, but three ways to hold fewer good copies than promised and ten ways to stop for ever, most of them in states that no hand-written test had built. |
+| [Bugs found by simulation](bugs-found-by-simulation.md) | The simulator found no wrong total, but one way to lose the whole metadata log, three ways to hold fewer good copies than promised and ten ways to stop for ever, most of them in states that no hand-written test had built. |
 | [Starting many JVMs](class-data-archive.md) | A class data archive made by a one-batch training run cuts a worker's start-up CPU by 43%, and saves memory only once archive relocation is turned off. |
 | [When a site leaves its receiver](client-failover.md) | A site tries another receiver after 400 ms of silence but keeps the first connection and accepts its late answers, because closing it made 40,000 sites collapse a cluster that was only briefly slow. |
 | [The dashboard's data](dashboard.md) | Followers forward the dashboard's request to the leader over the node protocol, and workers report their own stage times, because polls were too coarse to draw a batch. |
@@ -20,13 +20,16 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The job API and job versions](job-api.md) | Jobs are written against row views over primitive columns, and everything that can change (code, options, closed periods, lookup tables) is part of a batch's plan, so a replay needs nothing else. |
 | [JVM options: less compilation, and a heap that neither balloons nor shrinks](jvm-options.md) | Twelve JVMs that each compile the same libraries and grow their own heap cost more than the record path; four groups of options cut 0.46 cores and 8 GB. |
 | [Kafka source](kafka-source.md) | The source is a stateless client that derives an id from topic id, partition, leader epoch and offset, and accounts for unused offsets and undecodable messages with placeholder frames. |
+| [Where one leader stops being enough](leader-capacity.md) | The leader needs 0.2 cores at 1,000 workers and 0.35 with 400,000 sites as well; it falls behind between 3,000 and 5,000 workers, and from about 800,000 sites a snapshot can cost it the leadership. |
 | [The audit trail is derived after the publish, and every copy is the same store](ledger-audit-trail.md) | Manifests, rejects and final rows are copied from the sink off the critical path, compacted against a cumulative state, and replicated by one symmetric page protocol. |
 | [The ledger keeps no key in memory](ledger-storage.md) | Commits go to a log and are merged lazily into one snapshot per partition; lookups skip records with Bloom filters that are built on first use. |
 | [The leader reconciles views instead of running protocols](level-triggered-leader.md) | One mechanism, "compare what is reported with what should be, and send what is missing", covers launch, retry, recovery, speculation, moves, failover and ledger loss. |
 | [Hundreds of workers on one machine](many-workers-on-one-machine.md) | 300 worker processes carry the Tuvara rate exactly, but on about 12 cores rather than 8; 1,000 nodes start in time and then do not keep up. |
 | [Map output and its checks](map-output.md) | A map task sends each partition one bit-packed section with only the fields that the reducer uses, puts its control totals in one home partition, and adds a checksum that proves all partitions saw the same execution. |
 | [The metadata log](metadata-log.md) | MicroRaft 0.9 runs behind the project's own store, transport and snapshots, and a restart gate makes it safe on an old, empty or damaged disk. |
+| [A first-time trial from the README](new-user-trial.md) | A first-time trial from the README found no wrong total and no departure from the specified interface, but three examples that did not work as written and several misleading answers to mistakes. |
 | [Node connections recover by kernel timeouts, not heartbeats](node-connections.md) | A connection between nodes is dropped when its data goes unacknowledged for two seconds, so recovery from a partition takes about a second and idle nodes send nothing. |
+| [Tests run in parallel, with reserved ports](parallel-tests.md) | Building modules concurrently and running three process tests at a time took `.ci/run` from 19 minutes on 32 idle cores to 14.5 minutes on 10 cores of a busy machine. |
 | [Peak throughput is limited by pauses, not by CPU](peak-throughput.md) | At 21 million records/s the nodes use 11 of their 16 CPUs and keep up, but page faults and timeouts hold the visible p99 at 4 s; 15 million/s stays under 2 s. |
 | [How the PostgreSQL ledger stores totals](postgresql-layout.md) | A commit is one table row of arrays, merged into per-partition snapshots in the background, because no layout with a table row per key keeps up with 2 million changed keys a second. |
 | [The independent promise check](promise-check.md) | A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, and four smaller defects that are now fixed. |

@@ -1,9 +1,32 @@
 # Bugs found by simulation
 
-The simulator found no wrong total, but three ways to hold fewer good copies than promised and ten ways to stop for ever, most of them in states that no hand-written test had built.
+The simulator found no wrong total, but one way to lose the whole metadata log, three ways to hold fewer good copies than promised and ten ways to stop for ever, most of them in states that no hand-written test had built.
 
 Seeds refer to the sources of the time and no longer reproduce. Rates are failures per seeds run.
-Each bug was fixed in the product. The last section lists the changes to the simulator itself.
+Each bug was fixed in the product. Later sections list the changes to the simulator itself.
+
+## An empty log won an election
+
+Seed 1277772 on `ba1f749`, the only such failure in about 800,000 seeds. The leader was paused. A follower
+asked for pre-votes and votes, and was then restarted on an empty disk. When the old leader resumed, it
+answered the probe of the new process and granted both requests of the old one. The restart gate dropped
+the new process's own requests, since its log was below the floor, but it let the *responses* in. The
+library counted them, the member led term 2 with no entries, and it overwrote the other two logs. The
+check of the ledger against the log then stopped the cluster, as it should, but the metadata was gone
+after the loss of a single disk.
+
+A vote is granted to a log, and the response does not say which. The gate now drops vote and pre-vote
+responses until the log has reached the floor (`10a7b95`); from then on the log holds every committed
+entry, whichever start asked. Skipping a term at each start was rejected, because nothing bounds the
+terms that the earlier start may have asked for. The gate's own simulation, of 10,000 seeds, had not found this.
+
+The same run found the leader accepting two delayed statuses of an earlier shard process (seed 1275274),
+since start nonces have no order. It raised a false alarm about a missing audit trail. A status of another
+start is now ignored if it answers an older fence than one that was already answered.
+
+Both needed two particular messages to outlive a process. `DelayedMessagesTest` scripts them, and fails
+without the fixes. In 30% of the seeds, `MessageReplayer` now repeats a node's latest messages after each
+restart.
 
 ## Fewer good copies than promised
 
@@ -75,6 +98,10 @@ can be won by the same coordinator again, so it may take several rounds.
 - **A full log waited for the checkpoint pace** (1 in 100,000). With a log of 8 kB and the default
   interval, each refill took about 7 s and the run missed its 120 s limit. Checkpoints now run 32
   times as often, instead of 8, while a log is full.
+- **A replay waited one timeout per batch** (seed 1171922, 1 in 100,000). Map retries had just been changed to count
+  from the last arrival of a range. But a worker reports only its next batch, so each batch's first report looked
+  like an arrival, and a replay with many lost slices waited 3 s for each in turn. The report now says how long ago
+  the batch's last input arrived (`ba1f749`). `RepairTest.retriesLostSlicesOfLongReplayAfterOneTimeout` fails without it.
 
 ## Found by fuzzing
 
@@ -165,7 +192,10 @@ Each run used new seeds, and the sources changed in between.
 | 300,001 | 8 | 2 | Five were the models' assumption about final rows. |
 | 400,001 | 2 | 1 | |
 | 500,001 | | | Stopped early, to include the fix for the previous run. |
-| 600,001 | 0 | 0 | Commit 52ef818 with the change of 86be6e8. |
+| 600,001 | 0 | 0 | Commit 52ef818 with the change of 86be6e8, and so with the loosened checks. |
+| 800,001 | 0 | 0 | Commit 9699337, with the checks restored and the new paths. |
+| 1,100,001 | 1 | 1 | Commit da092c7. |
+| 1,200,001 | 2 | 2 | Commit ba1f749. The first 20,000 seeds did not finish. |
 
-Every complete run but the last found something new, so one clean run does not show that no bug of
+Most runs found something new, and the worst bug passed two clean runs, so one clean run does not show that no bug of
 this rarity is left. [simulation-coverage.txt](simulation-coverage.txt) has the last run's counts.

@@ -39,6 +39,10 @@ a release before the archive and a premature `fully_replicated` took 666, 809 an
 interrupt elections, repairs and reseeds were added, among other changes, they took 77, 1,495 and 30. Each
 figure is a single first hit, so only the order of magnitude means anything.
 
+That warning was due: after the workload changed, 3,000 seeds missed the premature `fully_replicated`. It had been caught
+only when a second loss happened to follow. The audit now runs whenever damage is reported as repaired, and requires the
+third copies (`RepairRestoresAllCopies`). Two builds then caught it at seeds 239 and 1,149.
+
 ## Cost
 
 A seed covers about 28 simulated seconds and 55,000 events. After JIT warm-up it takes about 230 ms of

@@ -52,7 +52,6 @@ class RandomRunTest {
           "site_transfers_total",
           "speculative_attempts_total",
           "sync_failure",
-          "unfinished_sweep",
           "unsynced_write_at_power_loss",
           "worker_added",
           "worker_removed");

@@ -6,8 +6,10 @@ import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedDisk;
+import io.tallystream.simulation.workload.TrafficProfile;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,6 +173,20 @@ class RepairTest extends ScenarioTestBase {
     run.waitForBatches(10);
     run.finishRun();
     assertThat(getCount("map_retries_total")).isGreaterThan(60);
+  }
+
+  @SeededTest
+  void continuesSweepOfFinalRowsAfterWorkersRestart(long seed) {
+    shape.setPartitionCount(2).putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 100);
+    traffic = new TrafficProfile(3, 10_000, 8, 100, 0.1, 0.05, 0, 0.01, false);
+    model = new WindowedUsageModel(shape.getPartitionCount());
+    startCluster(seed);
+    run.getWorkload().sendRecordPerSubscriber();
+    run.waitUntil(
+        "a sweep over several batches", () -> run.getHistory().countUnfinishedSweeps() > 2);
+    faults.killNodes(cluster.listNodes(Role.WORKER)).endFault();
+    run.waitForBatches(10);
+    run.finishRun();
   }
 
   private void waitForResize() {

@@ -40,6 +40,7 @@ public final class FaultInjector {
   private final RandomGenerator random;
   private final Faults faults;
   private final DiskDamage diskDamage;
+  private final MessageReplayer replayer;
   private final List<FaultKind> weightedKinds = new ArrayList<>();
   private final Map<Integer, ActiveFault> activeFaultsById = new TreeMap<>();
   private final Set<Envelope.BodyCase> seenTypes = EnumSet.of(Envelope.BodyCase.RAFT);
@@ -58,6 +59,7 @@ public final class FaultInjector {
     this.random = simulator.getRandom();
     this.faults = faults;
     this.diskDamage = new DiskDamage(cluster, faults, onRepaired);
+    this.replayer = new MessageReplayer(cluster);
     double enabledShare = random.nextDouble(0.1, 1);
     while (weightedKinds.isEmpty()) {
       for (FaultKind kind : FaultKind.values()) {
@@ -80,6 +82,7 @@ public final class FaultInjector {
   /** Ends every fault in force and starts no more. */
   public void stopFaults() {
     stopped = true;
+    replayer.stopReplays();
     List.copyOf(activeFaultsById.keySet()).forEach(this::endFault);
   }
 
