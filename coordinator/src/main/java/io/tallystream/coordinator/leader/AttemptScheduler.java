@@ -164,6 +164,8 @@ final class AttemptScheduler {
                 .anyMatch(attempt -> mayResume(attempt.worker, nowMillis));
     if (placer.startAttempt(partition, worker -> !optional || hasSpareMemory(worker), false)) {
       if (runningCount == 0 && context.metadata.getPlannedBatch() > 0) {
+        // The replay slows its mappers, and speculating against them would add another replay.
+        lastSpeculationMillis = nowMillis;
         context
             .getMetric(
                 "partition_recoveries_total", "Partitions rebuilt from a checkpoint and lineage.")

@@ -221,7 +221,7 @@ final class WorkerRegistry {
         worker.silenceMillis += elapsedMillis;
       }
       worker.peakUtilization *= 1 - (double) elapsedMillis / UTILIZATION_DECAY_MILLIS;
-      if (worker.silenceMillis > Math.max(timeoutMillis, getBusyTimeoutMillis(worker))) {
+      if (worker.silenceMillis >= Math.max(timeoutMillis, getBusyTimeoutMillis(worker))) {
         setLive(worker, false);
       }
     }
