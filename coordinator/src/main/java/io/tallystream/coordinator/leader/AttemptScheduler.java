@@ -23,6 +23,9 @@ final class AttemptScheduler {
 
   private static final long SPECULATION_INTERVAL_MILLIS = 5_000;
 
+  /** A replay slows its mappers, and speculating against them would add another replay. */
+  private static final long REPLAY_GRACE_MILLIS = 2_000;
+
   private final LeaderContext context;
   private final WorkerRegistry workers;
   private final ShardRegistry shards;
@@ -33,7 +36,7 @@ final class AttemptScheduler {
   private final long startMillis;
   private final long standbyPercent;
 
-  private long lastSpeculationMillis;
+  private long nextSpeculationMillis;
   private boolean started;
 
   /** The attempts from which a worker takes no optional one: 1.75 times an even share. */
@@ -55,7 +58,7 @@ final class AttemptScheduler {
     this.placer = placer;
     this.timelines = timelines;
     startMillis = context.getMonotonicMillis();
-    lastSpeculationMillis = startMillis;
+    nextSpeculationMillis = startMillis + SPECULATION_INTERVAL_MILLIS;
     standbyPercent = context.getSetting(CoordinatorSettings.STANDBY_PERCENT);
   }
 
@@ -159,13 +162,14 @@ final class AttemptScheduler {
     }
     // While an attempt may still resume, its replacement must not exhaust another worker's memory.
     boolean optional =
-        runningCount == 0
-            && attempts.getAttempts(partition).stream()
-                .anyMatch(attempt -> mayResume(attempt.worker, nowMillis));
+        attempts.getAttempts(partition).stream()
+            .anyMatch(attempt -> !attempt.worker.live && mayResume(attempt.worker, nowMillis));
+    if (optional && runningCount > 0) {
+      return; // The standby computes the partition, and a replay would only slow it.
+    }
     if (placer.startAttempt(partition, worker -> !optional || hasSpareMemory(worker), false)) {
       if (runningCount == 0 && context.metadata.getPlannedBatch() > 0) {
-        // The replay slows its mappers, and speculating against them would add another replay.
-        lastSpeculationMillis = nowMillis;
+        nextSpeculationMillis = Math.max(nextSpeculationMillis, nowMillis + REPLAY_GRACE_MILLIS);
         context
             .getMetric(
                 "partition_recoveries_total", "Partitions rebuilt from a checkpoint and lineage.")
@@ -185,7 +189,7 @@ final class AttemptScheduler {
    */
   private void speculateOnStragglers(long nowMillis) {
     if (publisher.getWaitMillis() < timelines.getStragglerTimeoutMillis()
-        || nowMillis - lastSpeculationMillis < SPECULATION_INTERVAL_MILLIS
+        || nowMillis < nextSpeculationMillis
         || workers.isOverloaded()
         || !publisher.isLedgerCaughtUp()) {
       return;
@@ -208,7 +212,7 @@ final class AttemptScheduler {
               straggler.partition,
               worker -> worker.isEligible() && hasSpareMemory(worker),
               false)) {
-        lastSpeculationMillis = nowMillis;
+        nextSpeculationMillis = nowMillis + SPECULATION_INTERVAL_MILLIS;
         timelines.recordSpeculativeAttempt(batch);
         context
             .getMetric(
