@@ -58,7 +58,7 @@ public final class Executor {
     attempts = new AttemptSet(context);
     mapRunner = new MapRunner(context);
     stageTimer = new StageTimer(context);
-    loadReporter = new LoadReporter(context, worker.cluster());
+    loadReporter = new LoadReporter(context, worker);
     reduceRunner = new ReduceRunner(context, attempts, inbox, stageTimer, this::scheduleAdvance);
     ledgerWriter = new LedgerWriter(context, attempts, worker.cluster());
     rejectFetcher = new RejectFetcher(attempts);

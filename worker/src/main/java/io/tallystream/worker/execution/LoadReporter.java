@@ -1,11 +1,10 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.MachineCpuTime;
+import io.tallystream.worker.storage.WorkerContext;
 
 /** Reports how busy this worker's machine is, and keeps its load share for the next leader. */
 final class LoadReporter {
@@ -20,9 +19,9 @@ final class LoadReporter {
   private long nextSampleMillis = Long.MIN_VALUE;
   private int sharePercent;
 
-  LoadReporter(ExecutorContext context, ClusterSpec cluster) {
+  LoadReporter(ExecutorContext context, WorkerContext worker) {
     this.context = context;
-    enabled = cluster.getNodes(Role.WORKER).stream().map(NodeSpec::host).distinct().count() > 1;
+    enabled = worker.hostWorkerCount() < worker.cluster().getNodes(Role.WORKER).size();
   }
 
   void handlePoll(WorkerPoll poll) {
