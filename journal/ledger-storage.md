@@ -48,7 +48,7 @@ They take 1.6 bytes per unmerged row, at most about 8 bytes a key. The cost is t
 ## Restart
 
 The first version verified every live record at the start, at 44 to 82 ns a key: 4 to 7 s for 90 million keys, of the 10 s allowed for a whole cluster.
-It now verifies the unpublished commits and 256 MB, and the rest in the background; `kill -9` to the first answer took 1.5 s. Every read and merge checks what it uses, so late discovery costs only a reseed.
+It now verifies the unpublished commits and 16 MB (256 MB until [rolling-restart.md](rolling-restart.md)), and the rest in the background; `kill -9` to the first answer took 1.5 s. Every read and merge checks what it uses, so late discovery costs only a reseed.
 
 ## Damage and failures
 

@@ -50,7 +50,7 @@ public record DistributedFeed(Instant startTime) {
         Thread.sleep(POLL_MILLIS);
         if (clock.getMillis() >= nextProgressMillis) {
           nextProgressMillis += progress.intervalMillis();
-          progress.logEvent(clock.getMillis(), ProgressLog.formatCounts(feed));
+          progress.logEvent(clock.getMillis(), ProgressLog.formatCounts(feed, 0));
         }
       }
       return new FeedPartLog(FeedPartLog.VERSION, plan, part, feed.listLogs());

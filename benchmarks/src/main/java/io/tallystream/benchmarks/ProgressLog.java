@@ -17,13 +17,19 @@ public record ProgressLog(PrintWriter output, long intervalMillis) {
   void logCounts(long timeMillis, FeedOutput feed, long visibleRecords, long visibleBatch) {
     logEvent(
         timeMillis,
-        "%svisible %,13d  batch %d".formatted(formatCounts(feed), visibleRecords, visibleBatch));
+        "%svisible %,13d  batch %d"
+            .formatted(formatCounts(feed, visibleRecords), visibleRecords, visibleBatch));
   }
 
-  /** Returns the counts that {@code feed} knows, each followed by a separator. */
-  static String formatCounts(FeedOutput feed) {
+  /**
+   * Returns the counts that {@code feed} knows, each followed by a separator. They are a little
+   * older than {@code visibleRecords}, which counts distinct records and so is a lower bound on
+   * those sent.
+   */
+  static String formatCounts(FeedOutput feed, long visibleRecords) {
     StringBuilder text = new StringBuilder();
-    feed.findScheduledRecords().ifPresent(count -> text.append("sent %,13d  ".formatted(count)));
+    feed.findScheduledRecords()
+        .ifPresent(count -> text.append("sent %,13d  ".formatted(Math.max(count, visibleRecords))));
     feed.findAcknowledgedRecords()
         .ifPresent(count -> text.append("acknowledged %,13d  ".formatted(count)));
     return text.toString();

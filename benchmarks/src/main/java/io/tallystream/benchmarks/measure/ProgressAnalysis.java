@@ -46,27 +46,29 @@ public final class ProgressAnalysis {
     return recordCount;
   }
 
-  /**
-   * Returns the records per second from the first to the last batch that became visible in the
-   * given time.
-   */
+  /** Returns the records per second that became visible in the given time. */
   public long computeVisibleRate(long fromMillis, long toMillis) {
-    List<VisibleBatch> included =
-        batches.stream()
-            .filter(
-                batch -> batch.visibleMillis() >= fromMillis && batch.visibleMillis() < toMillis)
-            .toList();
-    if (included.isEmpty()) {
-      return 0;
+    return Math.round(
+        (interpolateVisibleCount(toMillis) - interpolateVisibleCount(fromMillis))
+            * 1000
+            / (toMillis - fromMillis));
+  }
+
+  /** Spreads each batch over the time since the previous one. */
+  private double interpolateVisibleCount(long timeMillis) {
+    double recordCount = 0;
+    long previousMillis = 0;
+    for (VisibleBatch batch : batches) {
+      if (batch.visibleMillis() > timeMillis) {
+        return recordCount
+            + (double) batch.recordCount()
+                * (timeMillis - previousMillis)
+                / (batch.visibleMillis() - previousMillis);
+      }
+      recordCount += (double) batch.recordCount();
+      previousMillis = batch.visibleMillis();
     }
-    long firstMillis = included.get(0).visibleMillis();
-    long spanMillis = included.get(included.size() - 1).visibleMillis() - firstMillis;
-    long recordCount =
-        included.stream()
-            .filter(batch -> batch.visibleMillis() > firstMillis)
-            .mapToLong(VisibleBatch::recordCount)
-            .sum();
-    return recordCount * 1000 / Math.max(1, spanMillis);
+    return recordCount;
   }
 
   /** Returns the time before each batch in which acknowledged records were not visible. */

@@ -39,6 +39,13 @@ class ProgressAnalysisTest {
     assertThat(analysis.getBacklogClearMillis(5000)).isZero();
   }
 
+  @Test
+  void spreadsEachBatchOverTheTimeSinceThePreviousOne() {
+    assertThat(analysis.computeVisibleRate(0, 1000)).isEqualTo(10);
+    assertThat(analysis.computeVisibleRate(500, 2500)).isEqualTo(5);
+    assertThat(analysis.computeVisibleRate(10_000, 11_000)).isZero();
+  }
+
   private static FeedLog createLog(Map<Integer, Long> scheduled, Map<Integer, Long> acknowledged) {
     return new FeedLog(
         List.of(),

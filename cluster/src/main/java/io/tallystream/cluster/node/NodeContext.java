@@ -12,4 +12,5 @@ public record NodeContext(
     NodeSpec node,
     NodeEnvironment environment,
     Messenger messenger,
-    HttpRoutes routes) {}
+    HttpRoutes routes,
+    ShutdownHook shutdownHook) {}

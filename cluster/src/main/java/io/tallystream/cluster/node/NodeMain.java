@@ -29,8 +29,7 @@ import org.slf4j.LoggerFactory;
  * The entry point of a node process. Its arguments are the configuration file and the node's name.
  *
  * <p>There is no shutdown sequence: SIGTERM ends the JVM as a crash would, so recovery, the only
- * start-up path, is exercised by every restart. A {@link LedgerShutdownHook} only chooses the
- * moment.
+ * start-up path, is exercised by every restart. The {@link ShutdownHook} only shortens the stall.
  */
 public final class NodeMain {
   /** Names the file to which standard error is appended, if the node is to bound its size. */
@@ -103,7 +102,8 @@ public final class NodeMain {
             node,
             environment,
             NetworkMessenger.start(environment, config.spec(), node.name()),
-            routes);
+            routes,
+            ShutdownHook.registerHook(environment));
     TlsContext tls = environment.getTlsContext();
     if (tls != null) {
       RevocationService.start(environment, tls, config, context.messenger()).addRoutes(routes);

@@ -87,7 +87,7 @@ final class RoleAssembly {
                     database,
                     PostgresOptions.readSettings(spec::getSetting),
                     environment.getMetrics()));
-    LedgerShutdownHook.registerHook(environment.getEventLoop(), shard.getReader());
+    context.shutdownHook().setLedgerReader(shard.getReader());
     LedgerHttpApi.addRoutes(context.routes(), context.environment(), shard.getReader());
     return () ->
         shard.isReadable()

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 final class SinkFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkFiles.class);
   private static final int RECYCLED_FILE_COUNT = 8;
-  private static final long VERIFIED_BYTES = 256 << 20;
+  private static final long VERIFIED_BYTES = 16 << 20;
 
   final DataLog commitLog;
   final DataLog snapshotLog;

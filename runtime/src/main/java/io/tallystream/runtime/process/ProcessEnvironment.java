@@ -237,9 +237,19 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // close() awaits termination.
+  /** Stops the role code and starts to close all sockets. Running tasks are not interrupted. */
+  public void closeSockets() {
+    termination.complete(null);
+    stopIoLoops();
+  }
+
   private void stopThreads() {
     executors.forEach(ExecutorService::shutdownNow);
+    stopIoLoops();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // close() awaits termination.
+  private void stopIoLoops() {
     ioLoops.forEach(loop -> loop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
   }
 

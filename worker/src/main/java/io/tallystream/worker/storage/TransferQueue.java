@@ -63,9 +63,11 @@ final class TransferQueue {
 
   /** Queues a new checkpoint, which goes before repairs and is not paced. */
   void addOffer(Transfer transfer) {
-    if (queuedOffers.size() < MAX_QUEUED_OFFERS) {
+    // No queued transfer can start, so the queue, which may be long, needs no scan.
+    if (!queuedOffers.containsKey(transfer.getKey()) && canStart(transfer)) {
+      startTransfer(transfer, false);
+    } else if (queuedOffers.size() < MAX_QUEUED_OFFERS) {
       queuedOffers.putIfAbsent(transfer.getKey(), transfer);
-      startTransfers();
     }
   }
 
@@ -121,22 +123,38 @@ final class TransferQueue {
       if (transfer == null) {
         return;
       }
-      RunningTransfer running = new RunningTransfer(transfer, offer == null);
-      runningTransfers.put(transfer.getKey(), running);
-      context.getEventLoop().execute(() -> continueTransfer(running));
+      startTransfer(transfer, offer == null);
     }
+  }
+
+  private void startTransfer(Transfer transfer, boolean paced) {
+    RunningTransfer running = new RunningTransfer(transfer, paced);
+    runningTransfers.put(transfer.getKey(), running);
+    context.getEventLoop().execute(() -> continueTransfer(running));
   }
 
   private @Nullable Transfer removeStartableTransfer(Map<Object, Transfer> queue) {
     for (Transfer transfer : queue.values()) {
-      if (runningTransfers.values().stream()
-              .noneMatch(
-                  running -> running.transfer.getExclusionKey().equals(transfer.getExclusionKey()))
-          && listTransfersFrom(transfer.getSource()).size() < MAX_TRANSFERS_PER_SOURCE) {
+      if (canStart(transfer)) {
         return queue.remove(transfer.getKey());
       }
     }
     return null;
+  }
+
+  /** Runs for each queued transfer whenever one ends, so the cheap conditions come first. */
+  private boolean canStart(Transfer transfer) {
+    int sameSourceCount = 0;
+    for (RunningTransfer running : runningTransfers.values()) {
+      sameSourceCount += running.transfer.getSource().equals(transfer.getSource()) ? 1 : 0;
+    }
+    if (runningTransfers.size() >= MAX_RUNNING_TRANSFERS
+        || sameSourceCount >= MAX_TRANSFERS_PER_SOURCE) {
+      return false;
+    }
+    Object exclusionKey = transfer.getExclusionKey();
+    return runningTransfers.values().stream()
+        .noneMatch(running -> running.transfer.getExclusionKey().equals(exclusionKey));
   }
 
   private void continueTransfer(RunningTransfer running) {
@@ -160,15 +178,9 @@ final class TransferQueue {
     }
   }
 
-  private List<RunningTransfer> listTransfersFrom(String source) {
-    return runningTransfers.values().stream()
-        .filter(running -> running.transfer.getSource().equals(source))
-        .toList();
-  }
-
   private void failTransfersFrom(String source) {
-    listTransfersFrom(source).stream()
-        .filter(running -> running.request != null)
+    List.copyOf(runningTransfers.values()).stream()
+        .filter(running -> running.transfer.getSource().equals(source) && running.request != null)
         .forEach(this::failTransfer);
   }
 
