@@ -16,6 +16,8 @@ final class AttemptScheduler {
    */
   private static final long COLD_START_GRACE_MILLIS = 5_000;
 
+  private static final long START_MILLIS_PER_WORKER = 100;
+
   /**
    * For this long, a silent worker may be the victim of overload, so its replacement is rationed.
    */
@@ -66,7 +68,7 @@ final class AttemptScheduler {
     long nowMillis = context.getMonotonicMillis();
     int unreachableCount = workers.countUnreachable();
     long graceMillis =
-        attempts.hasAdoptedAny() ? workers.getTimeoutMillis() : COLD_START_GRACE_MILLIS;
+        attempts.hasAdoptedAny() ? workers.getTimeoutMillis() : getColdStartGraceMillis();
     started |= unreachableCount == 0 || nowMillis - startMillis > graceMillis;
     if (!started || !publisher.hasFencedAll()) {
       return;
@@ -92,6 +94,13 @@ final class AttemptScheduler {
       }
     }
     speculateOnStragglers(nowMillis);
+  }
+
+  /** Grows while workers keep arriving, as on a host that starts hundreds of them. */
+  private long getColdStartGraceMillis() {
+    long arrivalMillis = Math.max(0, workers.getLastChangeMillis() - startMillis);
+    return COLD_START_GRACE_MILLIS
+        + Math.min(arrivalMillis, START_MILLIS_PER_WORKER * workers.getWorkers().size());
   }
 
   /** Returns whether {@code attempt} can never supply the next commit that its shard needs. */
