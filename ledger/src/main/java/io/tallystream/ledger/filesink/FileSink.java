@@ -111,16 +111,22 @@ public final class FileSink implements Sink {
       StoredCommitList.Builder stored = StoredCommitList.newBuilder();
       for (Commit commit : commits) {
         PartitionHead head = commit.summary().head();
-        stored.addCommits(
+        StoredCommit.Builder entry =
             StoredCommit.newBuilder()
                 .setPartition(head.partition())
                 .setBatch(head.batch())
                 .setOutputHash(head.outputHash())
                 .setDetails(ByteStrings.wrapSlice(commit.summary().details()))
                 .setFirstFileId(commitLog.getActiveFileId())
-                .setRows(commitLog.appendRows(commit.rows()))
-                .setFinalRows(commitLog.appendRows(commit.finalRows()))
-                .setRejects(commitLog.appendRows(commit.rejects())));
+                .setRows(commitLog.appendRows(commit.rows()));
+        // An absent reference reads as an empty one, and is cheaper to encode.
+        if (commit.finalRows().rowCount() > 0) {
+          entry.setFinalRows(commitLog.appendRows(commit.finalRows()));
+        }
+        if (commit.rejects().rowCount() > 0) {
+          entry.setRejects(commitLog.appendRows(commit.rejects()));
+        }
+        stored.addCommits(entry);
       }
       commitLog.sync();
       files.writeChange(SinkChange.newBuilder().setCommitted(stored));
