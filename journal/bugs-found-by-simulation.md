@@ -26,7 +26,7 @@ start is now ignored if it answers an older fence than one that was already answ
 
 Both needed two particular messages to outlive a process. `DelayedMessagesTest` scripts them, and fails
 without the fixes. In 30% of the seeds, `MessageReplayer` now repeats a node's latest messages after each
-restart.
+restart. Its gain is unproven: 3,000 seeds with it did not find the election bug when the fix was reverted.
 
 ## Fewer good copies than promised
 
@@ -195,7 +195,7 @@ Each run used new seeds, and the sources changed in between.
 | 600,001 | 0 | 0 | Commit 52ef818 with the change of 86be6e8, and so with the loosened checks. |
 | 800,001 | 0 | 0 | Commit 9699337, with the checks restored and the new paths. |
 | 1,100,001 | 1 | 1 | Commit da092c7. |
-| 1,200,001 | 2 | 2 | Commit ba1f749. The first 20,000 seeds did not finish. |
+| 1,200,001 | 2 | 2 | Commit ba1f749.  One machine was stopped before it finished, and its seeds ran again elsewhere. |
 
 Most runs found something new, and the worst bug passed two clean runs, so one clean run does not show that no bug of
 this rarity is left. [simulation-coverage.txt](simulation-coverage.txt) has the last run's counts.

@@ -41,7 +41,7 @@ figure is a single first hit, so only the order of magnitude means anything.
 
 That warning was due: after the workload changed, 3,000 seeds missed the premature `fully_replicated`. It had been caught
 only when a second loss happened to follow. The audit now runs whenever damage is reported as repaired, and requires the
-third copies (`RepairRestoresAllCopies`). Two builds then caught it at seeds 239 and 1,149.
+third copies (`RepairRestoresAllCopies`). Three builds then caught it at seeds 239, 1,149 and 130.
 
 ## Cost
 
