@@ -40,7 +40,7 @@ class LoadShareTest extends ScenarioTestBase {
 
   @SeededTest
   void toleratesLongerSilenceOfBusyMachineOnly(long seed) {
-    runWithUtilizations(seed, 95, 40);
+    runWithUtilizations(seed, 95, 30);
     long initialCount = getCount("worker_suspicions_total");
     pauseWorker(0, 1_000);
     assertThat(getCount("worker_suspicions_total")).isEqualTo(initialCount);
@@ -48,6 +48,17 @@ class LoadShareTest extends ScenarioTestBase {
     assertThat(getCount("worker_suspicions_total")).isEqualTo(initialCount + 1);
     pauseWorker(0, 2_500);
     assertThat(getCount("worker_suspicions_total")).isEqualTo(initialCount + 2);
+    run.finishRun();
+  }
+
+  @SeededTest
+  void toleratesLongerSilenceOfIdleMachineInBusyCluster(long seed) {
+    runWithUtilizations(seed, 70, 100);
+    long initialCount =
+        getCount("worker_suspicions_total") + getCount("speculative_attempts_total");
+    pauseWorker(0, 1_000);
+    assertThat(getCount("worker_suspicions_total") + getCount("speculative_attempts_total"))
+        .isEqualTo(initialCount);
     run.finishRun();
   }
 

@@ -14,6 +14,9 @@ public final class ShutdownHook implements Runnable {
   /** Counted from the previous batch, and a little more than the default batch interval. */
   private static final long BATCH_TIMEOUT_MILLIS = 1_200;
 
+  /** Lets readers see that batch; otherwise their stall would start one interval earlier. */
+  private static final long READER_DELAY_MILLIS = 100;
+
   private final ProcessEnvironment environment;
   private volatile @Nullable LedgerReader ledgerReader;
 
@@ -56,9 +59,18 @@ public final class ShutdownHook implements Runnable {
                         reader.waitForBatch(
                             status.visibleBatch() + 1,
                             Math.max(0, BATCH_TIMEOUT_MILLIS - reader.getMillisSincePublish()),
-                            laterStatus -> finished.complete(true),
+                            laterStatus ->
+                                environment
+                                    .getEventLoop()
+                                    .schedule(
+                                        laterStatus.visibleBatch() > status.visibleBatch()
+                                            ? READER_DELAY_MILLIS
+                                            : 0,
+                                        () -> finished.complete(true)),
                             failure -> finished.complete(false)),
                     failure -> finished.complete(false)));
-    finished.completeOnTimeout(false, BATCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).join();
+    finished
+        .completeOnTimeout(false, BATCH_TIMEOUT_MILLIS + READER_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
   }
 }

@@ -200,6 +200,7 @@ final class AttemptScheduler {
     if (publisher.getWaitMillis() < timelines.getStragglerTimeoutMillis()
         || nowMillis < nextSpeculationMillis
         || workers.isOverloaded()
+        || !workers.hasSpareCpu()
         || !publisher.isLedgerCaughtUp()) {
       return;
     }

@@ -36,6 +36,7 @@ final class WorkerRegistry {
   private static final long MAX_SHARE_TIMEOUT_MILLIS = 1_500;
   private static final long OVERLOAD_RECORDS_PER_WORKER = 3_000_000;
 
+  private static final double MAX_SPARE_UTILIZATION = 0.75;
   private static final long UTILIZATION_DECAY_MILLIS = 20_000;
   private static final double MAX_BUSY_TIMEOUT_MILLIS = 2_000;
 
@@ -43,6 +44,7 @@ final class WorkerRegistry {
   private final Map<String, WorkerView> workersByName = new LinkedHashMap<>();
   private long membershipVersion = -1;
   private long typicalDelayMillis;
+  private double meanUtilization;
   private long lastChangeMillis;
   private long lastFailureMillis = Long.MIN_VALUE;
 
@@ -136,14 +138,20 @@ final class WorkerRegistry {
   }
 
   /**
-   * Returns the timeout of a worker on a busy machine. Queueing delay is inversely proportional to
-   * the idle time, and this equals the least timeout when half of the CPU is idle; see
-   * journal/load-shares.md.
+   * Returns the timeout that CPU utilization requires. Both the queueing delay on a machine and the
+   * time for which a recovery delays the cluster are inversely proportional to the idle time. This
+   * equals the least timeout when half of the CPU is idle; see journal/load-shares.md.
    */
   private long getBusyTimeoutMillis(WorkerView worker) {
     return (long)
         Math.min(
-            MAX_BUSY_TIMEOUT_MILLIS, getMinTimeoutMillis() * 0.5 / (1 - worker.peakUtilization));
+            MAX_BUSY_TIMEOUT_MILLIS,
+            getMinTimeoutMillis() * 0.5 / (1 - Math.max(worker.peakUtilization, meanUtilization)));
+  }
+
+  /** Returns whether the machines have the idle CPU time to replay lineage beside their load. */
+  boolean hasSpareCpu() {
+    return meanUtilization < MAX_SPARE_UTILIZATION;
   }
 
   private long countLatestRecords() {
@@ -214,6 +222,8 @@ final class WorkerRegistry {
     double[] delays =
         getWorkers().stream().mapToDouble(worker -> worker.peakDelayMillis).sorted().toArray();
     typicalDelayMillis = (long) delays[(delays.length - 1) / 2];
+    meanUtilization =
+        getWorkers().stream().mapToDouble(worker -> worker.peakUtilization).average().orElse(0);
     long timeoutMillis = getTimeoutMillis();
     for (WorkerView worker : getWorkers()) {
       worker.peakDelayMillis *= 1 - (double) elapsedMillis / DELAY_DECAY_MILLIS;
