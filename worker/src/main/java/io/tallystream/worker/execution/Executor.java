@@ -41,7 +41,6 @@ public final class Executor {
   private final ReduceRunner reduceRunner;
   private final LedgerWriter ledgerWriter;
   private final RejectFetcher rejectFetcher;
-  private final RecoveryWarmer warmer;
   private String leader = "";
   private long epoch;
   private long pollNumber;
@@ -62,7 +61,6 @@ public final class Executor {
     reduceRunner = new ReduceRunner(context, attempts, inbox, stageTimer, this::scheduleAdvance);
     ledgerWriter = new LedgerWriter(context, attempts, worker.cluster());
     rejectFetcher = new RejectFetcher(attempts);
-    warmer = new RecoveryWarmer(context, attempts);
   }
 
   public static void start(
@@ -165,7 +163,6 @@ public final class Executor {
       inbox.addHeader(launch.getHeader(), context.getMonotonicMillis());
       stageTimer.recordLaunch(launch.getHeader().getBatch());
       mapRunner.runMaps(launch);
-      warmer.warmUpMap(launch);
       scheduleAdvance();
     }
   }
@@ -186,7 +183,6 @@ public final class Executor {
     context
         .getMetric("partition_attempts", "Partitions that this worker computes.")
         .set(attempts.getAttempts().size());
-    warmer.warmUpLoad();
     advanceAttempts();
   }
 
