@@ -81,3 +81,14 @@ Acknowledging it took about 12 and 20 s. It was visible after 13 s in the first 
 
 The first fairness rule stopped reading any connection above an equal share of half the memory, even while the memory was nearly
 empty. With 1,000-record frames at 10 million records/s that was 1,400 suspensions a second. The share now applies only once that half is in use.
+
+## The interval, later
+
+`d522766` made 30 ms the default, for the 0.16 cores of the table above: the acknowledgement p99 stays inside its target, with little to spare
+([figures](../docs/performance.md)). It also writes a group's records with one system call instead of three.
+
+Sending the third copy lazily, several blocks at a time, was reconsidered. The profile puts the gain at about 0.07 cores. It was
+not built, because the acknowledgement would lose what keeps its p99 low: any two of three disks and processes suffice now.
+
+A long interval limited a heavy site to one [read window](overload.md) per interval: at 1,000 nodes the heaviest site's backlog drained
+one frame per batch. A block now also ends at half the window.

@@ -39,6 +39,18 @@ slower, and the next profile showed why: protobuf's lite runtime encodes by inte
 (0.128 cores to encode and 0.037 to parse, nearly all in reports). `2241d96` switched to the generated code of the full
 runtime. That commit also selects Reno for site sockets; the two were not measured apart.
 
+Once [most polls were brief](worker-polls.md), `5c50bec` went back to the lite runtime for the sake of
+[lean workers](many-workers-on-one-machine.md), and `fe9f5f0` let C2 compile its table interpreter and the per-frame socket code.
+Four clusters side by side at 2 million records/s, one run, cores of the workers' event loops and of all compilers:
+
+| variant | event loops | compilers |
+|---|---|---|
+| lite, C1 | 1.416 | 0.198 |
+| full runtime, C1 | 1.374 | 0.210 |
+| **lite, C2 for the table interpreter and the frame path** | 1.346 | 0.234 |
+
+The gain is 0.07 cores for good, against 0.04 while the compilers are still busy.
+
 ## Heap
 
 - **G1's default sizing** grew the young generation to gigabytes per worker. Fresh pages are slow on a virtual machine, so

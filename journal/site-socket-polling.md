@@ -58,3 +58,14 @@ to the feed's account, with more packets in total; that would improve the figure
 
 With 300 workers each has 133 sites, so a threshold of 128 left nearly every frame with its own wake-up although blocks are
 committed only every 150 ms there. The threshold is now 16. Its gain was not measured by itself.
+
+With 1,000 workers even 16 waking connections were 16 of a worker's 37 wake-ups a second. From a block interval of 100 ms on, every
+connection is therefore polled, three times per interval when no commit does it. A read that ends inside a message brings the next
+poll forward to 10 ms; without that, a 400 KB frame took two intervals of 500 ms to arrive.
+
+## Edge-triggered after all
+
+The C loop's 0.7 µs had looked too small. In the whole system, a level-triggered poll checks each socket a second time at the next
+poll, 30 ms later, when it has left the cache. Side by side at 40,000 frames/s (one run), the event loops took 1.416 cores
+level-triggered and 1.353 edge-triggered, or 1.6 µs a frame. `fe9f5f0` avoids re-arming: a socket becomes level-triggered for good
+the first time that a read fills the buffer or its peer hangs up.
