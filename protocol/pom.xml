@@ -31,6 +31,9 @@
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
           <liteOnly>true</liteOnly>
+          <!-- The class of a deleted message would otherwise stay, and break the build. -->
+          <incrementalCompilation>false</incrementalCompilation>
+          <cleanOutputDirectories>true</cleanOutputDirectories>
         </configuration>
         <executions>
           <execution>
