@@ -138,6 +138,15 @@ class Cluster:
     def get_data_directory(self, name: str) -> Path:
         return Path(self.nodes[name]["data_directory"])
 
+    def sum_worker_counter(self, name: str) -> float:
+        """Sums the counter over the current processes of the workers that answer."""
+        return sum(
+            float(line.rpartition(" ")[2])
+            for url in self.list_urls("worker")
+            for line in send_request(url + "/metrics").body.decode().splitlines()
+            if line.startswith(f"tallystream_{name}")
+        )
+
     def find_leader(self) -> str:
         return wait_until("a leader", lambda: self.get_status()["leader"])
 

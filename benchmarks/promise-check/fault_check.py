@@ -161,6 +161,16 @@ def wipe_coordinators(run: RecordedRun) -> Iterator[str]:
     cluster.start_nodes()
 
 
+def check_coverage(samples_by_counter: dict[str, list[float]]) -> Iterator[str]:
+    """Counters restart with their process, so each has one sample per fault."""
+    for name, samples in samples_by_counter.items():
+        positive_count = sum(sample > 0 for sample in samples)
+        summary = f"{name} was positive after {positive_count} of {len(samples)} faults"
+        logging.info("%s, and at most %d", summary, max(samples, default=0))
+        if 2 * positive_count <= len(samples):
+            yield f"coverage: {summary}"
+
+
 def inject_faults(run: RecordedRun, options: argparse.Namespace) -> Iterator[str]:
     cluster = run.cluster
     injector = FaultInjector(cluster, run.history, options.seed)
@@ -168,6 +178,7 @@ def inject_faults(run: RecordedRun, options: argparse.Namespace) -> Iterator[str
     run.probe_site.deliver_records(originals)
     run.probe_site.open_stream()
     run.wait_for_records()
+    samples_by_counter: dict[str, list[float]] = {name: [] for name in options.require_counter}
     with run.run_clients():
         for name in cluster.nodes:
             injector.back_up_node(name)
@@ -180,6 +191,9 @@ def inject_faults(run: RecordedRun, options: argparse.Namespace) -> Iterator[str
             cluster.wait_for_replication()
             run.wait_for_new_batch()
             logging.info("%s: recovered after %.1f s", description, time.monotonic() - start_time)
+            for name, samples in samples_by_counter.items():
+                samples.append(cluster.sum_worker_counter(name))
+    yield from check_coverage(samples_by_counter)
     run.wait_for_records()
     run.send_probes()
     run.reread_ledger()
@@ -217,6 +231,7 @@ def create_cluster(directory: Path, options: argparse.Namespace) -> Cluster:
         *("--workers", options.workers, "--ledger-shards", options.ledger_shards),
         *("--partitions", options.partitions, "--batch-interval", options.batch_interval),
         *("--set", f"checkpoint_interval_millis={options.checkpoint_interval_millis}"),
+        *(f"--set={setting}" for setting in options.set),
     )
 
 

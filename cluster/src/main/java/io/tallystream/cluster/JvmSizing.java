@@ -43,10 +43,10 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
     options.add("-XX:+PerfDisableSharedMem");
     options.add("-XX:CICompilerCount=" + (isLean(role) ? 1 : 2));
     if (isLean(role)) {
-// The serial collector grows the heap only in full collections.
-long shareMebibytes = machine.memoryBytes() / 4 / MIB / countNodes(role);
-long initialMebibytes = Math.max(32, Math.min(MIN_HEAP_BYTES / MIB, shareMebibytes));
-options.addAll(
+      // The serial collector grows the heap only in full collections.
+      long shareMebibytes = machine.memoryBytes() / 4 / MIB / countNodes(role);
+      long initialMebibytes = Math.max(32, Math.min(MIN_HEAP_BYTES / MIB, shareMebibytes));
+      options.addAll(
           List.of(
               "-XX:+UseSerialGC",
               "-XX:TieredStopAtLevel=1",
@@ -60,17 +60,23 @@ options.addAll(
               "-XX:AsyncDeflationInterval=0",
               // Most methods run a few times a second, and would stay interpreted for minutes.
               "-XX:CompileThresholdScaling=0.25",
-              "-Xms" + initialMebibytes + "m", "-Xmn" + initialMebibytes / 4 + "m",
+              "-Xms" + initialMebibytes + "m",
+              "-Xmn" + initialMebibytes / 4 + "m",
               "-XX:ReservedCodeCacheSize=32m"));
     } else {
       options.addAll(
           List.of(
               "-XX:+UseG1GC",
               "-Xms" + Math.min(heapMebibytes, role == Role.COORDINATOR ? 256 : 512) + "m",
-              // The young generation takes the heap's free space, up to a limit. Fresh pages are then
+              // The young generation takes the heap's free space, up to a limit. Fresh pages are
+              // then
               // first touched by allocation, not inside a collection's pause.
-              "-XX:NewSize=" + Math.min(heapMebibytes / 4, role == Role.COORDINATOR ? 96 : 256) + "m",
-              "-XX:MaxNewSize=" + Math.min(heapMebibytes / 4, role == Role.COORDINATOR ? 96 : 1024) + "m",
+              "-XX:NewSize="
+                  + Math.min(heapMebibytes / 4, role == Role.COORDINATOR ? 96 : 256)
+                  + "m",
+              "-XX:MaxNewSize="
+                  + Math.min(heapMebibytes / 4, role == Role.COORDINATOR ? 96 : 1024)
+                  + "m",
               // Few old objects change, so the young pause scans dirty cards more cheaply than a
               // thread would.
               "-XX:G1ConcRefinementThreads=0",

@@ -113,8 +113,7 @@ final class JsonRowReader implements RowReader {
     String unknownName = null;
     int previousField = fieldNames.length;
     while (true) {
-      // Rows tend to repeat one order of fields, and comparing a name costs less than looking it
-      // up.
+      // Rows tend to repeat one order of fields, and a comparison costs less than a lookup.
       int fieldIndex = successorFields[previousField];
       if (!parser.nextFieldName(fieldNames[fieldIndex])) {
         if (parser.currentToken() != JsonToken.FIELD_NAME) {

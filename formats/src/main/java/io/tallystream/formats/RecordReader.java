@@ -47,7 +47,6 @@ public final class RecordReader {
     this.inputSchema = inputSchema;
     schema = appendIdFields(inputSchema);
     reader = format.openReader(input, new FieldNames(schema, inputSchema.getFieldCount()));
-
     siteField = inputSchema.getFieldCount();
     streamField = siteField + 1;
     sequenceField = siteField + 2;

@@ -28,7 +28,6 @@ public final class SimulationRun {
 
   private static final long MAX_FAULT_PHASE_MILLIS = 90_000;
   private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
-
   private static final long POLL_INTERVAL_MILLIS = 100;
 
   private final Simulator simulator;

@@ -2,6 +2,9 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.simulation.cluster.ClusterShape;
+import io.tallystream.simulation.runtime.Simulator;
+import io.tallystream.simulation.workload.TrafficProfile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -9,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
@@ -25,6 +29,7 @@ class RandomRunTest {
           "block_log_deleted_files_total",
           "block_repaired_bytes_total",
           "checkpoint_repaired_bytes_total",
+          "checkpoints_incremental_total",
           "checkpoints_loaded_total",
           "crash_in_task",
           "damage_repaired",
@@ -45,6 +50,7 @@ class RandomRunTest {
           "relayed_ranges_total",
           "releases_total",
           "replayed_batches_total",
+          "retained_slice_hits_total",
           "sequence_conflicts_total",
           "site_connections_dropped_total",
           "site_placeholder",
@@ -65,6 +71,29 @@ class RandomRunTest {
     assertThat(output.toString().lines().filter(line -> line.startsWith("FAILED"))).isEmpty();
     assertThat(exitCode).isZero();
     assertThat(REQUIRED_COVERAGE).allMatch(name -> command.getReport().getSeedCount(name) > 0);
+  }
+
+  /** One seed in 200 has such a sweep, which is too few for {@link #REQUIRED_COVERAGE}. */
+  @Test
+  void reachesSweepThatSpansBatches() {
+    assertThat(
+            LongStream.rangeClosed(1, 3_000)
+                .filter(RandomRunTest::drawsLargePartitions)
+                .anyMatch(
+                    seed -> {
+                      SimulationRun run = SimulationRun.drawRun(new Simulator(seed));
+                      run.runWithRandomFaults();
+                      return run.getHistory().countUnfinishedSweeps() > 0;
+                    }))
+        .isTrue();
+  }
+
+  /** Repeats the first draws of {@link SimulationRun#drawRun}. */
+  private static boolean drawsLargePartitions(long seed) {
+    Simulator simulator = new Simulator(seed);
+    ClusterShape shape = ClusterShape.drawShape(simulator);
+    return TrafficProfile.drawProfile(simulator, shape).subscriberCount()
+        > 1_024 * shape.getPartitionCount();
   }
 
   @Test

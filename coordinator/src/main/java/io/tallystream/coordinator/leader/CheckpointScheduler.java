@@ -115,8 +115,11 @@ final class CheckpointScheduler {
         (double) (publisher.getPublishedBatch() - creditedBatch)
             * context.cluster.batchIntervalMillis()
             / context.getSetting(CoordinatorSettings.CHECKPOINT_INTERVAL);
-    double maxRecordShare = batchTimeShare * context.getSetting(CoordinatorSettings.CHECKPOINT_MAX_SPEEDUP);
-    double share = timeShare * getPressureFactor() + Math.max(0, Math.min(recordShare, maxRecordShare) - batchTimeShare);
+    double maxRecordShare =
+        batchTimeShare * context.getSetting(CoordinatorSettings.CHECKPOINT_MAX_SPEEDUP);
+    double share =
+        timeShare * getPressureFactor()
+            + Math.max(0, Math.min(recordShare, maxRecordShare) - batchTimeShare);
     creditedBatch = publisher.getPublishedBatch();
     credit =
         Math.min(

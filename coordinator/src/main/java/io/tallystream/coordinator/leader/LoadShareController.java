@@ -66,7 +66,7 @@ final class LoadShareController {
         });
     double meanShare = computeMean(shares.values());
     double maxShare = context.getSetting(CoordinatorSettings.MAX_LOAD_SHARE_PERCENT) / 100.0;
-    // If the mean is 1, a maximum of 1 leaves no room for any share below it.
+    // If the mean is 1, a maximum of 1 excludes any share below 1.
     double minShare = maxShare > 1 ? MIN_SHARE : 1;
     shares.forEach(
         (worker, share) -> {

@@ -1,7 +1,6 @@
 package io.tallystream.coordinator.leader;
 
 import com.google.protobuf.ByteString;
-
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
@@ -104,9 +103,9 @@ final class MapLauncher {
     double recordsPerWorker =
         shuffledRecordCount / Math.min(destinations.size(), rangesByMapper.size());
     // A power of two keeps the rows, and so the routes, the same while the load varies.
-    int affordableLength =
+    int maxRowLength =
         Integer.highestOneBit((int) Math.max(1, MAX_RELAY_RECORDS / Math.max(1, recordsPerWorker)));
-    return Math.min(affordableLength, (int) Math.ceil(Math.sqrt(workers.getWorkers().size())));
+    return Math.min(maxRowLength, (int) Math.ceil(Math.sqrt(workers.getWorkers().size())));
   }
 
   /**

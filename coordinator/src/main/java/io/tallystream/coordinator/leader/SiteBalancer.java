@@ -57,13 +57,13 @@ final class SiteBalancer {
       }
     }
     // After a failure, sites return to their own receivers by themselves.
-    boolean settled =
+    boolean stable =
         lastOverloadMillis < previousMillis
             && workers.getLastChangeMillis() < previousMillis
             && workers.getLastFailureMillis() < nowMillis - 4 * intervalMillis;
-    // A machine with more input than it can take keeps the cluster from ever settling.
+    // A machine with more input than it can take keeps the cluster from becoming stable.
     boolean evenShares = loads.stream().allMatch(load -> load.worker().getLoadShare() == 1);
-    if (settled || !evenShares) {
+    if (stable || !evenShares) {
       orderTransfers(loads, evenShares ? EVEN_TOLERANCE : UNEVEN_TOLERANCE);
     }
     previousCounts = counts;

@@ -183,7 +183,7 @@ final class WorkerRegistry {
     return true;
   }
 
-  /** Ends the silence of a live worker. One that is suspected or restarted owes a full report. */
+  /** Resets the timeout of a live worker. A suspected or restarted one must send a full report. */
   void acceptBriefReport(WorkerView worker, WorkerReport report) {
     if (worker.live
         && report.getEpoch() == context.epoch

@@ -60,7 +60,7 @@ public final class LocalRunner {
             "the job is nondeterministic: recomputing partition=%d of batch=%d gave another output"
                 .formatted(partition, header.getBatch()));
       }
-      // Alternating checks that a restored state continues exactly as the original one would.
+      // A restored state must continue as the original would. The batches between form a chain.
       if (header.getBatch() % 3 == 0) {
         states.set(partition, recovered);
       }

@@ -163,7 +163,6 @@ final class SinkFiles {
             ? chunks.stream().mapToInt(chunk -> chunk.rows.getRowCount()).sum()
             : 0;
     RowMerger merger = new RowMerger(schemas, expectedRowCount);
-
     int deltaCount = version.deltas().size();
     for (int age = 0; age < deltaCount + chunks.size() && (!singleKey || merger.isEmpty()); age++) {
       boolean delta = age < deltaCount;

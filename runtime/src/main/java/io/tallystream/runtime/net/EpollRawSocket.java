@@ -1,10 +1,9 @@
 package io.tallystream.runtime.net;
 
-import io.netty.channel.ManualIoEventLoop;
-
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
@@ -27,9 +26,9 @@ final class EpollRawSocket implements RawSocket, EpollIoHandle {
   private final Socket socket;
   private @Nullable Listener listener;
   private @Nullable IoRegistration registration;
-private boolean edgeTriggered;
-private boolean readable;
-private boolean writable;
+  private boolean edgeTriggered;
+  private boolean readable;
+  private boolean writable;
 
   EpollRawSocket(Socket socket) {
     this.socket = socket;
@@ -38,7 +37,7 @@ private boolean writable;
   @Override
   public void register(IoEventLoop loop, Listener newListener) throws IOException {
     listener = newListener;
-edgeTriggered = loop instanceof ManualIoEventLoop;
+    edgeTriggered = loop instanceof ManualIoEventLoop;
     Future<IoRegistration> result = loop.register(this);
     if (!result.isSuccess()) {
       throw new IOException("cannot register a socket", result.cause());
@@ -48,37 +47,37 @@ edgeTriggered = loop instanceof ManualIoEventLoop;
 
   @Override
   public void setInterests(boolean newReadable, boolean newWritable) {
-readable = newReadable;
-writable = newWritable;
-// A socket submitted with NONE receives no events after a later submission either.
-EpollIoOps interests = readable ? EpollIoOps.EPOLLIN : EpollIoOps.EPOLLERR;
-if (writable) {
-interests = interests.with(EpollIoOps.EPOLLOUT);
-} else if (readable && edgeTriggered) {
-interests = interests.with(EpollIoOps.EPOLLET).with(EpollIoOps.EPOLLRDHUP);
-}
-Objects.requireNonNull(registration).submit(interests);
-}
+    readable = newReadable;
+    writable = newWritable;
+    // A socket submitted with NONE receives no events after a later submission either.
+    EpollIoOps interests = readable ? EpollIoOps.EPOLLIN : EpollIoOps.EPOLLERR;
+    if (writable) {
+      interests = interests.with(EpollIoOps.EPOLLOUT);
+    } else if (readable && edgeTriggered) {
+      interests = interests.with(EpollIoOps.EPOLLET).with(EpollIoOps.EPOLLRDHUP);
+    }
+    Objects.requireNonNull(registration).submit(interests);
+  }
 
-@Override
-public void handle(IoRegistration source, IoEvent event) {
-EpollIoOps events = ((EpollIoEvent) event).ops();
-boolean failed = events.contains(EpollIoOps.EPOLLERR);
-// The end of the stream may share its edge with the data before it.
-if (failed || events.contains(EpollIoOps.EPOLLRDHUP)) {
-switchToLevelTriggered();
-}
-Objects.requireNonNull(listener).handleReady(failed);
-}
+  @Override
+  public void handle(IoRegistration source, IoEvent event) {
+    EpollIoOps events = ((EpollIoEvent) event).ops();
+    boolean failed = events.contains(EpollIoOps.EPOLLERR);
+    // The end of the stream may share its edge with the data before it.
+    if (failed || events.contains(EpollIoOps.EPOLLRDHUP)) {
+      switchToLevelTriggered();
+    }
+    Objects.requireNonNull(listener).handleReady(failed);
+  }
 
-private void switchToLevelTriggered() {
-if (edgeTriggered) {
-edgeTriggered = false;
-setInterests(readable, writable);
-}
-}
+  private void switchToLevelTriggered() {
+    if (edgeTriggered) {
+      edgeTriggered = false;
+      setInterests(readable, writable);
+    }
+  }
 
-@Override
+  @Override
   public FileDescriptor fd() {
     return socket;
   }
@@ -105,9 +104,9 @@ setInterests(readable, writable);
   public int readBytes(ByteBuffer target) throws IOException {
     int count = socket.recvAddress(Buffer.memoryAddress(target), target.position(), target.limit());
     target.position(target.position() + Math.max(0, count));
-if (!target.hasRemaining()) {
-switchToLevelTriggered();
-}
+    if (!target.hasRemaining()) {
+      switchToLevelTriggered();
+    }
     return count;
   }
 

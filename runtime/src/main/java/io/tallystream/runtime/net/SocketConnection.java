@@ -245,11 +245,14 @@ final class SocketConnection implements Connection, RawSocket.Listener {
       } else if (!tls.decryptRecords(input, this::decodeMessages, this::flushMessages)) {
         close();
       } else if (setupTimeout != null && tls.isAuthenticated()) {
-        cancelSetupTimeout(); requestFlush(); } }
-if (audience == Audience.SITES && (bufferFilled || decoder.getBufferedBytes() > 0)) {
-network.getSitePoller().expectMoreInput();
-}
-}
+        cancelSetupTimeout();
+        requestFlush();
+      }
+    }
+    if (audience == Audience.SITES && (bufferFilled || decoder.getBufferedBytes() > 0)) {
+      network.getSitePoller().expectMoreInput();
+    }
+  }
 
   private void decodeMessages(ByteBuffer input) {
     while (!closed && input.hasRemaining() && checkCredential()) {

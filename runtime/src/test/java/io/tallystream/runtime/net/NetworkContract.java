@@ -77,22 +77,24 @@ abstract class NetworkContract {
   }
 
   @Test
-void deliversLastMessageAndCloseOnPolledConnections() {
-listenForSites((connection, message) -> {
-connection.sendMessage(message);
-connection.close();
-});
-site.setSitePollIntervalMillis(50);
+  void deliversLastMessageAndCloseOnPolledConnections() {
+    listenForSites(
+        (connection, message) -> {
+          connection.sendMessage(message);
+          connection.close();
+        });
+    site.setSitePollIntervalMillis(50);
 
-for (int index = 0; index < 100; index++) {
-sendMessages(Audience.SITES, List.of(new byte[] {7}), clientHandler);
-}
+    for (int index = 0; index < 100; index++) {
+      sendMessages(Audience.SITES, List.of(new byte[] {7}), clientHandler);
+    }
 
-await().until(() -> clientHandler.closeCount.get() == 100);
-assertThat(clientHandler.messages).hasSize(100);
-}
+    await().until(() -> clientHandler.closeCount.get() == 100);
+    assertThat(clientHandler.messages).hasSize(100);
+  }
 
-@Test void readsSitesOnlyWhileThereIsCapacity() {
+  @Test
+  void readsSitesOnlyWhileThereIsCapacity() {
     RecordingHandler serverHandler = new RecordingHandler();
     AtomicInteger messageLimit = new AtomicInteger(110);
     server.callOnEventLoop(

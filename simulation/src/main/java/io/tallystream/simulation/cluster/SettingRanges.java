@@ -31,7 +31,7 @@ final class SettingRanges {
           new Range(CoordinatorSettings.REPLAY_WINDOW_RECORDS, 0.3, 200, 5_000),
           new Range(CoordinatorSettings.CHECKPOINT_INTERVAL, 0.95, 100, 5_000),
           new Range(CoordinatorSettings.CHECKPOINT_RECORDS, 0.2, 50, 2_000),
- new Range(CoordinatorSettings.CHECKPOINT_MAX_SPEEDUP, 0.5, 1, 100),
+          new Range(CoordinatorSettings.CHECKPOINT_MAX_SPEEDUP, 0.5, 1, 100),
           new Range(CoordinatorSettings.STRAGGLER_TIMEOUT, 0.5, 10, 400),
           new Range(CoordinatorSettings.STANDBY_PERCENT, 0.2, 10, 100),
           new Range(CoordinatorSettings.RELAY_WORKER_COUNT, 0.3, 2, 4),

@@ -41,8 +41,9 @@ final class LedgerWriter {
   private final List<String> shardNames;
 
   /**
- * Well below the queue bound at which the messenger would drop commits. It shrinks with the worker count, or the resends of all workers would fill the memory of a slow shard.
- */
+   * Well below the queue bound at which the messenger would drop commits. It shrinks with the
+   * worker count, or the resends of all workers would fill the memory of a slow shard.
+   */
   private final long windowBytes;
 
   private long epoch;
@@ -52,8 +53,8 @@ final class LedgerWriter {
     this.attempts = attempts;
     shardNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
     long queueBytes = cluster.getSetting(MessengerSettings.MAX_QUEUED_BYTES);
-long shareBytes = 2 * queueBytes * shardNames.size() / cluster.getNodes(Role.WORKER).size();
-windowBytes = Math.max(1, Math.min(queueBytes / 4, shareBytes));
+    long shareBytes = 2 * queueBytes * shardNames.size() / cluster.getNodes(Role.WORKER).size();
+    windowBytes = Math.max(1, Math.min(queueBytes / 4, shareBytes));
   }
 
   /** Writes under {@code newEpoch} from now on, beginning with everything unconfirmed. */

@@ -51,7 +51,9 @@ final class MapRunner {
     if (launch.hasRoutes()) {
       routesEpoch = launch.getEpoch();
       routesVersion = launch.getRoutesVersion();
-      routes = new ShuffleRoutes(ByteStrings.parseMessage(Routes.parser(), ByteStrings.toSlice(launch.getRoutes())));
+      routes =
+          new ShuffleRoutes(
+              ByteStrings.parseMessage(Routes.parser(), ByteStrings.toSlice(launch.getRoutes())));
     }
     if (launch.getEpoch() == routesEpoch && launch.getRoutesVersion() == routesVersion) {
       launch.getRangesList().forEach(range -> runMap(launch, range, routes));

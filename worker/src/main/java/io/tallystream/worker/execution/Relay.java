@@ -2,6 +2,7 @@ package io.tallystream.worker.execution;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RelayOrder;
 import io.tallystream.protocol.proto.RelaySlice;
@@ -33,6 +34,7 @@ final class Relay {
 
   private static final class Group {
     final List<RelaySlice> slices = new ArrayList<>();
+    long byteCount;
     int receivedRangeCount;
     EventLoop.Timer timer = () -> {};
   }
@@ -41,9 +43,13 @@ final class Relay {
   private final EventLoop eventLoop;
   private final Map<Key, Group> groups = new HashMap<>();
 
+  /** A larger group is forwarded in parts, since the network limits the size of a message. */
+  private final long maxGroupBytes;
+
   Relay(ExecutorContext context) {
     this.context = context;
     eventLoop = context.environment().getEventLoop();
+    maxGroupBytes = context.cluster().getSetting(MessengerSettings.MAX_QUEUED_BYTES) / 2;
   }
 
   void addSlice(RelaySlice slice) {
@@ -55,12 +61,16 @@ final class Relay {
     Key key = new Key(slice.getEpoch(), order.getLaunchNumber(), source);
     Group group = groups.computeIfAbsent(key, absentKey -> new Group());
     group.slices.add(slice);
+    group.byteCount += slice.getSerializedSize();
     group.receivedRangeCount += slice.getRangeCount();
     if (group.receivedRangeCount
         >= (source ? order.getRowRangeCount() : order.getLaunchRangeCount())) {
       group.timer.cancel();
       groups.remove(key);
       forwardSlices(key, group.slices);
+    } else if (group.byteCount >= maxGroupBytes) {
+      group.timer.cancel();
+      forwardIncompleteGroup(key, group);
     } else if (group.slices.size() == 1) {
       group.timer.cancel();
       group.timer =
@@ -73,6 +83,7 @@ final class Relay {
   private void forwardIncompleteGroup(Key key, Group group) {
     forwardSlices(key, group.slices);
     group.slices.clear();
+    group.byteCount = 0;
     group.timer = eventLoop.schedule(EXPIRY_MILLIS, () -> groups.remove(key));
   }
 

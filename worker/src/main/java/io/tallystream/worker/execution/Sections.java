@@ -35,7 +35,9 @@ final class Sections {
     return ByteStrings.wrapSlice(output.asSlice());
   }
 
-  /** Deals the sections of {@code encoded} out in turns, {@code sectionCounts[i]} to output i. */
+  /**
+   * Distributes the sections of {@code encoded} round-robin, {@code sectionCounts[i]} to output i.
+   */
   static ByteString[] splitSections(ByteString encoded, int[] sectionCounts) {
     ByteSlice source = ByteStrings.toSlice(encoded);
     ByteWriter[] outputs = new ByteWriter[sectionCounts.length];

@@ -111,7 +111,6 @@ final class FrameValidator {
     return maximum;
   }
 
-  /** Returns whether {@code field} accepts every value from {@code minimum} to {@code maximum}. */
   private String describeError(Field field, int index) {
     if (field.type() == FieldType.DIGITS) {
       return "%s=%d must be a 1 followed by 1 to 18 digits".formatted(field.name(), values[index]);

@@ -83,6 +83,32 @@ class ReplicationTest {
     assertThat(cluster.getWorker(4).readAllRows()).isEqualTo(lastRows);
   }
 
+  /** The copy in flight may reveal one fault early, and the next frame then reveals the other. */
+  @ParameterizedTest
+  @EnumSource
+  void replacesBothPeersWithinHalfSecondWhileThirdCopyIsInFlight(PeerFault fault) {
+    for (int seed = 1; seed <= 20; seed++) {
+      TestWorkers cluster = new TestWorkers(seed, "abcde", Map.of());
+      TestSite site = cluster.connectSite(0);
+      site.sendAcknowledgedFrames(3, 10);
+      cluster.workers.subList(1, 3).forEach(fault.getInjector());
+      cluster.simulator.runFor(600);
+      assertThat(site.waitForAnswer(site.sendNextFrame(10), 500))
+          .as("seed=%d", seed)
+          .isInstanceOf(Acknowledgement.class);
+      List<TestWorker> newPeers = cluster.workers.subList(3, 5);
+      assertThat(newPeers)
+          .as("seed=%d", seed)
+          .anyMatch(peer -> peer.readAllRows().containsAll(site.acknowledgedRows.subList(30, 40)));
+      cluster.simulator.runFor(500);
+      site.sendAcknowledgedFrames(1, 10);
+      cluster.simulator.runFor(100);
+      assertThat(newPeers)
+          .as("seed=%d", seed)
+          .allMatch(peer -> peer.readAllRows().containsAll(site.acknowledgedRows.subList(40, 50)));
+    }
+  }
+
   @Test
   void returnsToPreferredPeerOnceItAnswers() {
     TestWorkers cluster = new TestWorkers(1, "abcd", Map.of());
