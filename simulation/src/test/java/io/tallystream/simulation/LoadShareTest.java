@@ -40,7 +40,7 @@ class LoadShareTest extends ScenarioTestBase {
 
   @SeededTest
   void toleratesLongerSilenceOfBusyMachineOnly(long seed) {
-    runWithUtilizations(seed, 95, 30);
+    runWithUtilizations(seed, 95, 40);
     long initialCount = getCount("worker_suspicions_total");
     pauseWorker(0, 1_000);
     assertThat(getCount("worker_suspicions_total")).isEqualTo(initialCount);
