@@ -82,6 +82,30 @@ class BenchIT {
     assertThat(report.path("feed_counters").path("client_timeouts_total").asLong()).isPositive();
   }
 
+  /** The pause turns the input into one burst, which saturates a machine of any size. */
+  @Test
+  void absorbsOverloadWithoutDiscardingWork() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("workload.json"),
+            """
+            {"workers": 3, "partitions": 30, "batch_interval_ms": 300, "sites": 2000, "subscribers": 100000,
+             "phases": [{"duration_s": 2, "records_per_s": 12000000}],
+             "faults": [{"at_s": 0, "action": "pause", "target": "worker", "count": 3, "duration_s": 2.5}]}
+            """);
+
+    Tally.Result result = Tally.runTally("bench", file, "--json", "--work-directory", workDirectory);
+
+    assertThat(result.output()).as(result.errors()).isNotEmpty();
+    JsonNode report = Json.parseJson(result.output());
+    JsonNode counters = report.path("node_counters");
+    assertThat(report.path("exact").asBoolean()).as(result.toString()).isTrue();
+    assertThat(report.path("acknowledged_records").asLong()).isEqualTo(24_000_000);
+    assertThat(counters.path("site_queued_reads_total").asLong()).isPositive();
+    assertThat(counters.path("ingest_memory_deferrals_total").asLong()).isZero();
+    assertThat(report.path("excluded_duplicates").asLong()).isLessThan(6_000_000);
+  }
+
   @Test
   void failsWhenLimitIsMissedAndListsIgnoredFields() throws IOException {
     Path file =
