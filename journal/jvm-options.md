@@ -64,3 +64,27 @@ The gain is 0.07 cores for good, against 0.04 while the compilers are still busy
   would then occupy 20 GB. It is left to `jvm_options`.
 - **Serial GC** was tried once, in an overloaded run that showed nothing. It was not pursued, because its full collection of
   a 1–2 GB heap would exceed the worker timeout. Lean workers, whose heaps are small, do use it.
+
+## A young generation that may grow
+
+A fixed young generation reuses its own pages, so every fresh page is first touched by a promotion, inside a pause, at 0.5 to
+1.8 s per GB on this virtual machine. With `GCTimeRatio=1` the heap grows only for live data, so the young generation may now take the
+free part of it, from 256 MB to 1 GB. Allocation then touches fresh pages first. Two pairs of runs at 21 million records/s, both slowed by the disk:
+
+| young generation | collections | longest pause | largest heap |
+|---|---|---|---|
+| fixed | 447, 545 | 164, 123 ms | 3.0, 3.0 GB |
+| growing | 405, 384 | 55, 45 ms | 2.6, 2.6 GB |
+
+Resident memory on the reference workload stayed at 10 GB. A fixed 512 MB with large survivor spaces, meant to let blocks die
+young, raised the median pause from 12 to 31 ms, in one run on a contended host.
+
+## Column loops are not inlined
+
+The compilation log showed `reduceBatch` and `updateState` as the costliest tasks, at 0.2 to 0.3 s each: they held a copy of every loop
+below them. The directives now keep those loops out of line, and leave the methods that run once per partition to C1. From 26 to 48 s of the
+reference workload the workers' compilers took 0.169 cores instead of 0.214, in one pair of runs. A reduce alone became 10%
+faster, but the compute threads of a cluster did not (0.466 against 0.453 cores).
+
+Four clusters at once on one machine ranked two other ideas, roughly. Compilers took 0.266 cores with neither, 0.283 with C2 thresholds
+raised to 60,000 and 100,000, and 0.323 against 0.254 with `CompileThresholdScaling=0.2` on top of the new directives. Neither was kept.

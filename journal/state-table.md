@@ -48,3 +48,32 @@ At full size (90 million keys) on three otherwise idle 8-core VMs, `usage-totals
 
 - Replaced strings were reclaimed only between batches. One hot key that rewrote a 60 kB string would have passed the heap's 2 GiB within a batch. Found by reading; `reclaimsReplacedStringsWithinOneBatch` covers it.
 - String keys paid a third, serial cache miss for their bytes and two allocations per access. Prefetching the bytes with the group, and one allocation fewer, took a reduce from 456 to 332 ns (`8f91380`, one run each).
+
+## A second attempt at the cost per record
+
+The aim was 0.33 cores for the compute threads on the reference workload. It was missed: they took 0.42 to 0.48 on an idle machine,
+from 26 to 48 s of a run. Half is spent on table rows and slots that are not in the cache. A C loop on this machine needs 14 to 24 ns
+for one random row in the same layout, and 9 to 15 with a prefetch instruction, which Java 17 lacks.
+
+Separate processes differed by 30% from noise alone. So the versions ran in one JVM, each in its own class loader, batch by batch in turn, on 250
+full-size partitions. Medians in ns per record, each beside the reference of the same run:
+
+| change | reduce | reference | kept |
+|---|---|---|---|
+| load rows in a loop that does nothing else, then compare keys (`6a2fe36`) | 78, 92 | 91, 102 | yes |
+| the same with a loop for each end of the row | 87 | 91 | no |
+| + compare four slots at once with `min`, no rounds | 92 | 78 | no |
+| + add three sums in one pass, and prefetch the fourth slot (`1e3808c`) | 100 | 92 | no |
+| only the last two, on the first row's code | 101 | 92 | no |
+
+| change to the codec | map | reference | kept |
+|---|---|---|---|
+| bounds without branches | 34.5 | 30.4 | no |
+| packing without branches | 38.8 | 30.4 | no |
+
+I expected the slot comparison to win, since it has a third of the instructions. Its time went to the next cache line, which it reads
+even when the first slot matches.
+
+One compute thread per worker instead of four took 0.39 against 0.42 cores, and 0.41 against 0.47, with the same latency:
+32 threads that start together slow each other. It is not the default, because recovery, peaks and HTTP parsing need the threads,
+and admitting them only after a wait would delay all three, for 2% of the cluster's CPU.
