@@ -17,6 +17,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The worker timeout follows the cluster's own delay](failure-detection.md) | A fixed 300 ms timeout made overload feed itself; scaling it by the median worker's recent delay stopped that without slowing the detection of one paused worker. |
 | [The feed and the checker](feed-and-checker.md) | Every record is a pure function of the seed, its site and its index, so the feed stores only cursors and acknowledged intervals, and the checker recomputes 90 million totals without trusting the engine. |
 | [Group commit: aligned blocks, one sync for three](group-commit.md) | A block costs about a millisecond of CPU in wake-ups and syncs whatever it holds, so neighbours end their blocks together and share one `fdatasync`. |
+| [Incremental checkpoints, in short chains that only workers know of](incremental-checkpoints.md) | Increments cut the checkpoint bytes by a third or more, but on a virtual machine the log's growth into new page cache costs most of the saved CPU for the first minutes. |
 | [The job API and job versions](job-api.md) | Jobs are written against row views over primitive columns, and everything that can change (code, options, closed periods, lookup tables) is part of a batch's plan, so a replay needs nothing else. |
 | [JVM options: less compilation, and a heap that neither balloons nor shrinks](jvm-options.md) | Twelve JVMs that each compile the same libraries and grow their own heap cost more than the record path; four groups of options cut 0.46 cores and 8 GB. |
 | [Kafka source](kafka-source.md) | The source is a stateless client that derives an id from topic id, partition, leader epoch and offset, and accounts for unused offsets and undecodable messages with placeholder frames. |
@@ -36,10 +37,11 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The independent promise check](promise-check.md) | A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, and four smaller defects that are now fixed. |
 | [Fault runs on real processes](real-process-faults.md) | No run lost or double-counted a record; what the runs found were feedback loops under overload, which the simulator cannot see because work costs it no CPU. |
 | [One write-ahead log that can tell damage from a torn tail](record-log.md) | Every store shares a log whose file names carry a salt and whose headers carry the synced offset; it overwrites recycled files through the page cache, because direct I/O gained nothing. |
-| [Recovery stays pure lineage, with a standby behind a setting](recovery.md) | Replaying up to 30 s of lineage on the survivors fits the stall budget at 2 million records/s, so the default pays nothing per batch for recovery. |
+| [Recovery stays pure lineage; retained slices and a standby are settings](recovery.md) | Lineage replay holds the 2 s targets at the worst phase of a batch on 32 cores, but not always on 8; the two faster designs cost memory or CPU in every batch, so they are off. |
 | [A receiver replaces its replicas by itself, on a ring](replica-replacement.md) | Peers are the next workers on a ring of alternating failure domains, and timeouts are counted in timer ticks and stretched by the observed commit latency. |
 | [Scaling on separate machines](scaling-on-separate-machines.md) | 300 worker machines stayed exact through the loss of the leader and a failure domain and exposed four bugs; 32 workers reached 5.1 times the throughput of 4, against a target of 6.4. |
 | [Every credential is a client certificate](security.md) | One mechanism, mutual TLS with the role in the certificate, covers nodes, 40,000 sites and operators on all three ports, for 1.14 to 1.15 times the CPU of plaintext. |
+| [Batches of 100 ms: the tail was the ledger's index image](short-batches.md) | The median batch was already fast enough; the p99 came from a busy machine and from an index rewrite that stopped commits for 130 ms. |
 | [The relay grid has one relay per row](shuffle-relays.md) | Two relays per row carry a batch in 3N messages where the first grid took 2N√N; below 50 workers nothing beats the direct shuffle measurably. |
 | [The simulator](simulator.md) | The whole cluster runs on one thread behind `NodeEnvironment`, and durability is checked by recovering copies of the synced bytes, because waiting for a lost record needs too many coincidences. |
 | [Site sockets are polled at an interval and bypass Netty's channels](site-socket-polling.md) | Reading a frame and acknowledging it costs about 24 µs, against 18 for a bare C loop; most of it is cache misses in the kernel, on a connection that is used once a second. |

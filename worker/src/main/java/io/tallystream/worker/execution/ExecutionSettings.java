@@ -15,7 +15,7 @@ public final class ExecutionSettings {
 
   /**
    * Retained slices spare a recovery seven eighths of its scan, which shortens the stall by 0.1 to
-   * 0.2 s with a built-in job. They are off because they take gigabytes of heap and some collection
+   * 0.5 s with a built-in job. They are off because they take gigabytes of heap and some collection
    * time. Turn them on for an expensive map function. See journal/recovery.md.
    */
   public static final Setting RETAINED_SLICE_BYTES =
