@@ -231,8 +231,14 @@ public final class LocalCluster {
 
   private boolean signalAndWait(
       List<NodeSpec> nodes, Consumer<ProcessHandle> signal, Duration timeout) {
-    nodes.forEach(node -> findProcess(node.name()).ifPresent(signal));
-    return Polling.waitUntil(timeout, () -> filterByRunning(nodes, true).isEmpty());
+    List<ProcessHandle> signalled =
+        nodes.stream().flatMap(node -> findProcess(node.name()).stream()).toList();
+    signalled.forEach(signal);
+    return Polling.waitUntil(
+        timeout,
+        () ->
+            filterByRunning(nodes, true).isEmpty()
+                && signalled.stream().allMatch(NodeProcesses::hasExited));
   }
 
   private List<NodeSpec> filterByRunning(List<NodeSpec> nodes, boolean running) {

@@ -60,6 +60,19 @@ final class NodeProcesses {
     }
   }
 
+  /**
+   * Returns whether {@code process} has released its ports and locks. An exiting process loses its
+   * command line earlier, and a zombie counts as alive until its parent waits for it.
+   */
+  static boolean hasExited(ProcessHandle process) {
+    try {
+      List<String> status = Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"));
+      return !process.isAlive() || status.containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+    } catch (IOException exited) {
+      return true;
+    }
+  }
+
   void startProcess(String nodeName, List<String> command) {
     List<String> detachedCommand = new ArrayList<>(command);
     if (Files.isExecutable(SETSID)) {
