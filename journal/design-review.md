@@ -47,3 +47,34 @@ the same range, and a rare false failure costs more than the minutes saved.
 - Modules use `api`, `runtime` and protobuf through transitive dependencies. `ArchitectureTest`, not Maven, enforces the layers.
 - Single verbs remain where they are the established name: `start`, `close`, `sync`, and the job API's `map` and `filter`.
 - Node logs are not rotated. They are the process's redirected standard error, and slf4j-simple has no rotation.
+
+## Second review: the changes since `8a30ded`
+
+A reader who wrote none of them read every change to production code, tests and simulator checks.
+
+**One bug.** A destination relay joined a worker's whole share of a batch into one message. Rows are sized by the mean record count, so one
+hot key or wide records could exceed the 256 MB limit, which halts the sender. `RelayTest` reproduces the growth at a small scale:
+messages of 80 KB with a peer queue of 8 KB. A relay now forwards a group when it reaches half of `peer_queue_bytes`.
+
+Also fixed: 13 unformatted files, which would have failed `bin/test`, an unused protobuf message, and a comment on a deleted method.
+
+### Changed tests
+
+| Change | As strict? | Evidence |
+|---|---|---|
+| `952e491`, final rows | Yes, and stricter than the original. | An engine that skips one row where a sweep resumes fails seeds 119 and 233. A checkpoint that forgets the sweep's cursor fails seeds 1541 and 2591. |
+| `6a9fc8d`, liveness timeout | Yes. | The condition and the 120 s are the original ones. |
+| `d285e80`, durability audit | Yes. | A wrong checksum in 1 of 499 records fails seeds 3 to 6 in the audit. A worker that keeps listing a damaged block fails seed 12. |
+| `37573f0`, at most 10 s of slowdown per disk action | No, and left. | It shortens one fault. Without it an action outlasts the end of the faults, which liveness presupposes. Stalled disks are a separate fault. |
+| `8ba152b`, a wait before the fault in `ReplicationTest` | No: no copy was in flight any more. | Its reason holds, since a durable block is not sent again after a timeout. A second test now has the original timing, on 20 seeds. |
+| `ee7687e`, `unfinished_sweep` no longer required | No. | Restored as `reachesSweepThatSpansBatches`. |
+| `4a4a4ef`, a utilization of 30% instead of 40% in `LoadShareTest` | No. | Restored; it passes. |
+| `3a58f8e`, fewer and later faults in `stall-worker-phases.json` | No. | The original is now `stall-worker-phases-dense.json`. |
+
+The simulator also catches an increment that omits one changed row (seed 1) and a parent image that is deleted early (seed 2).
+
+### Left
+
+- A direct slice is bounded by `max_range_records`, not by bytes. It would pass 256 MB if 300,000 records of about 900 bytes each went to one
+  worker. This is from reading; it was not run.
+- `SiteClient` has 431 lines. Of 16 new pairs of similar runs, 15 match in shape only, and the other is a constructor's parameters.
