@@ -49,5 +49,6 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The state table](state-table.md) | Rows are dense, in insertion order, behind a tagged index of ints, and are looked up 256 at a time; this beat rows stored in the hash slots on memory, on checkpoints and slightly on speed. |
 | [The targets, measured against the baseline](target-measurements.md) | On an idle machine the latency, stall, backlog and restart targets held in every run, the CPU target was missed by 41%, and the CPU gain over the baseline was within the noise. |
 | [Reading CSV and JSON Lines](text-input.md) | One reader serves HTTP and `tally send`; it accepts harmless differences in how a file was saved, refuses whatever could change a bill, and `send` parses once into a spool. |
+| [Speed on other traffic](wide-workloads.md) | Key skew, id patterns and cluster shape change the cost little; the outliers were ledger reads, text parsing and an idle cluster, and lookups still miss their limit at full size on 8 cores and in a huge partition. |
 | [Blocks and checkpoints share one record store, and copies are pulled](worker-logs.md) | One small layer of deletable records over the write-ahead log serves both kinds of data, and one paged fetch serves new checkpoints, repair and single-copy tails. |
 | [Brief polls while nothing is wrong](worker-polls.md) | Failure detection needs ten answers a second, but the scheduler needs two full reports; the other polls now get an empty answer. |

@@ -70,7 +70,7 @@ Holding no keys did not make the process small. Under 1,000 lookups a second and
 G1 had grown it to 20 GB in response to frequent young collections, although the young generation has a fixed size.
 `-XX:GCTimeRatio=1` stops that. In `FileSinkBenchmark 60 400 400` the heap ended at 544 MB instead of 1,584 MB, with the same 41 ns a row for merging (one run each).
 
-## Lookups over HTTP: not solved
+## Lookups over HTTP, first attempt
 
 `ledger-reads.json` at a quarter of its size (22.5 million keys, 250 partitions, 500,000 records and 1,000 lookups a second), one run each, at a load average of 46 to 49 on 32 cores:
 
@@ -83,3 +83,41 @@ G1 had grown it to 20 GB in response to frequent young collections, although the
 The limit is 50 ms. Totals stayed exact and the visible p99 stayed at 1.15 s. The guess that large pages block the one HTTP thread was not confirmed.
 The sink needs 60 µs of the roughly 1 ms that a lookup costs here. Still to examine: the six or so thread hand-offs per lookup on an overloaded machine, where the load's four sequential
 connections fall behind once a lookup takes 4 ms; compilation in so short a run; and filters rebuilt after merges.
+[wide-workloads.md](wide-workloads.md) continues this.
+
+## Toward 0.15 cores: missed
+
+The system's budget left the ledger 0.15 cores at the Tuvara load. A profile from 80 s to 250 s of a run showed 0.27. The second profile is of seconds 340 to 620,
+about one whole merge cycle with the row history full, on another machine (8 cores, 4 workers).
+
+| threads | before | after | change |
+|---|---|---|---|
+| HTTP | 0.061 | 0.003 | The checker uses the long poll, which the API already had. This saves nothing for a reader that polls every 10 ms. |
+| write | 0.058 | 0.049 | A column's base and width prove most commits valid without decoding (0.017 to below 0.001). The move to protobuf's lite runtime added about 0.01. |
+| merge | 0.081, in less than a whole cycle | 0.076 | Only keys and winning rows are decoded, and the ratio is 600. |
+| audit | 0.018 | 0.009 | Streams are found in a primitive table, not a `HashMap`. |
+| main loop, manifests as JSON, JVM | 0.052 | 0.035 | |
+| **total** | **0.27** | **0.17** | |
+
+Process CPU time over seconds 330 to 630 was **0.19** cores in that run and **0.23** in a second, in which the feed also needed 30% more CPU than in the first. The files took 9.4 GB and the process 0.84 GB.
+A run of 120 s has few merges after its warm-up, so it shows about 0.07 cores less than the steady state.
+
+While the history still grows, every write takes fresh pages, which are slow on a virtual machine: seconds 186 to 386 of an earlier run took 0.26 cores, 0.05 of them in that. At 8 million records/s
+with the keys of `peak.json` the shard took 0.41 cores, and its busiest thread 0.15.
+
+The set of seen keys is about 40% of a merge, so three other sets were built. `FileSinkBenchmark 20 1200 RATIO`, three alternating runs on an otherwise idle 8-core machine:
+
+| merge | ratio | ns per changed row |
+|---|---|---|
+| Whole rows decoded, as above | 400 | 30, 31, 39 |
+| Only keys and winning rows decoded (`b6ce436`) | 400 | 27, 30, 31 |
+| A denser table, probed in branch-free rounds (`f250b0f`) | 400 | 37, 43, 44 |
+| A denser table, with a read-only pass over first slots (`e19a05c`) | 400 | 33, 34, 41 |
+| The same | 600 | 26, 26, 31 |
+| The same with 32-bit slots, for keys near each other (`91310f3`) | 400 | 26, 28, 30 |
+
+The guess was that a table of 1.4 MB instead of 2 MB would stay in the cache and win. It lost, presumably to its longer probe sequences. The 32-bit table won that back, for dense ids only, and was not worth a second implementation.
+The first set stays, with a ratio of 600: the earlier claim that nothing is gained above 400 was wrong, because the history holds about 300 batches and a ratio of 400 merged after 180.
+A scan reads a third more rows on average. Decoding only keys also took a lookup from 40 µs to 28 µs.
+
+Not built: partitioning a merge's keys by hash so that each set fits the cache, which holds all of a partition's deltas in memory; and taking snapshots from the workers' checkpoints, which would make the ledger trust its writers.

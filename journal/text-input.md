@@ -32,7 +32,7 @@ With 5 million rows on a busy machine (load average 35 to 70 on 32 cores), JVM s
 
 A frame holds consecutive sequences of one stream, so interleaved rows would each be a frame. Sorting chunks of 524,288
 rows by id gives frames of 13 records here, and costs about a second. Parsing is single-threaded; overlapping it with the
-sort is the next step if this matters.
+sort came later, in [wide-workloads.md](wide-workloads.md).
 
 ## Decisions about ambiguous input
 
