@@ -3,6 +3,7 @@ package io.tallystream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
@@ -13,6 +14,7 @@ import io.tallystream.simulation.workload.TrafficProfile;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that come back on an old or empty disk, or never, need no manual repair. */
@@ -87,6 +89,23 @@ class RepairTest extends ScenarioTestBase {
       cluster.getDamagedDomains().clear();
       run.auditDurableState();
     }
+    run.finishRun();
+  }
+
+  @SeededTest
+  void refusesMembershipChangeOnlyWithQuorum(long seed) {
+    startCluster(seed);
+    SimulatedNode leader = getLeader();
+    Supplier<MembershipResult> request =
+        () -> leader.callCoordinator(coordinator -> coordinator.removeWorker("unknown"));
+    run.waitUntil("a refusal", () -> request.get().refusal().contains("unknown"));
+    ActiveFault outage =
+        faults.killNodes(
+            cluster.listNodes(Role.COORDINATOR).stream().filter(node -> node != leader).toList());
+
+    assertThat(request.get()).isEqualTo(MembershipResult.PENDING);
+
+    outage.endFault();
     run.finishRun();
   }
 
