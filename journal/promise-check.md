@@ -1,6 +1,6 @@
 # The independent promise check
 
-A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, and four smaller defects that are now fixed.
+A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, and five smaller defects that are now fixed.
 
 The checker is [`benchmarks/promise-check`](../benchmarks/promise-check/README.md). It is Python, so that it cannot share a codec or a
 mistake with the product. Its author did not write the product, and read its source only to diagnose and fix findings.
@@ -94,3 +94,43 @@ the run says nothing about them. The shorter seed 11 followed.
 
 Seed 10 was then run to its end on 73f09cf, on an idle machine, with 3 shards and the whole fault schedule: 776,807 acknowledged records,
 193 batches and 18,731 reads. It passed.
+
+## The repeat for release 0.1
+
+Another reader repeated the check on the frozen code. The list above still matches the requirements and `guarantees.md`. The documents have
+gained these promises:
+
+| Promise | Stated in | Checked by |
+|---|---|---|
+| A chain of incremental checkpoints restores the same state, and repair copies all of it | `architecture.md`, `storage.md` | Every `faults` run, through its totals and its last record per key |
+| What a relay loses is mapped again | `architecture.md` | The forced runs below |
+| Retained slices change no result | `architecture.md` | Seeds 33 and 43 turn them on; their use was not counted |
+| A restarted coordinator leads only once it has caught up | `guarantees.md` | The leader's disk faults; the delayed votes only in `DelayedMessagesTest` |
+| An `Error` of the job raises an alarm; a full write queue drains | `runbook.md`, `guarantees.md` | Not this check: `ExampleJobsIT`, `OverloadTest` |
+
+Four workers never use the relay, so the check gained `--set` and `--require-counter`. **Forced** runs have `relay_worker_count=2`,
+`checkpoint_increment_percent=1000` and a checkpoint each second. In each, both counters were positive after all 27 faults.
+
+**5. `cluster stop` returned while nodes still ran** (seed 34). It took a process without a command line for stopped, but a killed process
+loses that before it closes its ports and its lock. With 3 GB heaps, 3 to 5 of 7 processes outlived the command in 6 of 6 attempts. It now
+waits for their exit (`a3d58d1`), and none did in 6.
+
+On 8-core virtual machines. The build for a3d58d1 was that of 5fd7d15 with the two changed files recompiled.
+
+| Commit | Check, seed | Workers, shards, partitions | Records | Batches | Reads | Result |
+|---|---|---|---|---|---|---|
+| ee7687e | `faults`, 20, forced | 6, 2, 64 | 806,644 | 216 | 13,407 | pass |
+| 5fd7d15 | `faults`, 31 | 4, 2, 64 | 1,090,913 | 287 | 15,070 | pass |
+| 5fd7d15 | `faults`, 32, forced, `period-totals`, 200 ms batches | 6, 3, 16 | 1,073,084 | 1,270 | 35,081 | pass |
+| 5fd7d15 | `faults`, 33, forced | 9, 1, 1000 | 1,441,703 | 387 | 9,603 | pass |
+| 5fd7d15 | `verifier`, `http`, `idle-faults`, 34 | | | | | pass |
+| 5fd7d15 | `commands`, 34 | | | | | **fail**: finding 5 |
+| a3d58d1 | `faults`, 41 | 4, 2, 64 | 871,757 | 226 | 12,767 | pass |
+| a3d58d1 | `faults`, 42, as 32 | 6, 3, 16 | 901,546 | 1,066 | 30,497 | pass |
+| a3d58d1 | `faults`, 43, as 33 | 9, 1, 1000 | 1,215,466 | 320 | 8,805 | pass |
+| a3d58d1 | `verifier`, `http`, `commands`, `idle-faults`, 44 | | | | | pass |
+| a3d58d1 | `commands`, 34 | | | | | pass; a first attempt failed because `nft` was not on the path |
+
+The check sends only HTTP. For the binary protocol and network partitions, `tally bench` ran `random-faults-8-cores.json` on 5fd7d15 with seed 35,
+shortened to 7 minutes at 1.5 million records/s, with `relay_worker_count=2`, longer chains and a read window of 1 MB. After 44 faults,
+its own checker found all 640,000,000 records and 10,000,000 totals exact. The longest stall was 21.7 s; it was not analyzed.
