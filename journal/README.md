@@ -25,6 +25,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The audit trail is derived after the publish, and every copy is the same store](ledger-audit-trail.md) | Manifests, rejects and final rows are copied from the sink off the critical path, compacted against a cumulative state, and replicated by one symmetric page protocol. |
 | [The ledger keeps no key in memory](ledger-storage.md) | Commits go to a log and are merged lazily into one snapshot per partition; lookups skip records with Bloom filters that are built on first use. |
 | [The leader reconciles views instead of running protocols](level-triggered-leader.md) | One mechanism, "compare what is reported with what should be, and send what is missing", covers launch, retry, recovery, speculation, moves, failover and ledger loss. |
+| [Busier machines get smaller shares](load-shares.md) | With even shares the slowest of 32 machines set the pace and was taken for dead; following each machine's CPU utilization raised the rate held from 14.4 million records/s to between 19.2 and 20.8. |
 | [Hundreds of workers on one machine](many-workers-on-one-machine.md) | A worker's cost is its wake-ups, about 250 µs each on cold caches; halving them brought 300 workers from 12 cores to under 8, and let 1,000 nodes keep up once their code is compiled. |
 | [Map output and its checks](map-output.md) | A map task sends each partition one bit-packed section with only the fields that the reducer uses, puts its control totals in one home partition, and adds a checksum that proves all partitions saw the same execution. |
 | [The metadata log](metadata-log.md) | MicroRaft 0.9 runs behind the project's own store, transport and snapshots, and a restart gate makes it safe on an old, empty or damaged disk. |
@@ -39,13 +40,15 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [One write-ahead log that can tell damage from a torn tail](record-log.md) | Every store shares a log whose file names carry a salt and whose headers carry the synced offset; it overwrites recycled files through the page cache, because direct I/O gained nothing. |
 | [Recovery stays pure lineage; retained slices and a standby are settings](recovery.md) | Lineage replay holds the 2 s targets at the worst phase of a batch on 32 cores, but not always on 8; the two faster designs cost memory or CPU in every batch, so they are off. |
 | [A receiver replaces its replicas by itself, on a ring](replica-replacement.md) | Peers are the next workers on a ring of alternating failure domains, and timeouts are counted in timer ticks and stretched by the observed commit latency. |
-| [Scaling on separate machines](scaling-on-separate-machines.md) | 300 worker machines stayed exact through the loss of the leader and a failure domain and exposed four bugs; 32 workers reached 5.1 times the throughput of 4, against a target of 6.4. |
+| [A ledger shard chooses the moment of its exit](rolling-restart.md) | Resizing and restarting under load stalled the ledger for less than 2 s, except for the restart of the ledger itself; timing its exit and shortening its start took that from 2.5 s to 1.3 s. |
+| [Scaling on separate machines](scaling-on-separate-machines.md) | 32 workers hold 6.6 to 7.2 times the rate of 4, though not at the same p99, and 300 worker machines stayed exact under the full workload through the loss of the leader and a failure domain. |
 | [Every credential is a client certificate](security.md) | One mechanism, mutual TLS with the role in the certificate, covers nodes, 40,000 sites and operators on all three ports, for 1.14 to 1.15 times the CPU of plaintext. |
 | [Batches of 100 ms: the tail was the ledger's index image](short-batches.md) | The median batch was already fast enough; the p99 came from a busy machine and from an index rewrite that stopped commits for 130 ms. |
 | [The relay grid has one relay per row](shuffle-relays.md) | Two relays per row carry a batch in 3N messages where the first grid took 2N√N; below 50 workers nothing beats the direct shuffle measurably. |
 | [The simulator](simulator.md) | The whole cluster runs on one thread behind `NodeEnvironment`, and durability is checked by recovering copies of the synced bytes, because waiting for a lost record needs too many coincidences. |
 | [Site sockets are polled at an interval and bypass Netty's channels](site-socket-polling.md) | Reading a frame and acknowledging it costs about 24 µs, against 18 for a bare C loop; most of it is cache misses in the kernel, on a connection that is used once a second. |
 | [Site spool](site-spool.md) | The spool writes each frame with its id to the shared record log, sends only what it reads back from there, and deletes whole files once they are acknowledged. |
+| [The two-hour soak](soak.md) | Two hours at 2 million records/s with 369 random faults were exact, and memory, threads and recovery time stayed flat; only the audit archive grew, as it should. |
 | [The state table](state-table.md) | Rows are dense, in insertion order, behind a tagged index of ints, and are looked up 256 at a time; this beat rows stored in the hash slots on memory, on checkpoints and slightly on speed. |
 | [The targets, measured against the baseline](target-measurements.md) | On an idle machine the latency, stall, backlog and restart targets held in every run, the CPU target was missed by 41%, and the CPU gain over the baseline was within the noise. |
 | [Reading CSV and JSON Lines](text-input.md) | One reader serves HTTP and `tally send`; it accepts harmless differences in how a file was saved, refuses whatever could change a bill, and `send` parses once into a spool. |

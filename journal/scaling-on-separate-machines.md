@@ -1,14 +1,56 @@
 # Scaling on separate machines
 
-300 worker machines stayed exact through the loss of the leader and a failure domain and exposed four bugs; 32 workers reached 5.1 times the throughput of 4, against a target of 6.4.
+32 workers hold 6.6 to 7.2 times the rate of 4, though not at the same p99, and 300 worker machines stayed exact under the full workload through the loss of the leader and a failure domain.
 
-## Setup
+The first series, at the end of this entry, missed both goals. The second had a feed on several machines and [load shares](load-shares.md).
+
+## Second series
+
+### A feed on several machines
+
+The parts and the checker share only the workload and a start time, from which each derives the same stream ids and event times. A part prints its
+acknowledgement log, and the checker reads the logs as files. A part that listens for its plan, or a checker that listens for logs, would have shown live counts,
+but would have been one more port to authenticate. With 5,000 sites on each of eight machines the feed's lag p99 was 11 ms; it had been 2,113 ms from one.
+
+### Peak throughput
+
+One-core workers; coordinators with 1 core, ledger machines with 3, two feed machines with 6. Sites, subscribers and shards grow with the workers.
+Keeping 90 million subscribers on 4 workers would have lowered their peak and flattered the ratio.
+
+The choice of the 4 machines decides the ratio. Two clusters on machines that happened to be fast held 3.0 million records/s at 72% utilization, with no limit in sight. So the
+32 machines were divided into eight clusters, which ran at once, with one coordinator each and two shards on each ledger machine.
+
+| workers | build | highest step with p50 ≤ 2 s, million records/s, by cluster | with p99 ≤ 2 s |
+|---|---|---|---|
+| 4 | `5fd7d15` | 3.0, 3.0, 2.8, 2.8, 3.2, 2.4, 2.8, 3.2 | 2.4, 2.8, 2.4, 2.4, 3.0, 1.2, 2.4, 3.2 |
+| 8 | `5fd7d15` | 5.6, 5.2, 5.2, 6.4 | 4.8, 4.8, 4.8, 5.2 |
+| 16 | `4a4a4ef` | 11.2, 10.4 | 8.0, 8.0 |
+| 32 | `4a4a4ef`; `5fd7d15` | 20.8; 19.2 | 12.8; none, with 2,005 ms at 12.8 |
+
+Against the median of 4 workers, the ratio is 7.2 and 6.6; against their best, 6.5 and 6.0. **By the p99 it is at most 5.3.** The criterion of the p50 was chosen after the first runs: in a step of
+10 s the p99 is the single worst batch, and some one of 32 machines loses its core to another tenant for a second in most steps. Steps are short, and the visible rate of a held step was up to 16% below
+the offered one for 4 workers, and 6% for 32. Every run was exact, with all totals checked.
+
+### 300 workers
+
+`5fd7d15`, one run; [scaling.md](../docs/scaling.md#300-workers) has the figures. A rehearsal on 30 workers, with a domain of three paused instead of destroyed, was exact, with stalls of 1,844 ms for the leader and 2,565 ms for the domain.
+
+- The next cut came 0.6 s after the leader's kill. The stall was not among the run's ten longest.
+- All 30 workers of the destroyed domain were suspected within one second, with 3 false suspicions after them. The batch in flight took 2.7 s from its cut, most of it until the last map output of about 28 replayed batches
+  had arrived; the second batch after it was back under 0.8 s. That misses the 2 s limit. Why the replay took so long on machines that were 80% idle was not determined. In a cluster of this size the tunnel delays the first packets
+  between machines that have not talked for half a minute, and a replay uses new pairs.
+- Checkpoints continued with two coordinators dead: lineage was 30 batches at the end.
+- The cold start is still rough: up to 9 s of latency and over 80 false suspicions in the first 33 s, of which 20 s were at a quarter of the rate. The 25 s stall of the first series did not recur, and neither did its bugs 1 and 2.
+
+## First series
+
+### Setup
 
 One virtual machine per node, TLS, and a user-space tunnel that shares each machine's cores. Workers had one core and 4 GiB; the feed,
 the ledger shards and the coordinators of the 300 had eight cores. `top` showed 0 to 29% steal time on loaded workers. Faults were applied from
 outside `tally bench --cluster`, so its percentiles include them. Every figure is from one run.
 
-## 300 workers
+### 300 workers
 
 Ten domains of 30, five coordinators in distinct domains, four shards, `tuvara.json` at 2 million records/s. The runs share one cluster.
 
@@ -23,7 +65,7 @@ A and B miss the latency limit, and B is invalid by the feed's own lag (2,113 ms
 frames/s in A and after the reconnects in B, while the cluster published most batches within a second of their cut. So the unmodified workload's
 latency on 300 machines is not measured; that needs a feed on several machines. D was abandoned with 0.2% of the records unacknowledged, because of bug 2.
 
-### Bugs
+#### Bugs
 
 1. **One dead coordinator stopped all checkpoints.** In B the released batch stayed at 172 while the published one went from 203 to 275. A condition meant for
    `fully_replicated`, that every coordinator holds the archive, sat in the predicate that also gates checkpoints, releases, speculation and rebalancing.
@@ -39,7 +81,7 @@ latency on 300 machines is not measured; that needs a feed on several machines. 
 4. **`cluster status` reported a running cluster as stopped.** It opened over 300 TLS connections at once from a cold JVM, with a 2 s timeout, and none answered.
    It now opens 32 at a time, and the timeout starts with the request. This was not rerun at that size either.
 
-### Direct shuffle against the relay grid
+#### Direct shuffle against the relay grid
 
 Within run C, the first leader had `relay_worker_count = 1000` and its successors the default. Messages and CPU are means over six workers.
 
@@ -51,7 +93,7 @@ Within run C, the first leader had `relay_worker_count = 1000` and its successor
 The grid wins despite its extra hop. The direct shuffle ran first, on JVMs that had already processed 490 million records, but mostly through relays.
 The crossover was not measured, so the default of 48 remains an estimate.
 
-## Peak throughput
+### Peak throughput
 
 `peak.json` with 250 sites per worker, and a rate that rises in steps. A step is held if the visible count keeps up with it; the report has no latency per step.
 
@@ -68,7 +110,9 @@ The first pair's ratio of 6.4 is only the ratio of the offered loads. The second
 With 32 workers the feed sent 19 million records/s, and the ledger's machines were 85% idle. The workers' idle time ranged from 0 to 69%: each batch waits for the
 slowest of 32 uneven machines, and partitions are spread by count.
 
-### Open: throughput collapses past saturation
+#### Throughput collapsed past saturation
+
+Since addressed in [overload.md](overload.md) and [load-shares.md](load-shares.md).
 
 | | worker suspicions | partition recoveries | effect |
 |---|---|---|---|
