@@ -42,3 +42,8 @@ at this rate, took the three from 450 MB to under 200. What remains is the audit
 A restart of all nodes cost 11 to 15 s beyond the outage itself, and an empty ledger 5 to 9 s, early and late alike. The exception was **73 s** in the sixth minute: all nodes were killed for 9 s, the ledger again 4 s after
 their return, and all again 21 s later. Nothing was published in those 21 s, nor for about 27 s after the second restart, and acknowledgements ran far below the input rate. That resembles the collapse of
 [overload.md](overload.md), with nine cold JVMs and a backlog on 8 cores, but it was not profiled.
+
+## Twelve minutes on the final code
+
+The same shape with seed 22 at `5fd7d15`, one run: exact over 1,450 million records and 40 faults, final probe included, and no node exited. The workers peaked at 8.0 GB resident and 5.9 GB on disk.
+The median stall of a fault was 1.4 s on a worker and 1.1 s on the leader. The longest, 14.9 s, was an empty ledger that was down for 7.7 s. The schedule had no restart of all nodes, and is too short to show a trend.
