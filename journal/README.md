@@ -35,7 +35,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Tests run in parallel, with reserved ports](parallel-tests.md) | Building modules concurrently and running three process tests at a time took `.ci/run` from 19 minutes on 32 idle cores to 14.5 minutes on 10 cores of a busy machine. |
 | [Peak throughput needs a gigabyte a second of disk](peak-throughput.md) | 21 million records/s hold on about 8 of 16 CPUs with a visible p99 under 2 s if the disk sustains 1.1 GB/s; on a disk that sustains half of that, no version holds them for long. |
 | [How the PostgreSQL ledger stores totals](postgresql-layout.md) | A commit is one table row of arrays, merged into per-partition snapshots in the background, because no layout with a table row per key keeps up with 2 million changed keys a second. |
-| [The independent promise check](promise-check.md) | A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, and four smaller defects that are now fixed. |
+| [The independent promise check](promise-check.md) | A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, and five smaller defects that are now fixed. |
 | [Fault runs on real processes](real-process-faults.md) | No run lost or double-counted a record; what the runs found were feedback loops under overload, which the simulator cannot see because work costs it no CPU. |
 | [One write-ahead log that can tell damage from a torn tail](record-log.md) | Every store shares a log whose file names carry a salt and whose headers carry the synced offset; it overwrites recycled files through the page cache, because direct I/O gained nothing. |
 | [Recovery stays pure lineage; retained slices and a standby are settings](recovery.md) | Lineage replay holds the 2 s targets at the worst phase of a batch on 32 cores, but not always on 8; the two faster designs cost memory or CPU in every batch, so they are off. |
@@ -50,7 +50,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Site spool](site-spool.md) | The spool writes each frame with its id to the shared record log, sends only what it reads back from there, and deletes whole files once they are acknowledged. |
 | [The two-hour soak](soak.md) | Two hours at 2 million records/s with 369 random faults were exact, and memory, threads and recovery time stayed flat; only the audit archive grew, as it should. |
 | [The state table](state-table.md) | Rows are dense, in insertion order, behind a tagged index of ints, and are looked up 256 at a time; this beat rows stored in the hash slots on memory, on checkpoints and slightly on speed. |
-| [The targets, measured against the baseline](target-measurements.md) | On an idle machine the latency, stall, backlog and restart targets held in every run, the CPU target was missed by 41%, and the CPU gain over the baseline was within the noise. |
+| [The targets, measured against the baseline](target-measurements.md) | A first series found no CPU gain over the baseline; a second found 24%, which leaves the CPU target missed by 11%, while the latency and stall targets hold on an undisturbed machine. |
 | [Reading CSV and JSON Lines](text-input.md) | One reader serves HTTP and `tally send`; it accepts harmless differences in how a file was saved, refuses whatever could change a bill, and `send` parses once into a spool. |
 | [Speed on other traffic](wide-workloads.md) | Key skew, id patterns and cluster shape change the cost little; the outliers were ledger reads, text parsing and an idle cluster, and lookups still miss their limit at full size on 8 cores and in a huge partition. |
 | [Blocks and checkpoints share one record store, and copies are pulled](worker-logs.md) | One small layer of deletable records over the write-ahead log serves both kinds of data, and one paged fetch serves new checkpoints, repair and single-copy tails. |

@@ -28,6 +28,13 @@ Both needed two particular messages to outlive a process. `DelayedMessagesTest` 
 without the fixes. In 30% of the seeds, `MessageReplayer` now repeats a node's latest messages after each
 restart. Its gain is unproven: 3,000 seeds with it did not find the election bug when the fix was reverted.
 
+## A deposed leader answered the operator
+
+Seed 2078590: a coordinator still led epoch 9 while a worker joined in epoch 11. Asked to remove that worker, it answered that there is none.
+By the same path it could have called a removal done after the name had been added again, and the operator would have deleted a live worker's disk.
+Changes went through the log, but the answers were local reads. Since `be64122` a final answer waits for a quorum
+(`RepairTest.refusesMembershipChangeOnlyWithQuorum`).
+
 ## Fewer good copies than promised
 
 ### A checksum inside a checksum cancels it
@@ -183,7 +190,7 @@ unless corruption was injected on that disk, and then the worker must drop it af
 
 ## Runs of 100,000 seeds
 
-Each run used new seeds, and the sources changed in between.
+Each run but the last used new seeds, and the sources changed in between.
 
 | First seed | Failed | Product bugs among them | Note |
 |---:|---:|---:|---|
@@ -196,6 +203,8 @@ Each run used new seeds, and the sources changed in between.
 | 800,001 | 0 | 0 | Commit 9699337, with the checks restored and the new paths. |
 | 1,100,001 | 1 | 1 | Commit da092c7. |
 | 1,200,001 | 2 | 2 | Commit ba1f749.  One machine was stopped before it finished, and its seeds ran again elsewhere. |
+| 2,000,001 | 1 | 1 | Commit 5fd7d15. |
+| 2,000,001 | 0 | 0 | The same seeds at be64122, which has the fix. |
 
 Most runs found something new, and the worst bug passed two clean runs, so one clean run does not show that no bug of
 this rarity is left. [simulation-coverage.txt](simulation-coverage.txt) has the last run's counts.

@@ -1,6 +1,6 @@
 # The targets, measured against the baseline
 
-On an idle machine the latency, stall, backlog and restart targets held in every run, the CPU target was missed by 41%, and the CPU gain over the baseline was within the noise.
+A first series found no CPU gain over the baseline; a second found 24%, which leaves the CPU target missed by 11%, while the latency and stall targets hold on an undisturbed machine.
 
 [docs/performance.md](../docs/performance.md) has the commands and the hardware. Runs are listed in the order in which
 they ran; each series had a fresh virtual machine. Every run was exact and valid, and no node exited by itself.
@@ -70,3 +70,72 @@ One run each at `5fac323`, 30 s of sweep and 45 s measured, all three at once at
 | rolling pause | 4.64 | 111 ms | 3,263 ms | 8 pauses, 1,000 partition recoveries, stalls of 1,156 to 2,337 ms; the feed lagged by 180 ms |
 | 5% standby | 3.42 | 98 ms | 1,354 ms | 4,088 duplicate writes rejected; a plain run under similar load took 3.25 cores |
 | 100 ms batches | 3.95 | 96 ms | 496 ms | median 199 ms |
+
+## Second series: `0b6a6b1` against `5fd7d15`
+
+The unmodified workload, alternating, three runs each, in order.
+
+| figure | `5fd7d15` | baseline |
+|---|---|---|
+| total cores | 2.220 / 2.226 / 2.185 | 3.166 / 2.917 / 2.680 |
+| worker cores | 1.893 / 1.899 / 1.860 | 2.528 / 2.434 / 2.233 |
+| coordinator cores | 0.168 / 0.171 / 0.169 | 0.237 / 0.209 / 0.187 |
+| ledger cores | 0.159 / 0.156 / 0.157 | 0.401 / 0.275 / 0.261 |
+| feed cores | 1.132 / 1.136 / 1.120 | 1.257 / 1.271 / 1.169 |
+| records_per_s | 2000012 / 2000037 / 2000150 | 2000316 / 2000400 / 2000671 |
+| records_per_cpu_s | 900906 / 898489 / 915260 | 631861 / 685890 / 746402 |
+| ack p50, ms | 22 / 22 / 22 | 17 / 17 / 17 |
+| ack p99, ms | 40 / 38 / 38 | 36 / 46 / 41 |
+| visible p50, ms | 633 / 648 / 632 | 753 / 682 / 658 |
+| visible p99, ms | 1136 / 1133 / 1139 | 1263 / 1172 / 1160 |
+| visible max, ms | 1221 / 1188 / 1184 | 1349 / 1247 / 1287 |
+| max stall, ms | 1057 / 1025 / 1046 | 1093 / 1063 / 1117 |
+| peak RSS, bytes | 11237089280 / 11358031872 / 11110494208 | 12670914560 / 11434438656 / 11142471680 |
+| disk bytes per record | 89.211 / 89.109 / 89.415 | 109.520 / 109.114 / 109.097 |
+
+The ranges no longer overlap. The gain is the sum of [longer block intervals](group-commit.md), [brief polls](worker-polls.md),
+[edge-triggered sockets](site-socket-polling.md), [compiler directives](jvm-options.md), [the ledger's merges](ledger-storage.md) and
+[the prefetch loop](state-table.md). The longer interval costs 5 ms of median acknowledgement time.
+
+Faults, `5fd7d15` only:
+
+| fault | max_stall_ms | backlog_clear_s |
+|---|---|---|
+| kill worker | 1530 / 1596 / 1328 | 0.274 / 0.391 / 0.568 |
+| kill leader | 1037 / 1013 / 1017 | 0.201 / 0.207 / 0.179 |
+| pause worker | 1623 / 1699 / 1545 | 0.220 / 0.235 / 0.212 |
+| pause leader | 1584 / 1548 / 1534 | 0.619 / 0.626 / 0.633 |
+| isolate worker | 1063 / 1139 / 1106 | 0.603 / 0.564 / 0.654 |
+| isolate leader | 1079 / 1141 / 1094 | 0.588 / 0.581 / 0.593 |
+| pause 3 coordinators, 30 s | 31315 / 31621 / 31224 | 1.853 / 2.065 / 1.890 |
+| kill all | 9170 / 9454 / 10421 | 8.544 / 8.968 / 9.649 |
+
+The restart is about 0.9 s slower than in the first series, and missed its 10 s once. [Checkpoint chains](incremental-checkpoints.md) make it read more, which is
+the likely cause; that was not measured apart.
+
+On another machine, whose virtual CPUs waited 369, 1,357 and 233 s for the host in the three rounds, against 4 to 34 s above:
+
+| figure | (a) rolling pause | (b) short batches | (c) forced speculation |
+|---|---|---|---|
+| exit code | 0 / 1 / 0 | 0 / 1 / 0 | 0 / 0 / 0 |
+| valid | true / FALSE / true | true in all | true in all |
+| whole_run_visible_p99_ms | 1387 / 3629 / 1438 | 172 / 694 / 191 | 1248 / 1213 / 1186 |
+| visible p99, ms | null | 172 / 694 / 191 | 1248 / 1213 / 1186 |
+| visible p50, ms | null | 113 / 156 / 128 | 725 / 696 / 672 |
+| ack p99, ms | null | 39 / 120 / 41 | 62 / 51 / 46 |
+| max stall, ms | 1135 / 2110 / 1387 | 121 / 306 / 156 | 1051 / 1093 / 1045 |
+| total cores | 4.566 / 5.012 / 4.198 | 2.710 / 3.610 / 3.188 | 2.809 / 2.570 / 2.660 |
+| rejected duplicate writes | 4493 / 5461 / 4472 | 0 / 0 / 790 | 4050 / 4050 / 4050 |
+| batch count (visible_batch) | 81 / 81 / 81 | 805 / 795 / 805 | 81 / 81 / 81 |
+
+`stall-worker-phases-dense.json`, which misses on 8 cores, ran once on an idle 32-core machine: kills stalled for 1,037 to 1,901 ms, pauses for
+1,050 to 1,457 and isolations for 1,044 to 1,755. `ledger-reads.json` had a lookup p99 of 11 ms there, with the ledger on 2.3 cores.
+
+## What separates 2.2 cores from 2.0
+
+| cost | cores | what could still be tried |
+|---|---|---|
+| Reading and acknowledging frames | about 0.8 | Half of an acknowledgement's cost is loopback delivering it to the site's socket. `io_uring` would save the poll and the system call entries, perhaps 0.1. |
+| Blocks: two sends, two answers, one sync | about 0.4 | A lazy third copy, about 0.07, at the price of the acknowledgement's p99 |
+| Map and reduce | 0.43 | Half is cache misses on state rows, and Java 17 has no prefetch instruction. |
+| Sequence index, on three coordinators | 0.05 | A flat table, for one cache miss per run instead of two |

@@ -32,5 +32,5 @@ for ((repeat = 0; repeat < ${1:-1}; repeat++)); do
   "$root/bin/tally" bench "$root/benchmarks/workloads/peak.json" --override "${PEAK_OVERRIDE:-{\}}" \
     --node-cpus "$CPU_LIST" --feed-cpus "${FEED_CPU_LIST:-16-31}" --json 2>"$DATA_DIRECTORY/output" |
     grep -oE '"(exact|records_per_s|records_per_cpu_s|visible_p99_ms)" ?: ?[^,}]+' |
-    paste -sd ' ' | sed 's/^/tallystream: /' || tail "$DATA_DIRECTORY/output" >&2
+    awk -F: '!seen[$1]++' | paste -sd ' ' | sed 's/^/tallystream: /' || tail "$DATA_DIRECTORY/output" >&2
 done
