@@ -35,6 +35,9 @@ By the same path it could have called a removal done after the name had been add
 Changes went through the log, but the answers were local reads. Since `be64122` a final answer waits for a quorum
 (`RepairTest.refusesMembershipChangeOnlyWithQuorum`).
 
+A review found the fix incomplete. The confirmation is kept for the next equal request within 5 s, so one that an interrupted caller left behind
+can still answer for a leader that was deposed meanwhile, and a caller that repeats less often never gets an answer. Answering each request from its own confirmation would close both.
+
 ## Fewer good copies than promised
 
 ### A checksum inside a checksum cancels it

@@ -65,7 +65,7 @@ Also fixed: 13 unformatted files, which would have failed `bin/test`, an unused 
 | `952e491`, final rows | Yes, and stricter than the original. | An engine that skips one row where a sweep resumes fails seeds 119 and 233. A checkpoint that forgets the sweep's cursor fails seeds 1541 and 2591. |
 | `6a9fc8d`, liveness timeout | Yes. | The condition and the 120 s are the original ones. |
 | `d285e80`, durability audit | Yes. | A wrong checksum in 1 of 499 records fails seeds 3 to 6 in the audit. A worker that keeps listing a damaged block fails seed 12. |
-| `37573f0`, at most 10 s of slowdown per disk action | No, and left. | It shortens one fault. Without it an action outlasts the end of the faults, which liveness presupposes. Stalled disks are a separate fault. |
+| `37573f0`, at most 10 s of slowdown per disk action | No, and left. | It shortens one fault. Without it an action outlasts the end of the faults, which liveness presupposes. It still covers the whole of every injected slowdown, which lasts at most 10 s. What it lost, a recovery blocked for minutes, is scripted in `RepairTest.resumesAfterDiskBlocksRecoveryForMinutes`. |
 | `8ba152b`, a wait before the fault in `ReplicationTest` | No: no copy was in flight any more. | Its reason holds, since a durable block is not sent again after a timeout. A second test now has the original timing, on 20 seeds. |
 | `ee7687e`, `unfinished_sweep` no longer required | No. | Restored as `reachesSweepThatSpansBatches`. |
 | `4a4a4ef`, a utilization of 30% instead of 40% in `LoadShareTest` | No. | Restored; it passes. |

@@ -94,7 +94,8 @@ class BenchIT {
              "faults": [{"at_s": 0, "action": "pause", "target": "worker", "count": 3, "duration_s": 2.5}]}
             """);
 
-    Tally.Result result = Tally.runTally("bench", file, "--json", "--work-directory", workDirectory);
+    Tally.Result result =
+        Tally.runTally("bench", file, "--json", "--work-directory", workDirectory);
 
     assertThat(result.output()).as(result.errors()).isNotEmpty();
     JsonNode report = Json.parseJson(result.output());

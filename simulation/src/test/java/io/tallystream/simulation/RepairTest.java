@@ -92,6 +92,22 @@ class RepairTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  /** Random slowdowns end within 10 s, so no random seed blocks a recovery for this long. */
+  @SeededTest
+  void resumesAfterDiskBlocksRecoveryForMinutes(long seed) {
+    startCluster(seed);
+    for (SimulatedNode node :
+        List.of(getWorker(0), getLeader(), cluster.listNodes(Role.LEDGER).get(0))) {
+      ActiveFault outage = faults.killNodes(List.of(node));
+      node.getHost().getDisk().stallDisk(150_000);
+      outage.endFault();
+      cluster.getSimulator().runFor(150_000);
+      run.waitForBatches(3);
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    }
+    run.finishRun();
+  }
+
   @SeededTest
   void refusesMembershipChangeOnlyWithQuorum(long seed) {
     startCluster(seed);
