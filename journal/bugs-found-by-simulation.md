@@ -35,8 +35,9 @@ By the same path it could have called a removal done after the name had been add
 Changes went through the log, but the answers were local reads. Since `be64122` a final answer waits for a quorum
 (`RepairTest.refusesMembershipChangeOnlyWithQuorum`).
 
-A review found the fix incomplete. The confirmation is kept for the next equal request within 5 s, so one that an interrupted caller left behind
-can still answer for a leader that was deposed meanwhile, and a caller that repeats less often never gets an answer. Answering each request from its own confirmation would close both.
+A review found that fix incomplete. To leave the call synchronous, it kept the confirmation for the next equal request within 5 s. One that an interrupted caller left behind
+could still answer for a leader that was deposed meanwhile, and a caller that repeated less often never got an answer. Now each request waits for its own confirmation
+(`Coordinator.changeMembership`), which is also less code: a confirmation says nothing about a request that arrives after it.
 
 ## Fewer good copies than promised
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,16 +113,16 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   /** Makes the running worker {@code node} a member. The result is pending on a follower. */
-  public MembershipResult addWorker(NodeSpec node) {
-    return getLeader().map(current -> current.addWorker(node)).orElse(MembershipResult.PENDING);
+  public void addWorker(NodeSpec node, Consumer<MembershipResult> onResult) {
+    changeMembership(current -> current.addWorker(node), onResult);
   }
 
   /**
    * Drains the worker {@code name}, live or not, and then removes it. The result is pending on a
    * follower.
    */
-  public MembershipResult removeWorker(String name) {
-    return getLeader().map(current -> current.removeWorker(name)).orElse(MembershipResult.PENDING);
+  public void removeWorker(String name, Consumer<MembershipResult> onResult) {
+    changeMembership(current -> current.removeWorker(name), onResult);
   }
 
   @Override
@@ -152,6 +153,21 @@ public final class Coordinator implements MetadataLog.StateMachine {
       LOGGER.info("Stopped leading at plannedBatch={}", metadata.getPlannedBatch());
       leader.stop();
       leader = null;
+    }
+  }
+
+  /**
+   * Passes a final result to {@code onResult} only after a quorum has confirmed this leader,
+   * because a deposed one may not know of later changes.
+   */
+  private void changeMembership(
+      Function<Leader, MembershipResult> change, Consumer<MembershipResult> onResult) {
+    MembershipResult result = getLeader().map(change).orElse(MembershipResult.PENDING);
+    if (result.equals(MembershipResult.PENDING)) {
+      onResult.accept(result);
+    } else {
+      log.confirmLeadership(
+          leading -> onResult.accept(leading ? result : MembershipResult.PENDING));
     }
   }
 

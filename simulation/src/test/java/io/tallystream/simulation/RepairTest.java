@@ -2,6 +2,7 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.protocol.config.Role;
@@ -11,10 +12,11 @@ import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.workload.TrafficProfile;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that come back on an old or empty disk, or never, need no manual repair. */
@@ -112,15 +114,21 @@ class RepairTest extends ScenarioTestBase {
   void refusesMembershipChangeOnlyWithQuorum(long seed) {
     startCluster(seed);
     SimulatedNode leader = getLeader();
-    Supplier<MembershipResult> request =
-        () -> leader.callCoordinator(coordinator -> coordinator.removeWorker("unknown"));
-    run.waitUntil("a refusal", () -> request.get().refusal().contains("unknown"));
+    List<MembershipResult> results = new ArrayList<>();
+    Consumer<Coordinator> request =
+        coordinator -> coordinator.removeWorker("unknown", results::add);
+    leader.runOnCoordinator(request);
+    run.waitUntil("an answer with a quorum", () -> !results.isEmpty());
+    assertThat(results.remove(0).refusal()).contains("unknown");
     ActiveFault outage =
         faults.killNodes(
             cluster.listNodes(Role.COORDINATOR).stream().filter(node -> node != leader).toList());
+    assertThat(leader.callCoordinator(Coordinator::isLeading)).isTrue();
 
-    assertThat(request.get()).isEqualTo(MembershipResult.PENDING);
+    leader.runOnCoordinator(request);
+    run.waitUntil("an answer without a quorum", () -> !results.isEmpty());
 
+    assertThat(results).containsExactly(MembershipResult.PENDING);
     outage.endFault();
     run.finishRun();
   }

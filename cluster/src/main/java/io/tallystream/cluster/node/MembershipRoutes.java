@@ -12,6 +12,7 @@ import io.tallystream.runtime.http.HttpRequest;
 import io.tallystream.runtime.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
  */
 final class MembershipRoutes {
   private static final int MAX_PORT = 65_535;
+  private static final String INVALID_WORKER_MESSAGE =
+      "the body needs domain, host, and node_port, http_port and site_port between 1 and 65535";
 
   private MembershipRoutes() {}
 
@@ -34,28 +37,30 @@ final class MembershipRoutes {
                 context
                     .environment()
                     .getEventLoop()
-                    .execute(() -> responder.sendResponse(changeWorker(request, coordinator))));
+                    .execute(() -> changeWorker(request, coordinator, responder::sendResponse)));
   }
 
-  private static HttpResponse changeWorker(HttpRequest request, Coordinator coordinator) {
+  private static void changeWorker(
+      HttpRequest request, Coordinator coordinator, Consumer<HttpResponse> onResponse) {
     String name = request.getPathParameter("name");
     JsonNode body;
     try {
       body = Json.parseJson(new String(request.body().toByteArray(), StandardCharsets.UTF_8));
     } catch (JsonProcessingException invalid) {
-      return HttpResponse.createError(400, "the body is not JSON: " + invalid.getOriginalMessage());
+      onResponse.accept(
+          HttpResponse.createError(400, "the body is not JSON: " + invalid.getOriginalMessage()));
+      return;
     }
-    Optional<MembershipResult> result =
-        body.path("removed").asBoolean()
-            ? Optional.of(coordinator.removeWorker(name))
-            : parseWorker(name, body).map(coordinator::addWorker);
-    return result
-        .map(answer -> HttpResponse.createJson(200, Json.formatJson(answer)))
-        .orElseGet(
-            () ->
-                HttpResponse.createError(
-                    400,
-                    "the body needs domain, host, and node_port, http_port and site_port between 1 and 65535"));
+    Consumer<MembershipResult> onResult =
+        result -> onResponse.accept(HttpResponse.createJson(200, Json.formatJson(result)));
+    if (body.path("removed").asBoolean()) {
+      coordinator.removeWorker(name, onResult);
+      return;
+    }
+    parseWorker(name, body)
+        .ifPresentOrElse(
+            node -> coordinator.addWorker(node, onResult),
+            () -> onResponse.accept(HttpResponse.createError(400, INVALID_WORKER_MESSAGE)));
   }
 
   private static Optional<NodeSpec> parseWorker(String name, JsonNode body) {

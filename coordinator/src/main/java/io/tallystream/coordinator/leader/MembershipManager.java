@@ -8,11 +8,8 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Adds and drains workers, and removes a drained worker once nothing depends on it. Requests are
@@ -25,16 +22,12 @@ final class MembershipManager {
    */
   private static final long REMOVAL_DELAY_MILLIS = 2_000;
 
-  private static final long CONFIRMATION_EXPIRY_MILLIS = 5_000;
-
   private final LeaderContext context;
   private final WorkerRegistry workers;
   private final Repairer repairer;
   private final BlockDirectory blocks;
   private final CheckpointDirectory checkpoints;
   private final AttemptTable attempts;
-  private final Map<String, MembershipResult> confirmedResults = new HashMap<>();
-  private final Set<String> confirmingNames = new HashSet<>();
   private long incompleteMillis;
   private boolean appending;
 
@@ -55,36 +48,6 @@ final class MembershipManager {
   }
 
   MembershipResult addWorker(NodeSpec node) {
-    return confirmResult(node.name(), advanceAddition(node));
-  }
-
-  MembershipResult removeWorker(String name) {
-    return confirmResult(name, advanceRemoval(name));
-  }
-
-  /**
-   * Holds back a final result until a quorum has confirmed this leader, because a deposed one may
-   * not know of later changes. The caller repeats its request.
-   */
-  private MembershipResult confirmResult(String name, MembershipResult result) {
-    if (result.equals(MembershipResult.PENDING) || confirmedResults.remove(name, result)) {
-      return result;
-    }
-    if (confirmingNames.add(name)) {
-      context.confirmLeadership(
-          leading -> {
-            confirmingNames.remove(name);
-            if (leading) {
-              confirmedResults.put(name, result);
-              context.schedule(
-                  CONFIRMATION_EXPIRY_MILLIS, () -> confirmedResults.remove(name, result));
-            }
-          });
-    }
-    return MembershipResult.PENDING;
-  }
-
-  private MembershipResult advanceAddition(NodeSpec node) {
     WorkerMember expected = Members.toMember(node, State.ACTIVE);
     WorkerMember current = getMembers().get(node.name());
     if (context
@@ -110,7 +73,7 @@ final class MembershipManager {
     return worker != null && worker.live ? MembershipResult.DONE : MembershipResult.PENDING;
   }
 
-  private MembershipResult advanceRemoval(String name) {
+  MembershipResult removeWorker(String name) {
     Map<String, WorkerMember> members = getMembers();
     WorkerMember member = members.remove(name);
     if (member == null) {

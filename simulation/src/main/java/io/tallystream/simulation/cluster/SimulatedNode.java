@@ -19,6 +19,7 @@ import io.tallystream.worker.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,15 @@ public final class SimulatedNode {
   /** Calls the role object of a running coordinator on its event loop. */
   public <T> T callCoordinator(Function<Coordinator, T> call) {
     return host.callOnEventLoop(() -> call.apply(Objects.requireNonNull(coordinator)));
+  }
+
+  /** Like {@link #callCoordinator}, for an action without a result. */
+  public void runOnCoordinator(Consumer<Coordinator> action) {
+    callCoordinator(
+        role -> {
+          action.accept(role);
+          return role;
+        });
   }
 
   public ClusterSpec getConfiguration() {

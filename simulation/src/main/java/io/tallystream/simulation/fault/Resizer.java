@@ -6,8 +6,10 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.runtime.Simulator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** An operator who adds and removes workers, one at a time. */
 public final class Resizer {
@@ -30,14 +32,14 @@ public final class Resizer {
   public void addWorker(String domain) {
     SimulatedNode worker = cluster.addWorkerNode(domain);
     repeatRequest(
-        coordinator -> coordinator.addWorker(worker.getSpec()),
+        (coordinator, onResult) -> coordinator.addWorker(worker.getSpec(), onResult),
         () -> simulator.recordFault("worker_added", worker));
   }
 
   /** Drains {@code worker}, and destroys its host once the leader has removed it. */
   public void removeWorker(SimulatedNode worker) {
     repeatRequest(
-        coordinator -> coordinator.removeWorker(worker.getSpec().name()),
+        (coordinator, onResult) -> coordinator.removeWorker(worker.getSpec().name(), onResult),
         () -> {
           simulator.recordFault("worker_removed", worker);
           worker.retireNode();
@@ -64,20 +66,25 @@ public final class Resizer {
     }
   }
 
-  private void repeatRequest(Function<Coordinator, MembershipResult> request, Runnable onDone) {
+  private void repeatRequest(
+      BiConsumer<Coordinator, Consumer<MembershipResult>> request, Runnable onDone) {
     resizing = true;
-    MembershipResult result =
-        cluster
-            .findLeader()
-            .map(leader -> leader.node().callCoordinator(request))
-            .orElse(MembershipResult.PENDING);
-    if (result.equals(MembershipResult.DONE)) {
+    List<MembershipResult> results = new ArrayList<>();
+    pollLeader(coordinator -> request.accept(coordinator, results::add), results, onDone);
+  }
+
+  /** Sends {@code request} until one of the {@code results} that it collects is final. */
+  private void pollLeader(
+      Consumer<Coordinator> request, List<MembershipResult> results, Runnable onDone) {
+    results.removeIf(MembershipResult.PENDING::equals);
+    if (results.isEmpty()) {
+      cluster.findLeader().ifPresent(leader -> leader.node().runOnCoordinator(request));
+      simulator.schedule(POLL_INTERVAL_MILLIS, () -> pollLeader(request, results, onDone));
+    } else if (results.stream().allMatch(MembershipResult.DONE::equals)) {
       resizing = false;
       onDone.run();
-    } else if (result.equals(MembershipResult.PENDING)) {
-      simulator.schedule(POLL_INTERVAL_MILLIS, () -> repeatRequest(request, onDone));
     } else {
-      throw new AssertionError("A valid membership change was refused: " + result);
+      throw new AssertionError("A valid membership change was refused: " + results);
     }
   }
 }
