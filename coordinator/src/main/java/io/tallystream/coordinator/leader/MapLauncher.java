@@ -23,8 +23,6 @@ final class MapLauncher {
   /** Rows are shortened so that a relay carries at most this many records of one launch. */
   private static final long MAX_RELAY_RECORDS = 1 << 20;
 
-  private static final int MIN_ROW_LENGTH = 2;
-
   private final LeaderContext context;
   private final WorkerRegistry workers;
   private List<Attempt> routedTargets = List.of();
@@ -56,7 +54,7 @@ final class MapLauncher {
     if (retry || targetsChanged || rowLength != routedRowLength) {
       updateRoutes(rowLength);
     }
-    boolean relayed = rowLength >= MIN_ROW_LENGTH;
+    boolean relayed = rowLength > 1;
     RelayOrder.Builder relay =
         RelayOrder.newBuilder()
             .setLaunchNumber(++launchNumber)

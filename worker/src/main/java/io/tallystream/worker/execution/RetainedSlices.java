@@ -1,11 +1,9 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.worker.storage.BoundedCache;
 import java.util.BitSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The output of this worker's latest map tasks, so that a replay need not scan their blocks. */
@@ -24,44 +22,26 @@ final class RetainedSlices {
 
   private record Key(long batch, int rangeIndex) {}
 
-  private record Entry(MapOutput output, long addedMillis) {}
-
-  private final Map<Key, Entry> entries = new LinkedHashMap<>();
-  private final long maxBytes;
-  private final long maxAgeMillis;
-  private long retainedBytes;
+  private final BoundedCache<Key, MapOutput> outputs;
+  private final boolean enabled;
 
   RetainedSlices(long maxBytes, long maxAgeMillis) {
-    this.maxBytes = maxBytes;
-    this.maxAgeMillis = maxAgeMillis;
+    outputs = new BoundedCache<>(maxBytes, maxAgeMillis, MapOutput::getRetainedBytes);
+    enabled = maxBytes > 0;
   }
 
   /** Returns the output of a range if it has the sections of all {@code partitions}. */
   @Nullable MapOutput findOutput(long batch, int rangeIndex, BitSet partitions, long nowMillis) {
-    evictEntries(nowMillis);
-    Entry entry = entries.get(new Key(batch, rangeIndex));
-    return entry != null && partitions.stream().allMatch(entry.output().partitions()::get)
-        ? entry.output()
-        : null;
+    outputs.evictEntries(nowMillis);
+    MapOutput output = outputs.findValue(new Key(batch, rangeIndex));
+    return output != null && partitions.stream().allMatch(output.partitions()::get) ? output : null;
   }
 
   /** Keeps the first output of a range; a later one belongs to a replay of few partitions. */
   void addOutput(long batch, int rangeIndex, MapOutput output, long nowMillis) {
-    if (maxBytes > 0
-        && entries.putIfAbsent(new Key(batch, rangeIndex), new Entry(output, nowMillis)) == null) {
-      retainedBytes += output.getRetainedBytes();
-      evictEntries(nowMillis);
-    }
-  }
-
-  private void evictEntries(long nowMillis) {
-    for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
-      Entry oldest = iterator.next();
-      if (retainedBytes <= maxBytes && nowMillis - oldest.addedMillis() <= maxAgeMillis) {
-        break;
-      }
-      retainedBytes -= oldest.output().getRetainedBytes();
-      iterator.remove();
+    Key key = new Key(batch, rangeIndex);
+    if (enabled && outputs.findValue(key) == null) {
+      outputs.putValue(key, output, nowMillis);
     }
   }
 }

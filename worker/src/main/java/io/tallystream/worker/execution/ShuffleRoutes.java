@@ -34,13 +34,11 @@ final class ShuffleRoutes {
     }
   }
 
-  private final Routes routes;
   private final List<Target> rowTargets = new ArrayList<>();
   private final List<ByteString> encodedRows = new ArrayList<>();
   private final BitSet partitions = new BitSet();
 
   ShuffleRoutes(Routes routes) {
-    this.routes = routes;
     for (Routes.Row row : routes.getRowsList()) {
       Target target = new Target(row.getDestinationsList());
       rowTargets.add(target);
@@ -62,17 +60,15 @@ final class ShuffleRoutes {
         : createSlices(launch.getHeader().getBatch(), rangeIndex, sections);
   }
 
+  /** Each row of a direct shuffle has one destination. */
   private List<Outgoing> createSlices(long batch, int rangeIndex, ByteSlice[] sections) {
     List<Outgoing> messages = new ArrayList<>();
-    for (Routes.Row row : routes.getRowsList()) {
-      for (Routes.Destination destination : row.getDestinationsList()) {
-        Target target = new Target(List.of(destination));
-        Slice.Builder slice =
-            Slice.newBuilder()
-                .setBatch(batch)
-                .setSections(Sections.encodeSections(rangeIndex, target.partitions, sections));
-        messages.add(new Outgoing(target.worker, Envelope.newBuilder().setSlice(slice)));
-      }
+    for (Target target : rowTargets) {
+      Slice.Builder slice =
+          Slice.newBuilder()
+              .setBatch(batch)
+              .setSections(Sections.encodeSections(rangeIndex, target.partitions, sections));
+      messages.add(new Outgoing(target.worker, Envelope.newBuilder().setSlice(slice)));
     }
     return messages;
   }

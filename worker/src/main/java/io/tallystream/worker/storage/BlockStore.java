@@ -45,12 +45,13 @@ final class BlockStore implements RecordStore.Owner {
 
   /** Long enough that a new leader finds the backlog of an outage in memory. */
   private static final long RUN_CACHE_AGE_MILLIS = 120_000;
+  private static final long CACHE_ENTRY_OVERHEAD_BYTES = 128;
 
   private final WorkerContext context;
   private final SegmentId ownSegment;
   private final Map<SegmentId, SegmentBlocks> segments = new TreeMap<>();
-  private final RecordCache blockCache;
-  private final RecordCache runCache;
+  private final BoundedCache<StoredRecord, ByteSlice> blockCache;
+  private final BoundedCache<StoredRecord, ByteSlice> runCache;
   private final RecordStore store;
 
   /** Recovers the log. Only blocks of {@code ownSegment} are cached. */
@@ -58,8 +59,8 @@ final class BlockStore implements RecordStore.Owner {
     this.context = context;
     this.ownSegment = ownSegment;
     long cacheBytes = context.getScaledSetting(StorageSettings.BLOCK_CACHE_BYTES);
-    blockCache = new RecordCache(cacheBytes, context.cluster().batchIntervalMillis() + 1_000);
-    runCache = new RecordCache(cacheBytes / 8, RUN_CACHE_AGE_MILLIS);
+    blockCache = createCache(cacheBytes, context.cluster().batchIntervalMillis() + 1_000);
+    runCache = createCache(cacheBytes / 8, RUN_CACHE_AGE_MILLIS);
     long syncDelayMillis = context.getSetting(StorageSettings.SYNC_DELAY_MILLIS);
     store = new RecordStore(context, "block", BlockKey.BYTES, syncDelayMillis, this);
     store.replayRecords();
@@ -102,6 +103,10 @@ final class BlockStore implements RecordStore.Owner {
     if (store.getQueuedWriteCount() >= ClusterSpec.TARGET_COPY_COUNT) {
       store.syncNow();
     }
+  }
+
+  private static BoundedCache<StoredRecord, ByteSlice> createCache(long maxBytes, long maxAgeMillis) {
+    return new BoundedCache<>(maxBytes, maxAgeMillis, value -> CACHE_ENTRY_OVERHEAD_BYTES + value.array().length);
   }
 
   /** Returns a block's encoded runs in an array of their own, which does not retain the block. */
