@@ -40,6 +40,20 @@ public final class CoordinatorSettings {
           1,
           1_000_000,
           "Frames after which a backlog continues in the next batch.");
+  public static final Setting MAX_BATCH_BYTES =
+      new Setting(
+          "max_batch_bytes",
+          1 << 30,
+          1,
+          1L << 40,
+          "Block bytes after which a backlog continues in the next batch.");
+  public static final Setting MAX_RANGE_BYTES =
+      new Setting(
+          "max_range_bytes",
+          32 << 20,
+          1,
+          1 << 30,
+          "Block bytes after which a map task's input continues in the next range.");
   public static final Setting MAX_RANGE_RECORDS =
       new Setting(
           "max_range_records",
@@ -131,6 +145,8 @@ public final class CoordinatorSettings {
           REPAIR_DELAY,
           MAX_BATCH_RECORDS,
           MAX_BATCH_RUNS,
+          MAX_BATCH_BYTES,
+          MAX_RANGE_BYTES,
           MAX_RANGE_RECORDS,
           MAX_UNPUBLISHED_BATCHES,
           REPLAY_WINDOW_RECORDS,

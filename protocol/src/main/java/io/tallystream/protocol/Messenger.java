@@ -9,6 +9,9 @@ import java.util.function.Consumer;
  * delayed, reordered or repeated, so every protocol on top retries and is idempotent.
  */
 public interface Messenger {
+  /** The largest serialized envelope, which must fit in one array. */
+  int MAX_ENVELOPE_BYTES = 2_000_000_000;
+
   /** Each lane has its own connection to a peer, so bulk transfers do not delay other messages. */
   enum Lane {
     DEFAULT,
@@ -21,8 +24,8 @@ public interface Messenger {
   }
 
   /**
-   * Queues {@code envelope}; drops it if the peer is unreachable or its queue is full. A node may
-   * send to itself.
+   * Queues {@code envelope}; drops it if the peer is unreachable or its queue is full, or if it
+   * exceeds {@link #MAX_ENVELOPE_BYTES}. A node may send to itself.
    */
   void sendMessage(String nodeName, Lane lane, Envelope envelope);
 

@@ -1,11 +1,13 @@
 package io.tallystream.protocol;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Fragment;
 import io.tallystream.protocol.proto.Handshake;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
@@ -52,6 +54,7 @@ public final class NetworkMessenger implements Messenger {
   private final ClusterSpec spec;
   private final String localName;
   private final long maxQueuedBytes;
+  private final int maxFragmentBytes;
   private final Map<String, Endpoint> endpointsByName = new HashMap<>();
   private final Map<LinkKey, PeerLink> links = new HashMap<>();
   private final Map<Envelope.BodyCase, Handler> handlers = new EnumMap<>(Envelope.BodyCase.class);
@@ -59,9 +62,11 @@ public final class NetworkMessenger implements Messenger {
   private final Metric sentMessages;
   private final Metric sentBytes;
   private final Metric droppedMessages;
+  private final Metric fragmentedMessages;
   private final Metric disconnects;
   private final Metric refusedConnections;
   private final ThrottledWarning refusalWarning;
+  private final ThrottledWarning sizeWarning;
 
   private NetworkMessenger(NodeEnvironment environment, ClusterSpec spec, String localName) {
     this.environment = environment;
@@ -69,10 +74,14 @@ public final class NetworkMessenger implements Messenger {
     this.localName = localName;
     refusalWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     maxQueuedBytes = spec.getSetting(MessengerSettings.MAX_QUEUED_BYTES);
+    maxFragmentBytes = (int) Math.min(maxQueuedBytes, Audience.NODES.getMaxMessageBytes() / 2);
+    sizeWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     spec.nodes().forEach(node -> endpointsByName.put(node.name(), node.getNodeEndpoint()));
     sentMessages = getMetric("sent_messages", "Messages queued for other nodes");
     sentBytes = getMetric("sent_bytes", "Bytes queued for other nodes");
-    droppedMessages = getMetric("dropped_messages", "Messages for a full queue or unknown peer");
+    droppedMessages =
+        getMetric("dropped_messages", "Messages for a full queue or unknown peer, or too large");
+    fragmentedMessages = getMetric("fragmented_messages", "Messages sent in several fragments");
     disconnects = getMetric("disconnects", "Node connections that closed or failed to open");
     refusedConnections =
         getMetric("refused_connections", "Node connections closed for an invalid message");
@@ -112,8 +121,39 @@ public final class NetworkMessenger implements Messenger {
       droppedMessages.increment();
       return;
     }
-    ByteSlice message = MessengerCodec.encodeMessage(envelope);
+    // The serialized size is negative after an overflow.
+    long byteCount = Integer.toUnsignedLong(envelope.getSerializedSize());
+    if (byteCount > MAX_ENVELOPE_BYTES) {
+      droppedMessages.increment();
+      sizeWarning.logWarning(
+          () ->
+              "Cannot send %s to %s: size=%d must be at most %d bytes"
+                  .formatted(envelope.getBodyCase(), nodeName, byteCount, MAX_ENVELOPE_BYTES));
+      return;
+    }
     sentMessages.increment();
+    if (byteCount > maxFragmentBytes) {
+      queueFragments(link, envelope.toByteString());
+    } else {
+      queueEnvelope(link, envelope);
+    }
+  }
+
+  /** Ignores the queue bound, which would otherwise drop the same fragments at every retry. */
+  private void queueFragments(PeerLink link, ByteString encoded) {
+    fragmentedMessages.increment();
+    for (int start = 0; start < encoded.size(); start += maxFragmentBytes) {
+      int end = Math.min(encoded.size(), start + maxFragmentBytes);
+      Fragment.Builder fragment =
+          Fragment.newBuilder()
+              .setData(encoded.substring(start, end))
+              .setLast(end == encoded.size());
+      queueEnvelope(link, Envelope.newBuilder().setFragment(fragment).build());
+    }
+  }
+
+  private void queueEnvelope(PeerLink link, Envelope envelope) {
+    ByteSlice message = MessengerCodec.encodeMessage(envelope);
     sentBytes.add(message.length());
     link.sendMessage(message);
   }
@@ -193,6 +233,7 @@ public final class NetworkMessenger implements Messenger {
 
   /** One connection. Each end sends a {@link Handshake}, and then only envelopes. */
   private final class Session implements ConnectionHandler {
+    private final FragmentAssembler fragments = new FragmentAssembler();
     private @Nullable Connection connection;
 
     // Both are null on an accepted connection until its handshake has arrived.
@@ -217,6 +258,12 @@ public final class NetworkMessenger implements Messenger {
           return;
         }
         envelope = MessengerCodec.decodeMessage(Envelope.parser(), message);
+        if (envelope.hasFragment()) {
+          envelope = fragments.addFragment(envelope.getFragment());
+          if (envelope == null) {
+            return;
+          }
+        }
         if (peerRole != null && !MessagePolicy.maySend(peerRole, envelope.getBodyCase())) {
           throw new MalformedDataException(
               "a %s must not send %s".formatted(peerRole, envelope.getBodyCase()));

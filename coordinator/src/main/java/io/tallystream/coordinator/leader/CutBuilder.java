@@ -54,17 +54,19 @@ final class CutBuilder {
             .toList();
     long recordBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS);
     long runBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_RUNS);
+    long byteBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_BYTES);
     // Segments take turns, from a rotating start, so that a capped batch is fair to all of them.
     Queue<Candidates> rotation = new ArrayDeque<>();
     for (int offset = 0; offset < segments.size(); offset++) {
       rotation.add(
           segments.get((int) ((context.metadata.getPlannedBatch() + offset) % segments.size())));
     }
-    while (!rotation.isEmpty() && recordBudget > 0 && runBudget > 0) {
+    while (!rotation.isEmpty() && recordBudget > 0 && runBudget > 0 && byteBudget > 0) {
       Candidates candidates = rotation.remove();
       PendingBlock block = candidates.blocks.get(candidates.selectedCount++);
       recordBudget -= block.recordCount();
       runBudget -= block.runCount();
+      byteBudget -= block.byteCount();
       if (candidates.selectedCount < candidates.blocks.size()) {
         rotation.add(candidates);
       }
@@ -94,20 +96,24 @@ final class CutBuilder {
 
   private void addRanges(Candidates candidates, List<CutRange> ranges) {
     long maxRecordCount = context.getSetting(CoordinatorSettings.MAX_RANGE_RECORDS);
+    long maxByteCount = context.getSetting(CoordinatorSettings.MAX_RANGE_BYTES);
     int position = 0;
     while (position < candidates.selectedCount) {
       CutRange.Builder range = CutRange.newBuilder();
       long start = candidates.blocks.get(position).index();
       long end = start;
       long recordCount = 0;
+      long byteCount = 0;
       do {
         PendingBlock block = candidates.blocks.get(position++);
         range.addBlockRuns(block.encodedRuns());
         recordCount += block.recordCount();
+        byteCount += block.byteCount();
         end++;
       } while (position < candidates.selectedCount
           && candidates.blocks.get(position).index() == end
           && recordCount < maxRecordCount
+          && byteCount < maxByteCount
           && !candidates.rangeBoundaries.contains(end));
       ranges.add(
           range.setBlocks(new Interval(start, end).toBlockInterval(candidates.segment)).build());

@@ -20,7 +20,8 @@ import java.util.TreeMap;
  */
 final class RunCollector {
   /** The runs of one unplanned block. */
-  record PendingBlock(long index, ByteString encodedRuns, int runCount, long recordCount) {}
+  record PendingBlock(
+      long index, ByteString encodedRuns, int runCount, long recordCount, int byteCount) {}
 
   private static final int BACKLOG_BLOCK_COUNT = 32;
 
@@ -65,7 +66,10 @@ final class RunCollector {
         for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
           recordCount += runs.getCount(runIndex);
         }
-        pending.put(index, new PendingBlock(index, encodedRuns, runs.getRunCount(), recordCount));
+        int byteCount = page.getBlockBytes((int) (index - page.getBlocks().getStart()));
+        pending.put(
+            index,
+            new PendingBlock(index, encodedRuns, runs.getRunCount(), recordCount, byteCount));
         pendingRecordCount += recordCount;
       }
       index++;

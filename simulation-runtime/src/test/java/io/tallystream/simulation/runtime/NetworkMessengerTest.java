@@ -2,6 +2,7 @@ package io.tallystream.simulation.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -11,10 +12,14 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Envelope.BodyCase;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.Revocations;
+import io.tallystream.protocol.proto.Slice;
+import io.tallystream.runtime.Network.Audience;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -94,6 +99,54 @@ class NetworkMessengerTest {
     assertThat(events.size()).isBetween(1, 1_000);
   }
 
+  @Test
+  void deliversEnvelopeLargerThanNetworkMessage() {
+    SimulatedHost first = startNode("first", SPEC);
+    startNode("second", SPEC);
+    Slice expected = createSlice(Audience.NODES.getMaxMessageBytes());
+    messengers
+        .get("second")
+        .setHandler(
+            BodyCase.SLICE,
+            (sender, envelope) -> events.add("intact=" + envelope.getSlice().equals(expected)));
+
+    runOn(
+        first,
+        () ->
+            messengers
+                .get("first")
+                .sendMessage("second", Envelope.newBuilder().setSlice(expected)));
+
+    simulator.runUntil("an event", 60_000, () -> !events.isEmpty());
+    assertThat(events).containsExactly("intact=true");
+  }
+
+  @Test
+  void dropsEnvelopeBeyondSizeLimitAndKeepsConnection() {
+    SimulatedHost first = startNode("first", SPEC);
+    startNode("second", SPEC);
+    Envelope.Builder oversized =
+        Envelope.newBuilder().setSlice(createSlice(Messenger.MAX_ENVELOPE_BYTES));
+
+    runOn(first, () -> messengers.get("first").sendMessage("second", oversized));
+    sendNumbers(first, "second", 1);
+
+    assertThat(events).containsExactly("first>second:1");
+  }
+
+  @Test
+  void refusesFragmentedMessageOfAnotherRole() {
+    Map<String, Long> settings = Map.of("peer_queue_bytes", 1024L);
+    startNode("first", SPEC);
+    SimulatedHost second =
+        startNode("second", new ClusterSpec("cluster", 1, 1000, false, SPEC.nodes(), settings));
+
+    Envelope.Builder slice = Envelope.newBuilder().setSlice(createSlice(1));
+    runOn(second, () -> messengers.get("second").sendMessage("first", slice));
+
+    assertThat(events).containsExactlyInAnyOrder("first lost second", "second lost first");
+  }
+
   @Property(tries = 200)
   void recoversSoonAfterPartition(
       @ForAll long seed,
@@ -159,6 +212,15 @@ class NetworkMessengerTest {
   private void runOn(SimulatedHost host, Runnable action) {
     host.getEnvironment().getEventLoop().execute(action);
     simulator.runFor(500);
+  }
+
+  /** Repeats one array of random bytes until the sections exceed {@code minByteCount}. */
+  private static Slice createSlice(int minByteCount) {
+    byte[] bytes = new byte[100_003];
+    new Random(1).nextBytes(bytes);
+    List<ByteString> parts =
+        Collections.nCopies(minByteCount / bytes.length + 1, ByteString.copyFrom(bytes));
+    return Slice.newBuilder().setSections(ByteString.copyFrom(parts)).build();
   }
 
   private static NodeSpec createNode(String name, Role role) {

@@ -26,6 +26,8 @@ final class SettingRanges {
           new Range(CoordinatorSettings.REPAIR_DELAY, 0.8, 10, 4_000),
           new Range(CoordinatorSettings.MAX_BATCH_RECORDS, 0.4, 30, 500),
           new Range(CoordinatorSettings.MAX_BATCH_RUNS, 0.3, 8, 100),
+          new Range(CoordinatorSettings.MAX_BATCH_BYTES, 0.15, 1_000, 20_000),
+          new Range(CoordinatorSettings.MAX_RANGE_BYTES, 0.2, 1, 4_000),
           new Range(CoordinatorSettings.MAX_RANGE_RECORDS, 0.5, 1, 100),
           new Range(CoordinatorSettings.MAX_UNPUBLISHED_BATCHES, 0.4, 1, 16),
           new Range(CoordinatorSettings.REPLAY_WINDOW_RECORDS, 0.3, 200, 5_000),

@@ -5,6 +5,7 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.Messenger;
 import java.util.Arrays;
 
 /** The encoding of {@code Slice.sections}. Two encodings concatenate to a valid one. */
@@ -21,11 +22,16 @@ final class Sections {
   /** Encodes the sections of one range for {@code partitions}, in that order. */
   static ByteString encodeSections(
       int rangeIndex, int[] partitions, ByteSlice[] sectionsByPartition) {
-    int capacity = 10;
+    long capacity = 10;
     for (int partition : partitions) {
-      capacity += 12 + sectionsByPartition[partition].length();
+      capacity += 12L + sectionsByPartition[partition].length();
     }
-    ByteWriter output = new ByteWriter(capacity);
+    if (capacity > Messenger.MAX_ENVELOPE_BYTES) {
+      throw new IllegalStateException(
+          "The map output of rangeIndex=%d for one worker has %d bytes, and must have at most %d"
+              .formatted(rangeIndex, capacity, Messenger.MAX_ENVELOPE_BYTES));
+    }
+    ByteWriter output = new ByteWriter((int) capacity);
     for (int partition : partitions) {
       output.writeVarLong(rangeIndex);
       output.writeVarLong(partition);

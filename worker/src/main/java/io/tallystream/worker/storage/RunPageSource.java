@@ -59,7 +59,7 @@ final class RunPageSource {
           loadRuns(segment, request.toBuilder().setStart(start).build());
           break;
         }
-        page.addBlockRuns(ByteStrings.wrapSlice(runs));
+        page.addBlockRuns(ByteStrings.wrapSlice(runs)).addBlockBytes(record.payloadLength);
         remainingBytes -= runs.length();
       }
       if (page.getBlockRunsCount() > 0) {
