@@ -75,6 +75,5 @@ The simulator also catches an increment that omits one changed row (seed 1) and 
 
 ### Left
 
-- A direct slice is bounded by `max_range_records`, not by bytes. It would pass 256 MB if 300,000 records of about 900 bytes each went to one
-  worker. This is from reading; it was not run.
+- A direct slice was bounded by `max_range_records`, not by bytes. [node-connections.md](node-connections.md#large-messages) has the later fix.
 - `SiteClient` has 431 lines. Of 16 new pairs of similar runs, 15 match in shape only, and the other is a constructor's parameters.
