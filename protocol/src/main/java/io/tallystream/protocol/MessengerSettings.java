@@ -29,7 +29,9 @@ public final class MessengerSettings {
           NettyNetwork.DEFAULT_SITE_POLL_INTERVAL_MILLIS,
           0,
           100,
-          "Time between reads of a worker's site connections beyond the first 16.");
+          "Time between reads of a worker's site connections beyond the first 16. A block"
+              + " interval of 100 ms or more applies it to all connections and raises it to at"
+              + " least a third of that interval. 0 turns polling off.");
 
   public static final List<Setting> ALL =
       List.of(SITE_POLL_INTERVAL_MILLIS, MAX_QUEUED_BYTES, MAX_RECONNECT_DELAY_MILLIS);

@@ -60,8 +60,13 @@ public interface Network {
    */
   default void pollSites(long nextCallMillis) {}
 
-  /** Allows input on site connections that open later to wait up to {@code delayMillis} unread. */
-  default void allowSiteReadDelay(long delayMillis) {}
+  /**
+   * Sets how site connections that open later are read.
+   *
+   * @param intervalMillis the time between polls; with 0, every connection is read at once
+   * @param pollsAll whether to poll the first few connections too, instead of reading them at once
+   */
+  default void configureSitePolling(long intervalMillis, boolean pollsAll) {}
 
   /**
    * Reads site connections only while {@code hasCapacity} holds, each in its turn. One read may

@@ -6,7 +6,6 @@ import io.tallystream.cluster.job.JobFiles;
 import io.tallystream.cluster.monitor.MetricsExporter;
 import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.cluster.security.RevocationService;
-import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.http.HttpRoutes;
@@ -64,8 +63,6 @@ public final class NodeMain {
         ProcessEnvironment.createEnvironment(
             new ProcessEnvironment.Options(
                 node.name(), dataDirectory, computeThreadCount(config, node), true, credential));
-    environment.setSitePollIntervalMillis(
-        config.spec().getSetting(MessengerSettings.SITE_POLL_INTERVAL_MILLIS));
     try {
       DirectoryIdentity.claimDirectory(
           environment.getDisk(),

@@ -75,11 +75,6 @@ final class SequenceIndex {
   private record Interval(long first, long last, long maxEventTime) {}
 
   private final ObjectLinkedOpenHashSet<Stream> streams = new ObjectLinkedOpenHashSet<>();
-  private long intervalCount;
-
-  long getIntervalCount() {
-    return intervalCount;
-  }
 
   /** Adds run {@code runIndex} of {@code runs} and tells {@code visitor} which parts were new. */
   void insertRun(RunList runs, int runIndex, RunVisitor visitor) {
@@ -87,7 +82,6 @@ final class SequenceIndex {
     Stream stream = streams.get(run);
     if (stream == null) {
       streams.add(run);
-      intervalCount++;
     } else if (run.first - 1 == stream.last) {
       stream.last = run.last;
       stream.maxEventTime = Math.max(stream.maxEventTime, run.maxEventTime);
@@ -132,7 +126,6 @@ final class SequenceIndex {
       mergedLast = Math.max(mergedLast, interval.last());
       mergedTime = Math.max(mergedTime, interval.maxEventTime());
       intervals.remove(interval.first());
-      intervalCount--;
     }
     if (visitedCount < count) {
       visitor.visitAccepted(first + visitedCount, count - visitedCount);
@@ -142,7 +135,6 @@ final class SequenceIndex {
       mergedTime = Math.max(mergedTime, runs.getMaxEventTime(runIndex));
     }
     intervals.put(mergedFirst, new Interval(mergedFirst, mergedLast, mergedTime));
-    intervalCount++;
   }
 
   /** Returns every interval as a run, in lists of at most {@code maxRunCount}. */
@@ -187,7 +179,6 @@ final class SequenceIndex {
         intervals.putAll(run.takeIntervals());
         stream.putIntervals(intervals);
       }
-      intervalCount++;
     }
   }
 }

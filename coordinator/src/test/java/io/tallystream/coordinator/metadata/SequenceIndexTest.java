@@ -31,7 +31,7 @@ class SequenceIndexTest {
         assertThat(decisions.get(position))
             .isEqualTo(new Decision(sequence, seen.add(sequence), 0));
       }
-      assertThat(index.getIntervalCount())
+      assertThat(index.exportIntervals(2).stream().mapToLong(RunList::getRunCount).sum())
           .isEqualTo(seen.stream().filter(sequence -> !seen.contains(sequence - 1)).count());
       if (step % 10 == 0) {
         SequenceIndex restored = new SequenceIndex();

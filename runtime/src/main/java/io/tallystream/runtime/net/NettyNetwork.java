@@ -63,10 +63,6 @@ public final class NettyNetwork implements Network {
     sitePoller = new SitePoller(loop, DEFAULT_SITE_POLL_INTERVAL_MILLIS);
   }
 
-  public void setSitePollIntervalMillis(long intervalMillis) {
-    sitePoller.setIntervalMillis(intervalMillis);
-  }
-
   @Override
   public void listen(
       Endpoint endpoint, Audience audience, Function<Connection, ConnectionHandler> acceptor) {
@@ -121,8 +117,8 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
-  public void allowSiteReadDelay(long delayMillis) {
-    sitePoller.pollAllConnections(delayMillis);
+  public void configureSitePolling(long intervalMillis, boolean pollsAll) {
+    sitePoller.configurePolling(intervalMillis, pollsAll);
   }
 
   @Override

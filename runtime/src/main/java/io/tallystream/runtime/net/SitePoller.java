@@ -41,16 +41,9 @@ final class SitePoller {
     this.intervalMillis = intervalMillis;
   }
 
-  void setIntervalMillis(long newIntervalMillis) {
+  void configurePolling(long newIntervalMillis, boolean pollsAll) {
     intervalMillis = newIntervalMillis;
-  }
-
-  /** Lengthens the interval and lets no further connection wake the loop, unless polling is off. */
-  void pollAllConnections(long minIntervalMillis) {
-    if (intervalMillis > 0) {
-      intervalMillis = Math.max(intervalMillis, minIntervalMillis);
-      maxWakingCount = 0;
-    }
+    maxWakingCount = pollsAll ? 0 : MAX_WAKING_CONNECTIONS;
   }
 
   /** Returns the loop with which to register {@code socket}. */

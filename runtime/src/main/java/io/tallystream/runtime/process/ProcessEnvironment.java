@@ -139,7 +139,7 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
 
   /** Sets how often the sockets of numerous sites are read; with 0, each frame wakes the loop. */
   public void setSitePollIntervalMillis(long intervalMillis) {
-    mainLoop.execute(() -> network.setSitePollIntervalMillis(intervalMillis));
+    mainLoop.execute(() -> network.configureSitePolling(intervalMillis, /* pollsAll= */ false));
   }
 
   /** Creates a socket loop with its own thread, which stops with this environment. */

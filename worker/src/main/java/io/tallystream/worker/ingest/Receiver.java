@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.storage.BlockLog;
 import io.tallystream.worker.storage.BlockLog.AppendListener;
+import io.tallystream.worker.storage.HostIntervals;
 import io.tallystream.worker.storage.WorkerContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,19 +18,8 @@ import org.jspecify.annotations.Nullable;
  * fdatasync. After an idle interval, a frame is committed at once.
  */
 public final class Receiver {
-  /** The default interval is stretched so that a host's workers make this many blocks a second. */
-  private static final int MAX_HOST_BLOCKS_PER_SECOND = 1_200;
-
-  private static final long MAX_DEFAULT_INTERVAL_MILLIS = 500;
-
-  /** From this interval on, a frame gains too little from being read at once to pay a wake-up. */
-  private static final long LONG_INTERVAL_MILLIS = 100;
-
   /** From this much input per interval, one read per interval could limit a site's rate. */
   private static final int HEAVY_INPUT_BYTES = 200 << 10;
-
-  /** The phase difference of ring neighbours, which spreads a large host's syncs over time. */
-  private static final double PHASE_STEP_MILLIS = 1_000.0 / MAX_HOST_BLOCKS_PER_SECOND;
 
   private final WorkerContext context;
   private final BlockLog log;
@@ -60,11 +50,13 @@ public final class Receiver {
     this.log = log;
     builder = new BlockBuilder(context);
     openingLimiter = new OpeningLimiter(context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR));
-    intervalMillis = computeIntervalMillis(context);
-    phaseMillis = (long) (log.getRingIndex() * PHASE_STEP_MILLIS);
-    if (intervalMillis >= LONG_INTERVAL_MILLIS) {
-      context.environment().getNetwork().allowSiteReadDelay(intervalMillis / 3);
-    }
+    IngestIntervals intervals = IngestIntervals.computeIntervals(context);
+    intervalMillis = intervals.blockMillis();
+    phaseMillis = HostIntervals.computeBlockOffsetMillis(log.getRingIndex());
+    context
+        .environment()
+        .getNetwork()
+        .configureSitePolling(intervals.sitePollMillis(), intervals.pollsAllSites());
     lastCommitMillis = context.getMonotonicMillis() - 2 * intervalMillis;
     maxPendingBytes = context.getScaledSetting(IngestSettings.MAX_PENDING_BYTES);
     readWindowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);
@@ -85,6 +77,10 @@ public final class Receiver {
 
   long getIntervalMillis() {
     return intervalMillis;
+  }
+
+  long getReadWindowBytes() {
+    return readWindowBytes;
   }
 
   long getPendingBytes() {
@@ -209,16 +205,5 @@ public final class Receiver {
           }
           listeners.forEach(listener -> listener.handleOutcome(durable));
         });
-  }
-
-  private static long computeIntervalMillis(WorkerContext context) {
-    long configuredMillis = context.getSetting(IngestSettings.BLOCK_INTERVAL_MILLIS);
-    if (context.cluster().settings().containsKey(IngestSettings.BLOCK_INTERVAL_MILLIS.name())) {
-      return configuredMillis;
-    }
-    long affordableMillis = 1_000L * context.hostWorkerCount() / MAX_HOST_BLOCKS_PER_SECOND;
-    long maxMillis =
-        Math.min(MAX_DEFAULT_INTERVAL_MILLIS, (context.cluster().batchIntervalMillis() + 1) / 2);
-    return Math.min(maxMillis, Math.max(configuredMillis, affordableMillis));
   }
 }

@@ -81,7 +81,7 @@ public final class SiteServer {
   public static void start(
       WorkerContext context, Receiver receiver, SiteSteering steering, Schema schema) {
     SiteServer server = new SiteServer(context, receiver, steering, schema);
-    long windowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);
+    long windowBytes = receiver.getReadWindowBytes();
     context.environment().getNetwork().limitSiteReads(() -> server.unansweredBytes < windowBytes);
     context
         .environment()

@@ -16,11 +16,6 @@ import java.util.function.Consumer;
  * deleted files, and the scrub rereads records so that damage is repaired before it is needed.
  */
 final class LogMaintainer {
-  private static final long STEP_MILLIS = 500;
-
-  /** From this many workers on a host, steps are half as frequent, to save their wake-ups. */
-  private static final int DENSE_HOST_WORKER_COUNT = 100;
-
   /** Compaction starts when pinned bytes exceed the live bytes plus this many files. */
   private static final int TOLERATED_FILE_COUNT = 2;
 
@@ -54,7 +49,7 @@ final class LogMaintainer {
         TOLERATED_FILE_COUNT * context.getScaledSetting(StorageSettings.LOG_FILE_BYTES);
     scrubBytesPerStep =
         context.getScaledSetting(StorageSettings.SCRUB_BYTES_PER_SECOND)
-            * getStepMillis(context)
+            * context.getHostIntervals().getMaintenanceStepMillis()
             / 1_000;
     scrubIntervalMillis = context.getSetting(StorageSettings.SCRUB_INTERVAL_MILLIS);
     scrubAccelerationMillis = context.getMonotonicMillis() + FIRST_SCRUB_SLOW_MILLIS;
@@ -69,11 +64,6 @@ final class LogMaintainer {
             store.getName() + "_log_compactions_total", "Files whose live records were moved.");
     scrubbedBytes =
         context.getMetric(store.getName() + "_log_scrubbed_bytes_total", "Bytes reread by scrub.");
-  }
-
-  /** Returns the time between calls of {@link #runStep}. */
-  static long getStepMillis(WorkerContext context) {
-    return context.hostWorkerCount() < DENSE_HOST_WORKER_COUNT ? STEP_MILLIS : 2 * STEP_MILLIS;
   }
 
   /** Returns whether the scrub has yet to read records that were stored before this start. */

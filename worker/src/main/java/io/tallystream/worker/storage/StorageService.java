@@ -66,7 +66,8 @@ public final class StorageService implements WorkerStorage {
             (sender, envelope) -> service.handleMessage(sender, envelope.getStorage()));
     context
         .getEventLoop()
-        .scheduleRepeating(LogMaintainer.getStepMillis(context), service::runMaintenance);
+        .scheduleRepeating(
+            context.getHostIntervals().getMaintenanceStepMillis(), service::runMaintenance);
     return service;
   }
 

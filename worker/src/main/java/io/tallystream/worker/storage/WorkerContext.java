@@ -59,6 +59,10 @@ public record WorkerContext(
     return getEventLoop().getMonotonicMillis();
   }
 
+  public HostIntervals getHostIntervals() {
+    return new HostIntervals(hostWorkerCount);
+  }
+
   public Metric getMetric(String name, String help) {
     return environment.getMetrics().getMetric(name, help);
   }

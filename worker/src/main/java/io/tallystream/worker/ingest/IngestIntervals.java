@@ -1,0 +1,39 @@
+package io.tallystream.worker.ingest;
+
+import io.tallystream.protocol.MessengerSettings;
+import io.tallystream.worker.storage.WorkerContext;
+
+/**
+ * How often a receiver commits a block and reads its sites' sockets.
+ *
+ * @param pollsAllSites whether even the first site connections are polled instead of read at once
+ */
+record IngestIntervals(long blockMillis, long sitePollMillis, boolean pollsAllSites) {
+  private static final long MAX_DEFAULT_BLOCK_MILLIS = 500;
+
+  /** From this interval on, a frame gains too little from being read at once to pay a wake-up. */
+  private static final long LONG_BLOCK_MILLIS = 100;
+
+  private static final int POLLS_PER_LONG_BLOCK = 3;
+
+  static IngestIntervals computeIntervals(WorkerContext context) {
+    long blockMillis = computeBlockMillis(context);
+    long pollMillis = context.getSetting(MessengerSettings.SITE_POLL_INTERVAL_MILLIS);
+    if (pollMillis == 0 || blockMillis < LONG_BLOCK_MILLIS) {
+      return new IngestIntervals(blockMillis, pollMillis, false);
+    }
+    return new IngestIntervals(
+        blockMillis, Math.max(pollMillis, blockMillis / POLLS_PER_LONG_BLOCK), true);
+  }
+
+  private static long computeBlockMillis(WorkerContext context) {
+    long configuredMillis = context.getSetting(IngestSettings.BLOCK_INTERVAL_MILLIS);
+    if (context.cluster().settings().containsKey(IngestSettings.BLOCK_INTERVAL_MILLIS.name())) {
+      return configuredMillis;
+    }
+    long minMillis = context.getHostIntervals().getMinBlockIntervalMillis();
+    long maxMillis =
+        Math.min(MAX_DEFAULT_BLOCK_MILLIS, (context.cluster().batchIntervalMillis() + 1) / 2);
+    return Math.min(maxMillis, Math.max(configuredMillis, minMillis));
+  }
+}
