@@ -15,11 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Under steady input, blocks end at fixed wall-clock phases that nearly coincide for neighbours
  * on the replication ring. A worker's own block and the two that it replicates then share one
- * fdatasync. After an idle interval, a frame is committed at once.
+ * fdatasync. Sparse input is committed at once, within a rate limit.
  */
 public final class Receiver {
   /** From this much input per interval, one read per interval could limit a site's rate. */
   private static final int HEAVY_INPUT_BYTES = 200 << 10;
+
+  // A token bucket limits immediate commits. Every block takes a token, so steady input empties it.
+  private static final int INTERVALS_PER_TOKEN = 2;
+  private static final int MAX_TOKEN_COUNT = 4;
 
   private final WorkerContext context;
   private final BlockLog log;
@@ -40,10 +44,12 @@ public final class Receiver {
   private List<AppendListener> openListeners = new ArrayList<>();
   private long openBytes;
   private long pendingBytes;
-  private long lastCommitMillis;
   private long intervalBytes;
   private boolean heavyInput;
   private boolean commitScheduled;
+
+  /** The monotonic time from which the bucket holds a token. */
+  private long nextTokenMillis = Long.MIN_VALUE;
 
   public Receiver(WorkerContext context, BlockLog log) {
     this.context = context;
@@ -57,7 +63,6 @@ public final class Receiver {
         .environment()
         .getNetwork()
         .configureSitePolling(intervals.sitePollMillis(), intervals.pollsAllSites());
-    lastCommitMillis = context.getMonotonicMillis() - 2 * intervalMillis;
     maxPendingBytes = context.getScaledSetting(IngestSettings.MAX_PENDING_BYTES);
     readWindowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);
     acknowledgedFrameCount = context.getMetric("ingest_frames_total", "Frames made durable.");
@@ -165,9 +170,10 @@ public final class Receiver {
 
   private void scheduleCommit() {
     long wallClockMillis = context.environment().getWallClockMillis();
-    boolean idle = context.getMonotonicMillis() - lastCommitMillis >= 2 * intervalMillis;
     long delayMillis =
-        idle ? 0 : intervalMillis - Math.floorMod(wallClockMillis - phaseMillis, intervalMillis);
+        hasToken()
+            ? 0
+            : intervalMillis - Math.floorMod(wallClockMillis - phaseMillis, intervalMillis);
     commitScheduled = true;
     context.getEventLoop().schedule(delayMillis, this::runScheduledCommit);
   }
@@ -178,10 +184,28 @@ public final class Receiver {
     commitScheduled = false;
     heavyInput = intervalBytes >= HEAVY_INPUT_BYTES;
     intervalBytes = 0;
-    if (!builder.isEmpty()) {
+    boolean hasInput = !builder.isEmpty();
+    if (hasInput) {
       commitBlock();
-      scheduleCommit();
     }
+    if (hasInput && !hasToken()) {
+      scheduleCommit();
+    } else {
+      // No commit is scheduled to read the sockets, so the regular polls must resume.
+      context.environment().getNetwork().pollSites(0);
+    }
+  }
+
+  private boolean hasToken() {
+    return context.getMonotonicMillis() >= nextTokenMillis;
+  }
+
+  private void takeToken() {
+    long nowMillis = context.getMonotonicMillis();
+    long refillMillis = INTERVALS_PER_TOKEN * intervalMillis;
+    long fullBucketMillis = nowMillis - (MAX_TOKEN_COUNT - 1) * refillMillis;
+    nextTokenMillis =
+        Math.min(nowMillis, Math.max(nextTokenMillis, fullBucketMillis)) + refillMillis;
   }
 
   private void commitBlock() {
@@ -191,7 +215,7 @@ public final class Receiver {
     ByteSlice block = builder.finishBlock();
     openListeners = new ArrayList<>(listeners.size());
     openBytes = 0;
-    lastCommitMillis = context.getMonotonicMillis();
+    takeToken();
     blockCount.increment();
     pendingBytesGauge.set(pendingBytes);
     log.appendBlock(

@@ -88,6 +88,23 @@ class SiteServerTest {
   }
 
   @Test
+  void commitsSparseInputAtOnceAndGroupsSteadyInput() {
+    TestWorkers cluster =
+        new TestWorkers(1, "ab", Map.of(IngestSettings.BLOCK_INTERVAL_MILLIS, 2_000));
+    TestSite site = cluster.connectSite(0);
+    for (int frameCount = 1; frameCount <= 4; frameCount++) {
+      site.sendNextFrame(1);
+      cluster.simulator.runFor(100);
+      assertThat(cluster.getWorker(0).getMetric("ingest_blocks_total")).isEqualTo(frameCount);
+    }
+    for (int frameIndex = 0; frameIndex < 100; frameIndex++) {
+      site.sendNextFrame(1);
+      cluster.simulator.runFor(100);
+    }
+    assertThat(cluster.getWorker(0).getMetric("ingest_blocks_total")).isEqualTo(4 + 5);
+  }
+
+  @Test
   void servesLightSiteDuringFloodWithinMemoryBound() {
     int maxPendingBytes = 400_000;
     TestWorkers cluster =
