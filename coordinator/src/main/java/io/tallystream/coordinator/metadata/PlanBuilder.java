@@ -55,6 +55,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     for (ByteString encodedRuns : cutRange.getBlockRunsList()) {
       blockRuns.clear();
       blockRuns.readRuns(new ByteReader(ByteStrings.toSlice(encodedRuns)));
+      index.prefetchStreams(blockRuns);
       for (runIndex = 0; runIndex < blockRuns.getRunCount(); runIndex++) {
         index.insertRun(blockRuns, runIndex, this);
       }

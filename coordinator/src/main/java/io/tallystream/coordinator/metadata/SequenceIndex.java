@@ -1,14 +1,14 @@
 package io.tallystream.coordinator.metadata;
 
+import io.tallystream.coordinator.metadata.StreamTable.Column;
 import io.tallystream.protocol.RunList;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The exact set of record ids that plans have accepted, as intervals per stream. */
 final class SequenceIndex {
@@ -20,78 +20,37 @@ final class SequenceIndex {
     void visitExcluded(long firstSequence, long count, long maxEventTime);
   }
 
-  /**
-   * A stream's intervals. The highest is stored inline, so that extending it, which is what nearly
-   * every run does, touches one object and allocates nothing that survives. Equality covers the id
-   * alone.
-   */
-  private static final class Stream {
-    final long siteId;
-    final long streamId;
-    long first;
-    long last;
-    long maxEventTime;
-    @Nullable NavigableMap<Long, Interval> lowerIntervals;
-
-    /** Creates a stream whose only interval is run {@code runIndex}. */
-    Stream(RunList runs, int runIndex) {
-      siteId = runs.getSiteId(runIndex);
-      streamId = runs.getStreamId(runIndex);
-      first = runs.getFirstSequence(runIndex);
-      last = first + runs.getCount(runIndex) - 1;
-      maxEventTime = runs.getMaxEventTime(runIndex);
-    }
-
-    /** Returns all intervals in a map that the caller must pass to {@link #putIntervals}. */
-    NavigableMap<Long, Interval> takeIntervals() {
-      NavigableMap<Long, Interval> intervals =
-          lowerIntervals == null ? new TreeMap<>() : lowerIntervals;
-      intervals.put(first, new Interval(first, last, maxEventTime));
-      return intervals;
-    }
-
-    void putIntervals(NavigableMap<Long, Interval> intervals) {
-      Interval highest = intervals.pollLastEntry().getValue();
-      first = highest.first();
-      last = highest.last();
-      maxEventTime = highest.maxEventTime();
-      lowerIntervals = intervals.isEmpty() ? null : intervals;
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Stream stream
-          && siteId == stream.siteId
-          && streamId == stream.streamId;
-    }
-
-    @Override
-    public int hashCode() {
-      return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(siteId) + streamId);
-    }
-  }
-
   /** Both ends are inclusive, because a sequence may be {@link Long#MAX_VALUE}. */
   private record Interval(long first, long last, long maxEventTime) {}
 
-  private final ObjectLinkedOpenHashSet<Stream> streams = new ObjectLinkedOpenHashSet<>();
+  /** Holds each stream's highest interval, which nearly every run extends. */
+  private final StreamTable streams = new StreamTable();
+
+  /** The other intervals by their first sequence, for the rows whose streams have gaps. */
+  private final Map<Integer, NavigableMap<Long, Interval>> lowerIntervalsByRow = new HashMap<>();
+
+  /** Speeds up the insertion of {@code runs}, and changes nothing. */
+  void prefetchStreams(RunList runs) {
+    streams.prefetchRows(runs);
+  }
 
   /** Adds run {@code runIndex} of {@code runs} and tells {@code visitor} which parts were new. */
   void insertRun(RunList runs, int runIndex, RunVisitor visitor) {
-    Stream run = new Stream(runs, runIndex);
-    Stream stream = streams.get(run);
-    if (stream == null) {
-      streams.add(run);
-    } else if (run.first - 1 == stream.last) {
-      stream.last = run.last;
-      stream.maxEventTime = Math.max(stream.maxEventTime, run.maxEventTime);
+    Interval run = readInterval(runs, runIndex);
+    int row = streams.findRow(runs.getSiteId(runIndex), runs.getStreamId(runIndex));
+    if (row == StreamTable.NO_ROW) {
+      addStream(runs, runIndex);
+    } else if (run.first() - 1 == streams.getCell(row, Column.LAST)) {
+      long maxEventTime = Math.max(streams.getCell(row, Column.MAX_EVENT_TIME), run.maxEventTime());
+      streams.setCell(row, Column.LAST, run.last());
+      streams.setCell(row, Column.MAX_EVENT_TIME, maxEventTime);
     } else {
-      NavigableMap<Long, Interval> intervals = stream.takeIntervals();
+      NavigableMap<Long, Interval> intervals = takeIntervals(row);
       mergeRun(intervals, runs, runIndex, visitor);
-      stream.putIntervals(intervals);
+      putIntervals(row, intervals);
       return;
     }
-    visitor.visitAccepted(run.first, runs.getCount(runIndex));
+    visitor.visitAccepted(run.first(), runs.getCount(runIndex));
   }
 
   private void mergeRun(
@@ -140,28 +99,27 @@ final class SequenceIndex {
   /** Returns every interval as a run, in lists of at most {@code maxRunCount}. */
   List<RunList> exportIntervals(int maxRunCount) {
     List<RunList> pages = new ArrayList<>(List.of(new RunList()));
-    for (Stream stream : streams) {
-      if (stream.lowerIntervals != null) {
-        for (Interval interval : stream.lowerIntervals.values()) {
-          exportInterval(stream, interval, pages, maxRunCount);
+    for (int row = 1; row <= streams.getStreamCount(); row++) {
+      NavigableMap<Long, Interval> lowerIntervals = lowerIntervalsByRow.get(row);
+      if (lowerIntervals != null) {
+        for (Interval interval : lowerIntervals.values()) {
+          exportInterval(row, interval, pages, maxRunCount);
         }
       }
-      exportInterval(
-          stream, new Interval(stream.first, stream.last, stream.maxEventTime), pages, maxRunCount);
+      exportInterval(row, getHighestInterval(row), pages, maxRunCount);
     }
     return pages;
   }
 
-  private static void exportInterval(
-      Stream stream, Interval interval, List<RunList> pages, int maxRunCount) {
+  private void exportInterval(int row, Interval interval, List<RunList> pages, int maxRunCount) {
     if (pages.get(pages.size() - 1).getRunCount() == maxRunCount) {
       pages.add(new RunList());
     }
     pages
         .get(pages.size() - 1)
         .addRun(
-            stream.siteId,
-            stream.streamId,
+            streams.getCell(row, Column.SITE_ID),
+            streams.getCell(row, Column.STREAM_ID),
             interval.first(),
             interval.last() - interval.first() + 1,
             interval.maxEventTime());
@@ -170,15 +128,54 @@ final class SequenceIndex {
   /** Adds one list from {@link #exportIntervals}. */
   void importIntervals(RunList runs) {
     for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
-      Stream run = new Stream(runs, runIndex);
-      Stream stream = streams.get(run);
-      if (stream == null) {
-        streams.add(run);
+      int row = streams.findRow(runs.getSiteId(runIndex), runs.getStreamId(runIndex));
+      if (row == StreamTable.NO_ROW) {
+        addStream(runs, runIndex);
       } else {
-        NavigableMap<Long, Interval> intervals = stream.takeIntervals();
-        intervals.putAll(run.takeIntervals());
-        stream.putIntervals(intervals);
+        NavigableMap<Long, Interval> intervals = takeIntervals(row);
+        intervals.put(runs.getFirstSequence(runIndex), readInterval(runs, runIndex));
+        putIntervals(row, intervals);
       }
     }
+  }
+
+  private static Interval readInterval(RunList runs, int runIndex) {
+    long first = runs.getFirstSequence(runIndex);
+    return new Interval(first, first + runs.getCount(runIndex) - 1, runs.getMaxEventTime(runIndex));
+  }
+
+  /** Adds a stream whose only interval is run {@code runIndex}. */
+  private void addStream(RunList runs, int runIndex) {
+    int row = streams.addRow(runs.getSiteId(runIndex), runs.getStreamId(runIndex));
+    setHighestInterval(row, readInterval(runs, runIndex));
+  }
+
+  /** Returns all intervals in a map that the caller must pass to {@link #putIntervals}. */
+  private NavigableMap<Long, Interval> takeIntervals(int row) {
+    NavigableMap<Long, Interval> intervals =
+        Objects.requireNonNullElseGet(lowerIntervalsByRow.remove(row), TreeMap::new);
+    Interval highest = getHighestInterval(row);
+    intervals.put(highest.first(), highest);
+    return intervals;
+  }
+
+  private void putIntervals(int row, NavigableMap<Long, Interval> intervals) {
+    setHighestInterval(row, intervals.pollLastEntry().getValue());
+    if (!intervals.isEmpty()) {
+      lowerIntervalsByRow.put(row, intervals);
+    }
+  }
+
+  private Interval getHighestInterval(int row) {
+    return new Interval(
+        streams.getCell(row, Column.FIRST),
+        streams.getCell(row, Column.LAST),
+        streams.getCell(row, Column.MAX_EVENT_TIME));
+  }
+
+  private void setHighestInterval(int row, Interval interval) {
+    streams.setCell(row, Column.FIRST, interval.first());
+    streams.setCell(row, Column.LAST, interval.last());
+    streams.setCell(row, Column.MAX_EVENT_TIME, interval.maxEventTime());
   }
 }

@@ -49,10 +49,35 @@ class SequenceIndexTest {
     assertThat(insertRun(index, 1, 1, 5_000)).containsExactly(new Decision(1, false, 1_000));
   }
 
+  @Example
+  void keepsStreamsApartAndInInsertionOrderWhileTheTableGrows() {
+    SequenceIndex index = new SequenceIndex();
+    RunList expected = new RunList();
+    for (int sequence : new int[] {0, 2, 1}) {
+      for (int id = 0; id < 3_000; id++) {
+        RunList runs = new RunList();
+        runs.addRun(id / 50, id % 50, id + sequence, 1, id);
+        assertThat(insertRun(index, runs)).containsExactly(new Decision(id + sequence, true, 0));
+        assertThat(insertRun(index, runs)).containsExactly(new Decision(id + sequence, false, id));
+        if (sequence == 0) {
+          expected.addRun(id / 50, id % 50, id, 3, id);
+        }
+      }
+    }
+    assertThat(index.exportIntervals(3_000))
+        .map(RunList::encodeRuns)
+        .containsExactly(expected.encodeRuns());
+  }
+
   private static List<Decision> insertRun(
       SequenceIndex index, long firstSequence, int count, long maxEventTime) {
     RunList runs = new RunList();
     runs.addRun(7, 8, firstSequence, count, maxEventTime);
+    return insertRun(index, runs);
+  }
+
+  private static List<Decision> insertRun(SequenceIndex index, RunList runs) {
+    index.prefetchStreams(runs);
     List<Decision> decisions = new ArrayList<>();
     index.insertRun(
         runs,
