@@ -17,7 +17,8 @@ the log threads, and the rest in transfers. One batch changes 2% of the keys, bu
   until nothing extends it. Release, repair, placement and the simulator's durability audit did not change. Naming chains in
   the release was the alternative; it would have touched all four, and was not built.
 - Only the attempt that wrote a chain extends it, so one id never names two different images. A recovered attempt starts full.
-- The distance to the parent went into the unused high bits of the log key's batch, so the frozen data of 0.1.0 still opens.
+- The log key has a field for the parent's batch. The first version packed a distance into the high bits of the batch, only so that the
+  frozen data of the unreleased 0.1.0 would open. That data was regenerated instead, and now includes a chain.
 
 ## Measurements
 

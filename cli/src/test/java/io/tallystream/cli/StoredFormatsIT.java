@@ -23,13 +23,16 @@ import org.junit.jupiter.params.provider.ValueSource;
  * their content. An archive is never regenerated.
  */
 class StoredFormatsIT {
-  private static final int STORED_BASE_PORT = 11_000;
+  private static final int STORED_BASE_PORT = 22_800;
   private static final int PORT_COUNT = 17;
   private static final Pattern PORT = Pattern.compile("(?<=_port = )\\d+");
 
   /** Repair from other nodes would hide a file that this version cannot read. */
   private static final Pattern REPAIR_METRIC =
       Pattern.compile("tallystream_\\w*(damage|discards|reseeds)\\w*_total .*");
+
+  private static final Pattern CHAIN_READ_METRIC =
+      Pattern.compile("tallystream_checkpoint_chains_read_total [1-9]\\d*");
 
   @TempDir Path directory;
 
@@ -64,13 +67,18 @@ class StoredFormatsIT {
                       .contains("00,2025-01-01,0,0,6,60,6", "09,2025-02-05,0,0,105,1050,6")
                       .anyMatch(row -> row.matches("00,2025-01-01,0,[1-9]\\d*,7,70,1")));
 
+      List<String> allMetrics = new ArrayList<>();
       for (NodeSpec node : cluster.openCluster().getConfig().spec().nodes()) {
         String metrics = cluster.getPath(node.name(), "/metrics").body();
         assertThat(metrics.lines().filter(REPAIR_METRIC.asMatchPredicate()))
             .as(node.name())
             .isNotEmpty()
             .allMatch(line -> line.endsWith(" 0"));
+        allMetrics.addAll(metrics.lines().toList());
       }
+      assertThat(allMetrics)
+          .as("a partition is loaded from a full image and its increments")
+          .anyMatch(CHAIN_READ_METRIC.asMatchPredicate());
     }
   }
 

@@ -35,7 +35,6 @@ record CheckpointChain(
   /** A new holder would have to fetch the whole chain, which is larger than a full image. */
   boolean acceptsIncrement(long batch, List<String> nextHolders, long maxIncrementPercent) {
     return batch > latest.getBatch()
-        && batch - latest.getBatch() <= CheckpointImage.MAX_PARENT_DISTANCE
         && holders.containsAll(nextHolders)
         && incrementCount < MAX_INCREMENT_COUNT
         && 100 * incrementBytes < maxIncrementPercent * fullImageBytes;

@@ -41,8 +41,9 @@ final class BlockTransfer implements Transfer {
   }
 
   @Override
-  public boolean storePage(FetchRequest request, FetchResponse response, Runnable onSynced) {
-    List<ByteSlice> items = Transfer.listItems(response);
+  public boolean storePage(
+      FetchRequest request, FetchResponse response, List<ByteSlice> items, Runnable onSynced) {
+
     if (!diskSpace.canRepairBlocks(Transfer.sumLengths(items))) {
       return false;
     }

@@ -10,9 +10,6 @@ import java.util.List;
  * @param parentBatch the batch of the image that this one extends; 0 for a full image
  */
 public record CheckpointImage(CheckpointRef checkpoint, long parentBatch, List<ByteSlice> chunks) {
-  /** The most batches between an increment and its parent that the log can record. */
-  public static final long MAX_PARENT_DISTANCE = (1 << 24) - 1;
-
   public CheckpointImage {
     if (chunks.isEmpty()) {
       throw new IllegalArgumentException("chunks must not be empty");

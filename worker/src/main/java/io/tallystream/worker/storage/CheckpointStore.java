@@ -28,34 +28,28 @@ final class CheckpointStore implements RecordStore.Owner {
           .thenComparingLong(CheckpointRef::getBatch)
           .thenComparingLong(CheckpointRef::getImageId);
 
-  /** The batch takes the low 40 bits of its field; the rest is the distance to the parent, or 0. */
+  /** {@code parentBatch} is the batch of the image that this one extends; 0 for a full image. */
   private record ChunkKey(
       CheckpointRef checkpoint, long parentBatch, int chunkIndex, int chunkCount) {
-    static final int BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
-    static final int BATCH_BITS = 40;
+    static final int BYTES = 3 * Integer.BYTES + 3 * Long.BYTES;
 
     static ChunkKey decodeKey(ByteSlice encoded) {
       ByteReader input = new ByteReader(encoded);
-      int partition = input.readInt();
-      long batchField = input.readLong();
-      long batch = batchField & ((1L << BATCH_BITS) - 1);
-      long parentDistance = batchField >>> BATCH_BITS;
       CheckpointRef checkpoint =
           CheckpointRef.newBuilder()
-              .setPartition(partition)
-              .setBatch(batch)
+              .setPartition(input.readInt())
+              .setBatch(input.readLong())
               .setImageId(input.readLong())
               .build();
-      long parentBatch = parentDistance == 0 ? 0 : batch - parentDistance;
-      return new ChunkKey(checkpoint, parentBatch, input.readInt(), input.readInt());
+      return new ChunkKey(checkpoint, input.readLong(), input.readInt(), input.readInt());
     }
 
     ByteSlice encodeKey() {
       ByteWriter output = new ByteWriter(BYTES);
       output.writeInt(checkpoint.getPartition());
-      long parentDistance = parentBatch == 0 ? 0 : checkpoint.getBatch() - parentBatch;
-      output.writeLong(parentDistance << BATCH_BITS | checkpoint.getBatch());
+      output.writeLong(checkpoint.getBatch());
       output.writeLong(checkpoint.getImageId());
+      output.writeLong(parentBatch);
       output.writeInt(chunkIndex);
       output.writeInt(chunkCount);
       return output.asSlice();
@@ -196,6 +190,9 @@ final class CheckpointStore implements RecordStore.Owner {
   /** Reads the chunks of the whole chain, beginning with the full image. */
   Reader createReader(CheckpointRef checkpoint) {
     if (containsCheckpoint(checkpoint)) {
+      context
+          .getMetric("checkpoint_chains_read_total", "Checkpoints read with their increments.")
+          .add(getParentBatch(checkpoint) == 0 ? 0 : 1);
       return createReader(listChainChunks(checkpoint));
     }
     return () -> {

@@ -58,9 +58,10 @@ final class CheckpointTransfer implements Transfer {
   }
 
   @Override
-  public boolean storePage(FetchRequest request, FetchResponse response, Runnable onSynced) {
+  public boolean storePage(
+      FetchRequest request, FetchResponse response, List<ByteSlice> items, Runnable onSynced) {
     CheckpointRef image = request.getCheckpoint();
-    List<ByteSlice> items = Transfer.listItems(response);
+
     // The count differs if an earlier chunk was found damaged, which deletes the partial copy.
     if (request.getFirstChunk() != checkpoints.listChunks(image).size()
         || response.getParentBatch() >= image.getBatch()

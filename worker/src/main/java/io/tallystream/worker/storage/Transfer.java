@@ -1,7 +1,6 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
 import java.util.List;
@@ -23,18 +22,16 @@ interface Transfer {
   FetchRequest.@Nullable Builder createRequest();
 
   /**
-   * Stores the answer to {@code request} and runs {@code onSynced} once it is synced.
+   * Stores the {@code items} of {@code response}, which answers {@code request}, and runs {@code
+   * onSynced} once they are synced.
    *
    * @return false if the page cannot be stored, which fails the transfer
    */
-  boolean storePage(FetchRequest request, FetchResponse response, Runnable onSynced);
+  boolean storePage(
+      FetchRequest request, FetchResponse response, List<ByteSlice> items, Runnable onSynced);
 
   /** Runs once, last, for a transfer that has started. */
   default void finishTransfer() {}
-
-  static List<ByteSlice> listItems(FetchResponse response) {
-    return response.getItemsList().stream().map(ByteStrings::toSlice).toList();
-  }
 
   static long sumLengths(List<ByteSlice> items) {
     return items.stream().mapToLong(ByteSlice::length).sum();

@@ -1,6 +1,7 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
@@ -103,9 +104,9 @@ final class TransferQueue {
 
   private void storePage(RunningTransfer running, FetchRequest request, FetchResponse response) {
     clearRequest(running);
-    List<ByteSlice> items = Transfer.listItems(response);
+    List<ByteSlice> items = response.getItemsList().stream().map(ByteStrings::toSlice).toList();
     if (items.isEmpty()
-        || !running.transfer.storePage(request, response, () -> continueTransfer(running))) {
+        || !running.transfer.storePage(request, response, items, () -> continueTransfer(running))) {
       failTransfer(running);
     } else if (running.paced) {
       long byteCount = Transfer.sumLengths(items);
