@@ -19,9 +19,6 @@ import java.util.Optional;
  * take a snapshot, which makes the library skip its own.
  */
 final class LogCompactor {
-  /** Part of the interval stays in memory, so that a briefly lagging follower needs no snapshot. */
-  private static final int RETAINED_BYTES_DIVISOR = 4;
-
   /** The library's ring buffer has this share of the interval as additional capacity. */
   private static final int RETAINED_ENTRIES_DIVISOR = 10;
 
@@ -59,8 +56,7 @@ final class LogCompactor {
   Optional<RaftPosition> recordAppliedEntry(RaftLog log, long index) {
     bytesSinceSnapshot += RaftCodec.getPayloadBytes(log.getLogEntry(index));
     boolean dueBySize =
-        unfinishedSnapshotCount == 0
-            && bytesSinceSnapshot >= Math.max(intervalBytes, latestImageBytes);
+        unfinishedSnapshotCount == 0 && bytesSinceSnapshot >= getEffectiveIntervalBytes();
     if (!dueBySize && index % intervalEntries != 0) {
       return Optional.empty();
     }
@@ -99,9 +95,14 @@ final class LogCompactor {
     latestImageBytes = snapshot.getByteCount();
   }
 
+  private long getEffectiveIntervalBytes() {
+    return Math.max(intervalBytes, latestImageBytes);
+  }
+
+  /** One interval stays in memory, so that a briefly lagging follower needs no snapshot. */
   private long findTruncationIndex(RaftLog log, long snapshotIndex) {
     long minIndex = snapshotIndex - intervalEntries / RETAINED_ENTRIES_DIVISOR;
-    long remainingBytes = intervalBytes / RETAINED_BYTES_DIVISOR;
+    long remainingBytes = getEffectiveIntervalBytes();
     long index = snapshotIndex;
     while (index > minIndex && remainingBytes > 0 && log.containsLogEntry(index)) {
       remainingBytes -= RaftCodec.getPayloadBytes(log.getLogEntry(index));

@@ -16,10 +16,10 @@ public final class MetadataLogSettings {
   public static final Setting SNAPSHOT_INTERVAL_BYTES =
       new Setting(
           "metadata_snapshot_interval_bytes",
-          64 << 20,
+          2 << 20,
           1024,
           1 << 30,
-          "Metadata log bytes between snapshots, or the last snapshot's size if that is larger");
+          "Metadata log bytes between snapshots, or the last snapshot's size if that is larger. A restart replays this much.");
 
   public static final Setting SNAPSHOT_INTERVAL_ENTRIES =
       new Setting(
