@@ -121,14 +121,29 @@ final class MapScheduler {
             * context.cluster.partitionCount();
     for (long batch = leastLaunchedBatch + 1; batch <= metadata.getPlannedBatch(); batch++) {
       List<Attempt> targets = new ArrayList<>();
+      BitSet suppliedPartitions = new BitSet();
+      BitSet deferredPartitions = new BitSet();
       for (Attempt attempt : attempts) {
-        if (attempt.launchedBatch == batch - 1
+        if (attempt.launchedBatch >= batch) {
+          suppliedPartitions.set(attempt.partition);
+        } else if (attempt.launchedBatch == batch - 1
             && (double) metadata.countRecords(attempt.getAppliedBatch(), batch - 1)
                     * attempt.worker.attempts.size()
                 < windowRecords) {
-          attempt.launchedBatch = batch;
+          suppliedPartitions.set(attempt.partition);
           targets.add(attempt);
+        } else {
+          deferredPartitions.set(attempt.partition);
         }
+      }
+      deferredPartitions.andNot(suppliedPartitions);
+      if (!deferredPartitions.isEmpty()) {
+        // Publication waits for these partitions anyway, and a launch without them would cost
+        // another scan of the whole batch; see journal/long-stalls.md.
+        return;
+      }
+      for (Attempt target : targets) {
+        target.launchedBatch = batch;
       }
       if (!targets.isEmpty()) {
         BatchPlan plan = metadata.getPlan(batch);
@@ -256,6 +271,13 @@ final class MapScheduler {
                 rangesByMapper.computeIfAbsent(mapper, key -> new ArrayList<>()).add(range);
               }
             });
+    context
+        .getMetric("map_launched_records_total", "Records in the map tasks that were launched.")
+        .add(
+            rangesByMapper.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(PlanRange::getRecordCount)
+                .sum());
     launch.launchMillis = context.getMonotonicMillis();
     launch.relayed |=
         launcher.launchMaps(plan.getManifest().getHeader(), rangesByMapper, targets, retry);
