@@ -54,6 +54,9 @@ final class RaftReplica {
   /** Survivors start their elections this many times per heartbeat period, one after another. */
   private static final int ELECTION_SLOTS_PER_HEARTBEAT = 4;
 
+  /** The replay of one snapshot interval has about this many yield points. */
+  private static final int YIELDS_PER_SNAPSHOT_INTERVAL = 16;
+
   /** Receives the results of each step on the main loop. */
   interface Listener {
     /** Called before the step's other effects, which {@code runEffects} runs. */
@@ -70,6 +73,8 @@ final class RaftReplica {
   private final StateMachineDriver driver;
   private final LogMetrics metrics;
   private final long maxAppendBytes;
+  private final long yieldIntervalBytes;
+  private final StepQueue stepQueue;
   private final LogStore store;
   private final RaftCodec codec;
   private final LogCompactor compactor;
@@ -83,6 +88,7 @@ final class RaftReplica {
   private final ConcurrentSkipListMap<String, Integer> contactTerms = new ConcurrentSkipListMap<>();
 
   private final List<Runnable> effects = new ArrayList<>();
+  private long appliedBytesSinceYield;
   private @Nullable ReplicaView publishedView;
   private int failedElectionCount;
 
@@ -103,6 +109,9 @@ final class RaftReplica {
     snapshotWriter = environment.createSerialExecutor("raft-snapshot");
     metrics = new LogMetrics(environment.getMetrics());
     maxAppendBytes = spec.getSetting(MetadataLogSettings.MAX_APPEND_BYTES);
+    yieldIntervalBytes =
+        spec.getSetting(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES) / YIELDS_PER_SNAPSHOT_INTERVAL;
+    stepQueue = new StepQueue(mainLoop, driver, listener, metrics);
     store = recovered.store();
     codec = new RaftCodec(group);
     compactor = new LogCompactor(spec, group, codec);
@@ -288,7 +297,8 @@ final class RaftReplica {
     publishedView = view;
     List<Runnable> stepEffects = List.copyOf(effects);
     effects.clear();
-    mainLoop.execute(() -> listener.completeStep(view, () -> stepEffects.forEach(Runnable::run)));
+    appliedBytesSinceYield = 0;
+    mainLoop.execute(() -> stepQueue.addStep(view, stepEffects));
   }
 
   private ReplicaView createView() {
@@ -371,6 +381,11 @@ final class RaftReplica {
     @Override
     public Object runOperation(long index, Object operation) {
       if (operation instanceof ByteString payload) {
+        if (appliedBytesSinceYield >= yieldIntervalBytes) {
+          effects.add(StepQueue.YIELD_POINT);
+          appliedBytesSinceYield = 0;
+        }
+        appliedBytesSinceYield += payload.size();
         effects.add(() -> driver.applyEntry(payload));
       }
       compactor
