@@ -143,21 +143,22 @@ public final class ClusterResizer {
   private static void requestChange(
       ClusterConfig config, String name, Object body, String pendingState) {
     NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.ADMIN);
+    List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
     boolean done =
         Polling.waitUntil(
             TIMEOUT,
             () -> {
               List<String> answers =
                   client
-                      .startUploads(
-                          config.spec().getNodes(Role.COORDINATOR),
-                          "/v1/workers/" + name,
-                          Json.formatJson(body))
+                      .startUploads(coordinators, "/v1/workers/" + name, Json.formatJson(body))
                       .stream()
                       .map(CompletableFuture::join)
                       .flatMap(answer -> answer.stream())
                       .toList();
-              if (answers.isEmpty()) {
+              // A final answer waits for the leader's log, so a slow disk can make it time out.
+              if (answers.isEmpty()
+                  && coordinators.stream()
+                      .allMatch(node -> client.fetchText(node, "/v1/status").isEmpty())) {
                 throw new ClusterException(
                     "no coordinator answers; start the cluster, and repeat the command for "
                         + name);

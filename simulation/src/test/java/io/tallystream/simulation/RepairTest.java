@@ -110,6 +110,28 @@ class RepairTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  /** The node's main loop keeps answering while its disk threads are blocked. */
+  @SeededTest
+  void publishesWhileDiskOfRunningNodeBlocksForMinutes(long seed) {
+    startCluster(seed);
+    for (Role role : List.of(Role.WORKER, Role.COORDINATOR, Role.LEDGER)) {
+      SimulatedNode node = role == Role.COORDINATOR ? getLeader() : cluster.listNodes(role).get(0);
+      node.getHost().getDisk().stallDisk(150_000);
+      simulator.runFor(30_000);
+      long publishedBatch = run.getPublishedBatch();
+      simulator.runFor(110_000);
+      if (role != Role.LEDGER) {
+        assertThat(run.getPublishedBatch())
+            .as("with a blocked %s", role)
+            .isGreaterThan(publishedBatch + 20);
+      }
+      simulator.runFor(10_000);
+      run.waitForBatches(3);
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    }
+    run.finishRun();
+  }
+
   @SeededTest
   void refusesMembershipChangeOnlyWithQuorum(long seed) {
     startCluster(seed);
