@@ -27,6 +27,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The ledger keeps no key in memory](ledger-storage.md) | Commits go to a log and are merged lazily into one snapshot per partition; lookups skip records with Bloom filters that are built on first use. |
 | [The leader reconciles views instead of running protocols](level-triggered-leader.md) | One mechanism, "compare what is reported with what should be, and send what is missing", covers launch, retry, recovery, speculation, moves, failover and ledger loss. |
 | [Busier machines get smaller shares](load-shares.md) | With even shares the slowest of 32 machines set the pace and was taken for dead; following each machine's CPU utilization raised the rate held from 14.4 million records/s to between 19.2 and 20.8. |
+| [Long stalls after a restart of all nodes](long-stalls.md) | A replay that exceeded the replay window mapped each later batch many times, once for every group of partitions that became ready; the leader now waits and maps it once. |
 | [Hundreds of workers on one machine](many-workers-on-one-machine.md) | A worker's cost is its wake-ups, about 250 µs each on cold caches; halving them brought 300 workers from 12 cores to under 8, and let 1,000 nodes keep up once their code is compiled. |
 | [Map output and its checks](map-output.md) | A map task sends each partition one bit-packed section with only the fields that the reducer uses, puts its control totals in one home partition, and adds a checksum that proves all partitions saw the same execution. |
 | [The metadata log](metadata-log.md) | MicroRaft 0.9 runs behind the project's own store, transport and snapshots, and a restart gate makes it safe on an old, empty or damaged disk. |
@@ -41,6 +42,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [One write-ahead log that can tell damage from a torn tail](record-log.md) | Every store shares a log whose file names carry a salt and whose headers carry the synced offset; it overwrites recycled files through the page cache, because direct I/O gained nothing. |
 | [Recovery stays pure lineage; retained slices and a standby are settings](recovery.md) | Lineage replay holds the 2 s targets at the worst phase of a batch on 32 cores, but not always on 8; the two faster designs cost memory or CPU in every batch, so they are off. |
 | [A receiver replaces its replicas by itself, on a ring](replica-replacement.md) | Peers are the next workers on a ring of alternating failure domains, and timeouts are counted in timer ticks and stretched by the observed commit latency. |
+| [A restart of all nodes waited for the metadata log, not for checkpoints](restart-of-all-nodes.md) | Coordinators replayed minutes of cuts and lost their leadership while they did; frequent snapshots and a replay that yields took the stall from 8.4 to 10.7 s down to 6.6 to 8.7 s. |
 | [A ledger shard chooses the moment of its exit](rolling-restart.md) | Resizing and restarting under load stalled the ledger for less than 2 s, except for the restart of the ledger itself; timing its exit and shortening its start took that from 2.5 s to 1.3 s. |
 | [Scaling on separate machines](scaling-on-separate-machines.md) | 32 workers hold 6.6 to 7.2 times the rate of 4, though not at the same p99, and 300 worker machines stayed exact under the full workload through the loss of the leader and a failure domain. |
 | [Every credential is a client certificate](security.md) | One mechanism, mutual TLS with the role in the certificate, covers nodes, 40,000 sites and operators on all three ports, for 1.14 to 1.15 times the CPU of plaintext. |

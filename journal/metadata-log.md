@@ -56,7 +56,7 @@ hands the effects to the main loop. A vote costs one fsync instead of two. A lea
 | Run Raft on the main loop | every fsync would stop planning and pings |
 | Give the library an older image plus the entries since, and call `takeSnapshot()` by size | The library keeps a tenth of its interval, counted in entries, so the heap is unbounded in bytes. Two snapshots closer than that tenth also move its ring buffer's head backward, onto cleared slots. |
 | A short fixed interval | a follower that lags by a second needs tens of MB, and a slow transfer restarts at every snapshot |
-| **Chosen:** `LogCompactor` installs a snapshot entry without chunks and adds them when the image arrives | bounded by bytes (64 MB, or the last image if larger) and by count; the file is written on a third thread |
+| **Chosen:** `LogCompactor` installs a snapshot entry without chunks and adds them when the image arrives | bounded by bytes (64 MB, [later 2](restart-of-all-nodes.md), or the last image if larger) and by count; the file is written on a third thread |
 
 Chunks come from the leader only, because members' images differ in index and division.
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts this version on the data directories that each release wrote. docs/formats.md describes
- * their content. An archive is never regenerated.
+ * their content. The archive of a published release is never regenerated.
  */
 class StoredFormatsIT {
   private static final int STORED_BASE_PORT = 22_800;
