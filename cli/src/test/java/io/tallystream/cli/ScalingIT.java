@@ -39,6 +39,23 @@ class ScalingIT {
   }
 
   @Test
+  void refusesToResizeWithNameOfNoWorker() throws IOException {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster();
+      for (String name : List.of("worker-1/", "data/worker-1", "worker 1")) {
+        Tally.Result result = cluster.runClusterCommand("remove-worker", name);
+        assertThat(result.exitCode()).as(name).isNotZero();
+        assertThat(result.errors()).contains("name=\"%s\" must match".formatted(name));
+      }
+      assertThat(cluster.runClusterCommand("remove-worker", "worker-9").errors())
+          .contains("no worker named worker-9");
+      Tally.Result result = cluster.runClusterCommand("add-worker", "ledger-0");
+      assertThat(result.exitCode()).isNotZero();
+      assertThat(result.errors()).contains("name=ledger-0 belongs to a node of another role");
+    }
+  }
+
+  @Test
   void staysExactThroughResizingCoordinatorReplacementAndRollingRestart() throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       cluster.createCluster();

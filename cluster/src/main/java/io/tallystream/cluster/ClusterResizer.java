@@ -4,8 +4,10 @@ import static com.typesafe.config.ConfigUtil.quoteString;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cluster.NodeHttpClient.Response;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.config.SpecValidator;
 import io.tallystream.cluster.security.SecureClusterSetup;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -13,6 +15,7 @@ import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,7 +91,11 @@ public final class ClusterResizer {
   /** Makes the running worker {@code name} of the configuration file a member. */
   public void addWorker(String name) {
     ClusterConfig config = openCluster().getConfig();
-    requestChange(config, name, config.getNode(name), "has not answered the leader");
+    NodeSpec node = config.getNode(name);
+    if (node.role() != Role.WORKER) {
+      throw new ConfigurationException("name=%s belongs to a node of another role".formatted(name));
+    }
+    requestChange(config, name, node, "has not answered the leader");
   }
 
   /**
@@ -96,6 +103,7 @@ public final class ClusterResizer {
    * configuration file.
    */
   public void removeWorker(String name) throws IOException {
+    SpecValidator.checkName("name", name);
     LocalCluster cluster = openCluster();
     ClusterConfig config = cluster.getConfig();
     requestChange(
@@ -144,11 +152,12 @@ public final class ClusterResizer {
       ClusterConfig config, String name, Object body, String pendingState) {
     NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.ADMIN);
     List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
+
     boolean done =
         Polling.waitUntil(
             TIMEOUT,
             () -> {
-              List<String> answers =
+              List<Response> answers =
                   client
                       .startUploads(coordinators, "/v1/workers/" + name, Json.formatJson(body))
                       .stream()
@@ -171,10 +180,18 @@ public final class ClusterResizer {
     }
   }
 
-  private static boolean isDone(String answer) {
+  private static boolean isDone(Response answer) {
+    if (answer.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE) {
+      return false;
+    }
+    if (!answer.isOk()) {
+      throw new ClusterException(
+          "a coordinator answered with status=%d: %s"
+              .formatted(answer.statusCode(), answer.body()));
+    }
     JsonNode result;
     try {
-      result = Json.parseJson(answer);
+      result = Json.parseJson(answer.body());
     } catch (JsonProcessingException invalid) {
       throw new ClusterException("a coordinator's answer is not JSON", invalid);
     }

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Queries the HTTP ports of nodes that may be stopped or paused. */
 public final class NodeHttpClient {
+  public record Response(int statusCode, String body) {
+    public boolean isOk() {
+      return statusCode == HttpURLConnection.HTTP_OK;
+    }
+  }
+
   private static final int PLAINTEXT_TIMEOUT_MILLIS = 1000;
 
   /** The first handshake of a command also loads the JDK's TLS classes. */
@@ -66,8 +72,8 @@ public final class NodeHttpClient {
     return connection;
   }
 
-  /** Starts one PUT of {@code text} per node. A result is empty unless the answer is a 200. */
-  public List<CompletableFuture<Optional<String>>> startUploads(
+  /** Starts one PUT of {@code text} per node. A result is empty if no response arrives. */
+  public List<CompletableFuture<Optional<Response>>> startUploads(
       List<NodeSpec> nodes, String path, String text) {
     return nodes.stream()
         .map(node -> CompletableFuture.supplyAsync(() -> exchangeText(node, path, text), executor))
@@ -95,7 +101,7 @@ public final class NodeHttpClient {
 
   /** Returns the body of a 200 response. */
   public Optional<String> fetchText(NodeSpec node, String path) {
-    return exchangeText(node, path, null);
+    return exchangeText(node, path, null).filter(Response::isOk).map(Response::body);
   }
 
   private synchronized SSLSocketFactory getSocketFactory() {
@@ -108,7 +114,7 @@ public final class NodeHttpClient {
     return socketFactory;
   }
 
-  private Optional<String> exchangeText(NodeSpec node, String path, @Nullable String upload) {
+  private Optional<Response> exchangeText(NodeSpec node, String path, @Nullable String upload) {
     try {
       HttpURLConnection connection = openRequest(node, path);
       if (upload != null) {
@@ -116,8 +122,13 @@ public final class NodeHttpClient {
         connection.setDoOutput(true);
         connection.getOutputStream().write(upload.getBytes(StandardCharsets.UTF_8));
       }
-      try (InputStream body = connection.getInputStream()) {
-        return Optional.of(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+      int statusCode = connection.getResponseCode();
+      try (InputStream body =
+          statusCode < HttpURLConnection.HTTP_BAD_REQUEST
+              ? connection.getInputStream()
+              : connection.getErrorStream()) {
+        String text = body == null ? "" : new String(body.readAllBytes(), StandardCharsets.UTF_8);
+        return Optional.of(new Response(statusCode, text));
       } finally {
         connection.disconnect();
       }

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Refuses a {@link ClusterSpec} that cannot run or cannot keep the guarantees. */
-final class SpecValidator {
+public final class SpecValidator {
   static final int MAX_PORT = 65_535;
 
   private static final int MAX_PARTITION_COUNT = 65_536;
@@ -41,7 +41,8 @@ final class SpecValidator {
     }
   }
 
-  private static void checkName(String key, String value) {
+  /** Refuses a {@code value} that cannot name a node or a cluster. */
+  public static void checkName(String key, String value) {
     if (!NAME.matcher(value).matches()) {
       throw new ConfigurationException("%s=\"%s\" must match %s".formatted(key, value, NAME));
     }

@@ -1,6 +1,7 @@
 package io.tallystream.cluster.security;
 
 import io.tallystream.cluster.NodeHttpClient;
+import io.tallystream.cluster.NodeHttpClient.Response;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -40,11 +41,11 @@ public final class RevocationPublisher {
       client = new NodeHttpClient(config, Principal.Kind.ADMIN);
     }
     List<NodeSpec> nodes = config.spec().nodes();
-    List<CompletableFuture<Optional<String>>> uploads =
+    List<CompletableFuture<Optional<Response>>> uploads =
         client.startUploads(nodes, RevocationService.PATH, list.getText());
     List<String> unconfirmedNodes = new ArrayList<>();
     for (int index = 0; index < nodes.size(); index++) {
-      if (uploads.get(index).join().isEmpty()) {
+      if (uploads.get(index).join().filter(Response::isOk).isEmpty()) {
         unconfirmedNodes.add(nodes.get(index).name());
       }
     }

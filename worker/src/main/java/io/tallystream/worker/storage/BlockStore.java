@@ -45,6 +45,7 @@ final class BlockStore implements RecordStore.Owner {
 
   /** Long enough that a new leader finds the backlog of an outage in memory. */
   private static final long RUN_CACHE_AGE_MILLIS = 120_000;
+
   private static final long CACHE_ENTRY_OVERHEAD_BYTES = 128;
 
   private final WorkerContext context;
@@ -105,8 +106,10 @@ final class BlockStore implements RecordStore.Owner {
     }
   }
 
-  private static BoundedCache<StoredRecord, ByteSlice> createCache(long maxBytes, long maxAgeMillis) {
-    return new BoundedCache<>(maxBytes, maxAgeMillis, value -> CACHE_ENTRY_OVERHEAD_BYTES + value.array().length);
+  private static BoundedCache<StoredRecord, ByteSlice> createCache(
+      long maxBytes, long maxAgeMillis) {
+    return new BoundedCache<>(
+        maxBytes, maxAgeMillis, value -> CACHE_ENTRY_OVERHEAD_BYTES + value.array().length);
   }
 
   /** Returns a block's encoded runs in an array of their own, which does not retain the block. */
