@@ -24,6 +24,13 @@ final class ReceiverSelector {
   private List<Endpoint> receivers;
   private final RandomGenerator random;
   private final BitSet failedIndexes = new BitSet();
+
+  /**
+   * Receivers that did not answer a hello. Each attempt on one costs a timeout, so they are tried
+   * last.
+   */
+  private final BitSet silentIndexes = new BitSet();
+
   private int homeIndex;
   private int currentIndex;
   private int consecutiveFailureCount;
@@ -52,6 +59,19 @@ final class ReceiverSelector {
     currentIndex = receiver.equals(getHome()) ? homeIndex : receivers.indexOf(receiver);
   }
 
+  /** Records that the current receiver has not answered a hello in time. */
+  void recordSilence() {
+    silentIndexes.set(currentIndex);
+  }
+
+  void recordWelcome(Endpoint receiver) {
+    for (int index = silentIndexes.nextSetBit(0);
+        index >= 0;
+        index = silentIndexes.nextSetBit(index + 1)) {
+      silentIndexes.set(index, !receivers.get(index).equals(receiver));
+    }
+  }
+
   void recordSuccess() {
     consecutiveFailureCount = 0;
     failedIndexes.clear();
@@ -61,11 +81,12 @@ final class ReceiverSelector {
   }
 
   /**
-   * Selects another receiver and returns the delay before connecting to it.
+   * Selects the next receiver and returns the delay before connecting to it.
    *
    * @param preferredReceiver the {@code host:port} of a new home receiver, or the empty string
+   * @param deferred whether the current receiver answered, and asked for a later resend
    */
-  long selectNext(String preferredReceiver) {
+  long selectNext(String preferredReceiver, boolean deferred) {
     if (isAtHome()) {
       homeFailureCount = Math.min(homeFailureCount + 1, MAX_REBALANCE_DOUBLING_COUNT + 1);
     }
@@ -74,7 +95,7 @@ final class ReceiverSelector {
       homeIndex = preferredIndex;
       currentIndex = preferredIndex;
     } else {
-      currentIndex = drawUntriedIndex();
+      currentIndex = drawUntriedIndex(deferred);
     }
     int doublingCount = Math.min(consecutiveFailureCount++, MAX_DOUBLING_COUNT + 1) - 1;
     return doublingCount < 0
@@ -87,8 +108,12 @@ final class ReceiverSelector {
     return addJitter(intervalMillis << Math.max(0, homeFailureCount - 1));
   }
 
-  /** Returns a random receiver that has not failed since the last success or full round. */
-  private int drawUntriedIndex() {
+  /**
+   * Returns a random receiver that has not failed since the last success or full round. If all of
+   * those are silent, a receiver that {@code deferred} is kept until the backoff has reached its
+   * maximum.
+   */
+  private int drawUntriedIndex(boolean deferred) {
     failedIndexes.set(currentIndex);
     if (failedIndexes.cardinality() == receivers.size()) {
       failedIndexes.clear();
@@ -96,7 +121,15 @@ final class ReceiverSelector {
     }
     int[] candidates =
         IntStream.range(0, receivers.size()).filter(index -> !failedIndexes.get(index)).toArray();
-    return candidates.length == 0 ? currentIndex : candidates[random.nextInt(candidates.length)];
+    int[] responsive =
+        IntStream.of(candidates).filter(index -> !silentIndexes.get(index)).toArray();
+    if (responsive.length > 0) {
+      return responsive[random.nextInt(responsive.length)];
+    }
+    if (candidates.length == 0 || (deferred && consecutiveFailureCount <= MAX_DOUBLING_COUNT)) {
+      return currentIndex;
+    }
+    return candidates[random.nextInt(candidates.length)];
   }
 
   /**

@@ -215,21 +215,30 @@ public final class SiteClient {
       countEvent("client_timeouts_total", "Connections without an answer in time.");
       String problem = "no answer within " + timeout.getTimeoutMillis() + " ms";
       timeout.recordTimeout();
+      if (!connection.isWelcomed()) {
+        selector.recordSilence();
+      }
       if (fallback == null) {
         frames.markFallback();
         fallback = connection;
         connection = null;
       }
-      switchReceiver(problem, "", 0);
+      switchReceiver(problem, null);
     }
   }
 
-  private void switchReceiver(String problem, String preferredReceiver, long minDelayMillis) {
+  /** Leaves the current receiver, which asked for that with {@code retry} or else has failed. */
+  private void switchReceiver(String problem, @Nullable RetryLater retry) {
     countEvent("client_failovers_total", "Connections given up for another receiver.");
     lastProblem = selector.getCurrent() + ": " + problem;
     closeConnections();
     retriedSinceAcknowledgement = false;
-    suspendSending(Math.max(minDelayMillis, selector.selectNext(preferredReceiver)));
+    long delayMillis =
+        selector.selectNext(retry == null ? "" : retry.preferredReceiver(), retry != null);
+    if (retry != null && !(retry.switchReceiver() && options.receivers().size() > 1)) {
+      delayMillis = Math.max(delayMillis, getRetryDelayMillis(retry));
+    }
+    suspendSending(delayMillis);
     scheduleRebalance();
   }
 
@@ -333,13 +342,10 @@ public final class SiteClient {
 
   private void handleRetryLater(RetryLater retry) {
     countEvent("client_retries_total", "Frames that a receiver asked to be sent again.");
-    long delayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, Math.max(1, retry.delayMillis()));
+
     // The frames of one window are deferred together, which counts as one deferral.
     boolean deferredTwice = retriedSinceAcknowledgement && resumeTimer == null;
-    long minDelayMillis =
-        retry.switchReceiver() && options.receivers().size() > 1 ? 0 : delayMillis;
-    Runnable switchAction =
-        () -> switchReceiver(retry.reason(), retry.preferredReceiver(), minDelayMillis);
+    Runnable switchAction = () -> switchReceiver(retry.reason(), retry);
     if (retry.requestId() == SiteMessage.CONNECTION_REQUEST_ID) {
       switchAction.run();
     } else if (pendingSwitch != null || retry.switchReceiver() || deferredTwice) {
@@ -351,14 +357,19 @@ public final class SiteClient {
       lastProgressMillis = eventLoop.getMonotonicMillis();
       retriedSinceAcknowledgement = true;
       frames.requeueFrame(retry.requestId());
+      long delayMillis = getRetryDelayMillis(retry);
       suspendSending(delayMillis + environment.getRandom().nextLong(delayMillis));
     }
+  }
+
+  private static long getRetryDelayMillis(RetryLater retry) {
+    return Math.min(MAX_RETRY_DELAY_MILLIS, Math.max(1, retry.delayMillis()));
   }
 
   private void handleRefusal(Refusal refusal) {
     String problem = refusal.code() + ": " + refusal.reason();
     if (refusal.code() == RefusalCode.PROTOCOL_ERROR) {
-      switchReceiver(problem, "", 0);
+      switchReceiver(problem, null);
     } else if (refusal.requestId() == SiteMessage.CONNECTION_REQUEST_ID) {
       stopClient(new SendException(selector.getCurrent() + " refused the connection: " + problem));
     } else {
@@ -402,6 +413,7 @@ public final class SiteClient {
         }
       }
       if (answer instanceof Welcome welcome) {
+        selector.recordWelcome(source.getReceiver());
         handleWelcome(welcome);
       } else if (source == homeProbe) {
         handleDisconnect(source, "refused");
@@ -424,7 +436,13 @@ public final class SiteClient {
         closeHomeProbe();
         transmitFrames();
       } else {
-        switchReceiver(reason, "", 0);
+        // A refused connection fails at once; one to a host that is off fails at the connect
+        // timeout.
+        long elapsedMillis = eventLoop.getMonotonicMillis() - lastProgressMillis;
+        if (!source.isWelcomed() && elapsedMillis >= options.minTimeoutMillis()) {
+          selector.recordSilence();
+        }
+        switchReceiver(reason, null);
       }
     }
   }

@@ -22,7 +22,7 @@ class ReceiverSelectorTest {
       ReceiverSelector selector = new ReceiverSelector(RECEIVERS, site % 30, random);
       int attemptCount = 0;
       while (failedDomain.contains(selector.getCurrent())) {
-        selector.selectNext("");
+        selector.selectNext("", false);
         attemptCount++;
       }
       assertThat(attemptCount).isBetween(1, 7);
@@ -35,7 +35,7 @@ class ReceiverSelectorTest {
     List<Endpoint> tried = new ArrayList<>();
     while (tried.size() < RECEIVERS.size()) {
       tried.add(selector.getCurrent());
-      selector.selectNext("");
+      selector.selectNext("", false);
     }
     assertThat(tried).containsExactlyInAnyOrderElementsOf(RECEIVERS);
   }

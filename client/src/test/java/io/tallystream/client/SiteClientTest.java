@@ -156,6 +156,37 @@ class SiteClientTest {
   }
 
   @Test
+  void staysWithDeferringReceiverWhileOthersAreSilent() {
+    hosts.subList(1, 3).forEach(SimulatedHost::cutPower);
+    FakeReceiver receiver = receivers.get(0);
+    receiver.responder =
+        frame ->
+            receiver.frames.size() % 5 == 0
+                ? new RetryLater(frame.requestId(), 100, true, "", "stalled")
+                : FakeReceiver.acknowledgeFrame(frame);
+    List<SiteClient> clients = List.of(createClient(0, options -> options));
+    sendEverySecond(clients, 60);
+    latenciesMillis.clear();
+
+    sendEverySecond(clients, 30);
+
+    assertThat(latenciesMillis).hasSize(30).allMatch(latency -> latency < 100);
+  }
+
+  @Test
+  void returnsToSilentReceiverWhenDeferralsPersist() {
+    hosts.subList(1, 3).forEach(SimulatedHost::cutPower);
+    receivers.get(0).responder = frame -> new RetryLater(frame.requestId(), 100, true, "", "full");
+    sendEverySecond(List.of(createClient(0, options -> options)), 60);
+    assertThat(latenciesMillis).isEmpty();
+
+    hosts.get(2).restartProcess();
+    simulator.runFor(30_000);
+
+    assertThat(latenciesMillis).hasSize(60);
+  }
+
+  @Test
   void adoptsPreferredReceiverAsHome() {
     receivers.get(0).responder =
         frame -> new RetryLater(frame.requestId(), 100, true, "worker-2:7000", "draining");
