@@ -1,6 +1,6 @@
 # The independent promise check
 
-A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, and five smaller defects that are now fixed.
+A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, six smaller defects that are now fixed, and one missed time limit on an overloaded machine.
 
 The checker is [`benchmarks/promise-check`](../benchmarks/promise-check/README.md). It is Python, so that it cannot share a codec or a
 mistake with the product. Its author did not write the product, and read its source only to diagnose and fix findings.
@@ -134,3 +134,83 @@ On 8-core virtual machines. The build for a3d58d1 was that of 5fd7d15 with the t
 The check sends only HTTP. For the binary protocol and network partitions, `tally bench` ran `random-faults-8-cores.json` on 5fd7d15 with seed 35,
 shortened to 7 minutes at 1.5 million records/s, with `relay_worker_count=2`, longer chains and a read window of 1 MB. After 44 faults,
 its own checker found all 640,000,000 records and 10,000,000 totals exact. The longest stall was 21.7 s; it was not analyzed.
+
+## Two more rounds on the release candidate
+
+A reader who wrote none of the code ran seeds 51 to 58 on 5e9e4ef. After the last two fixes, another ran the same options with seeds 61 to 68 on
+08453d8. Each round ran in parallel on one 32-core VM, at a load average of up to about 130 and 95. No run was repeated.
+
+| Commit | Seed | Options or check | Faults | Records | Batches | Reads | Result |
+|---|---|---|---|---|---|---|---|
+| 5e9e4ef | 51 | defaults: 4 workers, 2 shards, 64 partitions | 27 | 1,415,516 | 369 | 17,348 | pass |
+| 5e9e4ef | 52 | `period-totals`, 3 shards | 27 | 1,315,243 | 386 | 18,290 | pass |
+| 5e9e4ef | 53 | forced, 6 workers | 27 | 1,340,456 | 356 | 17,657 | pass |
+| 5e9e4ef | 54 | `metadata_snapshot_interval_bytes=1024`, `max_range_bytes=4096`, `max_batch_bytes=65536`, 200 ms batches | 27 | 1,358,651 | 1,491 | 30,505 | pass |
+| 5e9e4ef | 55 | `replay_window_records=500`, `max_range_bytes=16384`, 15 s checkpoints | 27 | 1,439,068 | 379 | 17,582 | pass |
+| 5e9e4ef | 56 | `peer_queue_bytes=4096` | 27 | 1,511,943 | 338 | 18,645 | pass |
+| 5e9e4ef | 57 | resizing, 3 coordinators | 9 | 893,146 | 242 | 12,231 | pass |
+| 5e9e4ef | 58 | resizing, 1 coordinator | 9 | 963,144 | 228 | 13,209 | pass |
+| 5e9e4ef | 51 | `verifier`, `http`, `idle-faults` | | | | | pass |
+| 5e9e4ef | 51 | `commands` | | | | | **fail**: finding 6 |
+| 08453d8 | 61 | as 51 | 27 | 1,165,771 | 303 | 15,931 | pass |
+| 08453d8 | 62 | as 52 | 27 | 1,205,477 | 322 | 16,297 | pass |
+| 08453d8 | 63 | as 53 | 27 | 1,243,175 | 332 | 17,836 | pass |
+| 08453d8 | 64 | as 54 | 27 | 1,161,852 | 1,326 | 28,385 | pass |
+| 08453d8 | 65 | as 55 | 27 | 1,253,035 | 314 | 17,004 | pass |
+| 08453d8 | 66 | as 56 | 27 | 1,405,068 | 329 | 17,829 | pass |
+| 08453d8 | 67 | as 57 | 9 | 756,530 | 203 | 11,264 | pass |
+| 08453d8 | 68 | as 58 | 9 | 828,528 | 193 | 12,348 | pass |
+| 08453d8 | 61 | `verifier`, `http`, `commands`, `idle-faults` | | | | | pass |
+
+Rows with options are `faults` runs. The forced runs and seeds 55, 56, 65 and 66 required their counters: relayed ranges and incremental checkpoints,
+replayed batches, and fragmented messages. Snapshots were counted in seed 54 (taken and installed), but not in 64.
+
+The resizing runs use the check's sites, readers and verifier, with a scenario that is not in the repository. It adds and removes a worker six times
+each, kills or pauses the leader during ten of those commands, and finally kills every node. Their fault count is that of the signals that arrived
+before the command ended. With one coordinator, such a command exits with 1 and asks to be repeated, which the scenario does.
+
+**6. `cluster status` took 3.5 s, against a limit of 3 s** (seed 51, at a load average of about 130). This is not fixed, and the limit is unchanged.
+The check keeps only the longest duration, so the state of the nodes in that call is unknown. Five calls in each state, on 08453d8 with 7 nodes:
+
+| All nodes | Load average | Elapsed, s | CPU, s |
+|---|---|---|---|
+| running | 68 to 73 | 1.70, 1.68, 1.61, 1.37, 1.73 | 1.20 to 1.40 |
+| paused | 73 to 75 | 2.75, 2.56, 2.53, 2.57, 2.49 | 1.26 to 1.42 |
+| stopped | 78 | 1.36, 1.29, 1.42, 1.45, 1.38 | 1.24 to 1.38 |
+| running | 11 to 12 | 0.59, 0.51, 0.63, 0.62, 0.56 | 1.00 to 1.16 |
+| paused | 10 to 11 | 1.61, 1.55, 1.54, 1.69, 1.72 | 1.06 to 1.30 |
+| stopped | 9 to 10 | 0.68, 0.53, 0.68, 0.57, 0.68 | 1.12 to 1.33 |
+
+The command costs its own start-up, plus one timeout of 1 s if nodes are paused, since it queries them in parallel. The timeout is constant, but the
+start-up competes for CPU. 3.5 s fits a call on paused nodes whose start-up took 2.5 s, with four runnable threads per core. That is an inference: the
+load of 130 was not reproduced for these measurements, and the pass of seed 61 does not cancel the failure. The limit does not hold on a machine that is so overloaded.
+
+**7. The resize commands hung on a mistyped name.** Since 19b686f they took a 400 or 404 for a slow leader, and repeated the request for 15 minutes.
+The first reader found it outside the scripted check; 475a469 fixed it. On 08453d8, `add-worker` with `ledger-0`, `coordinator-0` or `worker-1/`, and `remove-worker` with
+`worker-1/`, `worker-9` or `ledger-0`, each exit with 2 and the reason within 2.1 s, and leave the node list unchanged.
+
+### Review of the last changes
+
+Reading found no defect.
+
+- 475a469: any status but 200 and 503, from any coordinator, now ends the command with an error. The request is idempotent, so it can be repeated.
+- 08453d8 changes only which receiver the Java client tries next and when, not which frames it keeps or counts as acknowledged. It stays with a deferring
+  receiver only until the backoff reaches its maximum, so a silent one is tried again. The `faults` runs send HTTP and do not exercise it.
+- `RepairTest.publishesWhileDiskOfRunningNodeBlocksForMinutes` blocks the disk of a worker, the leader and a shard for 150 s each. For the first two it requires
+  more than 20 batches between seconds 30 and 140, so it shows progress but does not bound the stall. For the shard it requires only recovery.
+
+### Promises that this check does not cover
+
+These tests were not run as part of the two rounds.
+
+| Promise | Covered by |
+|---|---|
+| Network partitions, one-way links, clock jumps | The simulator; `commands` injects one partition through `tally bench` |
+| Power loss, and so the sync before each acknowledgement: a killed process keeps its page cache | `AcknowledgedRecordsAreDurable`, `billsLastAcknowledgedRecordAfterPowerLossEverywhere`, in the simulator |
+| Slow, stalled or full disks, failing writes, deferral under overload | `RepairTest`, `OverloadTest`, `billsAcknowledgedRecordsAfterFailedWrites` |
+| Stale and duplicate writes are rejected: the check sees only that batches never change | `StaleEpochsAreRejected`, `OutputsAreVisibleOnce`, `AlteredOutputTest` |
+| Alarms for lost checkpoints, blocks and audit trails | `DamageBeyondFaultModelTest` |
+| The binary protocol and client failover, beyond `send` and `bench` in `commands` | `SiteClientTest`, `BenchIT`, `PythonClientIT`, the simulator |
+| TLS, PostgreSQL, Kafka, audits, other jobs, stored formats | `SecurityIT`, `PostgresLedgerIT`, `KafkaFaultsIT`, `AuditIT`, `ExampleJobsIT`, `StoredFormatsIT` |
+| Coordinator replacement and rolling restarts | `ScalingIT` |
+| Stall times, 2 million records/s, 90 million keys, 1,000 nodes: the check sends 4,000 records/s | `StallTest`, [performance](../docs/performance.md), [scaling](../docs/scaling.md) |
