@@ -194,7 +194,7 @@ unless corruption was injected on that disk, and then the worker must drop it af
 
 ## Runs of 100,000 seeds
 
-Each run but the last used new seeds, and the sources changed in between.
+Each run but one used new seeds, and the sources changed in between.
 
 | First seed | Failed | Product bugs among them | Note |
 |---:|---:|---:|---|
@@ -209,6 +209,8 @@ Each run but the last used new seeds, and the sources changed in between.
 | 1,200,001 | 2 | 2 | Commit ba1f749.  One machine was stopped before it finished, and its seeds ran again elsewhere. |
 | 2,000,001 | 1 | 1 | Commit 5fd7d15. |
 | 2,000,001 | 0 | 0 | The same seeds at be64122, which has the fix. |
+| 3,000,001 | 0 | 0 | Commit 95b11f0; 60,000 seeds only. |
+| 3,100,001 | 2 | 1 | Commit 19b686f. Both were a client that [kept trying absent receivers](client-failover.md#receivers-that-are-gone-for-good). One machine of six was stopped before it finished. |
 
 Most runs found something new, and the worst bug passed two clean runs, so one clean run does not show that no bug of
 this rarity is left. [simulation-coverage.txt](simulation-coverage.txt) has the last run's counts.

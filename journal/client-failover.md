@@ -56,3 +56,18 @@ The costs: a second descriptor during a failover, and up to 3 s on a paused rece
 Without it, every failure moves sites away from a worker for good. Reconnecting blindly would cost each returning site a
 timeout while its home is still paused: with 8 workers and a try every 10 s, 1.25% of frames, which is above the 99th
 percentile. So the client probes with a second connection, and moves only when that is welcomed and no frame is in flight.
+
+## Receivers that are gone for good
+
+Simulator seeds 3159896 and 3199684 had removed three of a site's four receivers and switched their hosts off. The cluster was healthy, yet input only trickled, in bursts 10 to 20 s apart.
+The remaining worker deferred a frame, as it may under a burst. The client switched, as asked, and spent up to 10 s, the connect timeout, on each absent host. It came back with a larger
+backlog, which caused the next deferral. An acknowledgement cleared the set of failed receivers, so the client never learned anything.
+
+| option | verdict |
+|---|---|
+| A shorter connect timeout | Not built. The cost stays proportional to the number of absent hosts, and a full accept queue under overload looks the same. |
+| Forget a receiver that does not answer | Not built. A partition would remove receivers for good. |
+| Try silent receivers last, and stay with a deferring one until the backoff reaches its maximum (`08453d8`) | Chosen. A refused connection costs nothing and marks nothing, so the behaviour after a kill is unchanged. |
+
+The fix changes the random draws, so the two seeds passing with it proved little. With the fix switched on only after the last fault, both runs are identical up to there; they then made no switch
+after the 120th second, against 18 and 19 from the live worker alone, and passed. `SiteClientTest` scripts the case, and the return to a silent receiver when the deferrals persist.
