@@ -5,27 +5,32 @@ import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.Ports;
 import io.tallystream.protocol.config.NodeSpec;
-import java.io.IOException;
+import io.tallystream.protocol.config.Role;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Starts this version on the data directories that each release wrote. docs/formats.md describes
  * their content. The archive of a published release is never regenerated.
  */
 class StoredFormatsIT {
-  private static final int STORED_BASE_PORT = 22_800;
-  private static final int PORT_COUNT = 17;
-  private static final Pattern PORT = Pattern.compile("(?<=_port = )\\d+");
+  /** The first node's address in every archive. A stored membership fixes the addresses. */
+  private static final InetSocketAddress FIRST_ADDRESS =
+      new InetSocketAddress("127.0.0.10", 21_800);
 
   /** Repair from other nodes would hide a file that this version cannot read. */
   private static final Pattern REPAIR_METRIC =
@@ -34,10 +39,30 @@ class StoredFormatsIT {
   private static final Pattern CHAIN_READ_METRIC =
       Pattern.compile("tallystream_checkpoint_chains_read_total [1-9]\\d*");
 
+  /** Keeps a concurrent run of this class from using the same addresses. */
+  private static DatagramSocket addressLock;
+
   @TempDir Path directory;
 
+  static List<String> listReleases() {
+    return List.of("0.1.0");
+  }
+
+  @BeforeAll
+  static void lockAddresses() {
+    addressLock =
+        waitUpToTimeout()
+            .atMost(Duration.ofMinutes(10))
+            .until(() -> new DatagramSocket(FIRST_ADDRESS), DatagramSocket::isBound);
+  }
+
+  @AfterAll
+  static void unlockAddresses() {
+    addressLock.close();
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
+  @MethodSource("listReleases")
   void readsEveryRecordAndContinues(String release) throws Exception {
     extractCluster(release);
     try (ClusterFixture cluster = new ClusterFixture(directory)) {
@@ -53,7 +78,7 @@ class StoredFormatsIT {
 
       // A resend, a record of a subscriber in the lookup table, and one in the closed period.
       cluster.postCsvRows(
-          "worker-1",
+          "worker-3",
           """
           1,1,0,00,2025-01-10T00:00:00Z,1,10
           1,1,110,09,2025-03-04T00:00:00Z,100,1000
@@ -79,20 +104,61 @@ class StoredFormatsIT {
       assertThat(allMetrics)
           .as("a partition is loaded from a full image and its increments")
           .anyMatch(CHAIN_READ_METRIC.asMatchPredicate());
+
+      // A worker scans a file whose summary it cannot read, which gives the same totals.
+      for (String worker : List.of("worker-1", "worker-3")) {
+        assertThat(cluster.getPath(worker, "/metrics").body().lines())
+            .as(worker)
+            .contains(
+                "tallystream_block_log_summaries_loaded_total 1",
+                "tallystream_checkpoint_log_summaries_loaded_total 1");
+      }
     }
   }
 
-  /** Extracts the archive of {@code release} and moves its nodes to free ports. */
-  private void extractCluster(String release) throws IOException {
+  @ParameterizedTest
+  @MethodSource("listReleases")
+  void prefersStoredMembershipToConfiguration(String release) throws Exception {
+    extractCluster(release);
+    // This configuration has the removed worker-2, and lacks the added worker-3.
+    Files.move(
+        directory.resolve("initial.conf"),
+        directory.resolve(LocalCluster.CONFIG_FILE_NAME),
+        StandardCopyOption.REPLACE_EXISTING);
+    try (ClusterFixture cluster = new ClusterFixture(directory)) {
+      LocalCluster nodes = cluster.openCluster();
+
+      // No coordinator runs yet, so only the worker's own file says that it has left.
+      nodes.startNode("worker-2");
+      String body = ClusterFixture.CSV_HEADER + "3,1,0,00,2025-02-10T00:00:00Z,1,10\n";
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.postRecords("worker-2", "text/csv", body).body())
+                      .contains("leaving"));
+
+      nodes
+          .getConfig()
+          .spec()
+          .getNodes(Role.COORDINATOR)
+          .forEach(node -> nodes.startNode(node.name()));
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          nodes
+                              .getStatus()
+                              .leaderReport()
+                              .at("/leader_status/workers")
+                              .findValuesAsText("name"))
+                      .containsExactlyInAnyOrder("worker-0", "worker-1", "worker-3"));
+    }
+  }
+
+  private void extractCluster(String release) {
     String archive = "src/test/resources/stored-clusters/" + release + ".tar.gz";
     Tally.runProcess(new ProcessBuilder("tar", "-xzf", archive, "-C", directory.toString()))
         .requireSuccess();
-    int portOffset = Ports.findFreeRange(PORT_COUNT) - STORED_BASE_PORT;
-    Path configFile = directory.resolve(LocalCluster.CONFIG_FILE_NAME);
-    Files.writeString(
-        configFile,
-        PORT.matcher(Files.readString(configFile))
-            .replaceAll(port -> String.valueOf(Integer.parseInt(port.group()) + portOffset)));
   }
 
   private static List<String> listTotals() {

@@ -13,6 +13,10 @@ import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.process.ProcessEnvironment;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -35,6 +39,18 @@ final class FakeReceiver {
         .getNetwork()
         .listen(
             endpoint, Network.Audience.SITES, connection -> createHandler(environment, connection));
+  }
+
+  Endpoint listenOnFreePort(ProcessEnvironment environment) throws IOException {
+    Endpoint endpoint;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      endpoint = new Endpoint(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+    }
+    return environment.callOnEventLoop(
+        () -> {
+          listen(environment, endpoint);
+          return endpoint;
+        });
   }
 
   private ConnectionHandler createHandler(NodeEnvironment environment, Connection connection) {

@@ -14,8 +14,6 @@ import io.tallystream.protocol.site.SiteMessage.RetryLater;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,15 +36,7 @@ class TallyClientTest {
 
   @BeforeEach
   void startReceiver() throws IOException {
-    Endpoint endpoint;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      endpoint = new Endpoint(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
-    }
-    server.callOnEventLoop(
-        () -> {
-          receiver.listen(server, endpoint);
-          return true;
-        });
+    Endpoint endpoint = receiver.listenOnFreePort(server);
     options =
         ClientOptions.forReceivers(List.of(endpoint)).withMinTimeoutMillis(TIMEOUT.toMillis());
   }
