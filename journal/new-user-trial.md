@@ -65,3 +65,25 @@ long-key job, 1.8 million keys and a busy machine showed no gain, so they are no
 |---|---|---|
 | A copy in each view | 68, 68, 70 | 212, 236, 223 |
 | One definition | 53, 62, 58 | 204, 187, 210 |
+
+## A second trial, on the release candidate
+
+On a fresh clone of `3ff1e61`, with 8 cores, the shell examples were extracted from the pages and run unchanged. It found no product defect.
+The first `bin/tally demo` took 71 s, build included, and was exact.
+
+| | Commands |
+|---|---|
+| Ran | The README's demo and `curl`; files; the audit commands; billing periods; an own job with its test and an upgrade; the word count; the Python client; both Java client snippets; PostgreSQL with its SQL; Kafka; TLS and credentials; adding and removing a local worker; a rolling restart; `small.json`; 1,000 seeds and one trace; one planted bug; the conformance suite; the `mvn` commands of `CONTRIBUTING.md` |
+| Adapted | The three TLS hosts were addresses in one network namespace, with `cp` for `scp`. The archive and the spool went into a temporary directory. Kafka's two scripts were wrappers around its `kafka-tools` JAR. |
+| Not run | `bin/test`, `.ci/run`, systemd, separate machines, the promise check, the other planted bugs, and the large and peer benchmarks. The dashboard was fetched but not viewed. `bin/simulate leader-capacity` with 400,000 sites was stopped after 150 s, before it had printed anything. |
+
+| What tripped | Now |
+|---|---|
+| The job guide's `job load`, `job upgrade` and `job status` called `bin/tally` from the job's own directory, where it does not exist. | They use `$TALLY`, like the rest of the page. |
+| The TLS example read the totals straight after `send`, and printed nothing. | It waits. |
+| The same example ended in another directory, where the next commands' `--directory production` does not exist. | It does not change the directory. |
+| `credentials issue --site 1-40000` printed 40,000 paths. | The example writes them to a file. |
+| The HTTP example used `$WORKER_URL`, which no page sets. | It names the default address. |
+| Two pages gave metrics their internal names, ending in `_percent`. `/metrics` exports them as `_ratio`. | The names to use are `block_log_usage_ratio` and `load_share_ratio`. |
+
+Left: where no network interface has a hardware address, `tally send` and the client log a harmless Netty warning from `MacAddressUtil`.
