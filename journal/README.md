@@ -53,7 +53,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Site spool](site-spool.md) | The spool writes each frame with its id to the shared record log, sends only what it reads back from there, and deletes whole files once they are acknowledged. |
 | [The two-hour soak](soak.md) | Two hours at 2 million records/s with 369 random faults were exact, and memory, threads and recovery time stayed flat; only the audit archive grew, as it should. |
 | [The state table](state-table.md) | Rows are dense, in insertion order, behind a tagged index of ints, and are looked up 256 at a time; this beat rows stored in the hash slots on memory, on checkpoints and slightly on speed. |
-| [The targets, measured against the baseline](target-measurements.md) | A first series found no CPU gain over the baseline; a second found 24%, which leaves the CPU target missed by 11%, while the latency and stall targets hold on an undisturbed machine. |
+| [The targets, measured against the baseline](target-measurements.md) | A first series found no CPU gain over the baseline; two more found 24% and 15%, which leaves the CPU target missed by 12%, while the latency and stall targets hold in all but a few runs. |
 | [Reading CSV and JSON Lines](text-input.md) | One reader serves HTTP and `tally send`; it accepts harmless differences in how a file was saved, refuses whatever could change a bill, and `send` parses once into a spool. |
 | [Speed on other traffic](wide-workloads.md) | Key skew, id patterns and cluster shape change the cost little; the outliers were ledger reads, text parsing and an idle cluster, and lookups still miss their limit at full size on 8 cores and in a huge partition. |
 | [Blocks and checkpoints share one record store, and copies are pulled](worker-logs.md) | One small layer of deletable records over the write-ahead log serves both kinds of data, and one paged fetch serves new checkpoints, repair and single-copy tails. |

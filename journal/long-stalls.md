@@ -62,6 +62,21 @@ The wider retry passed 1,000 simulator seeds, but adds traffic to queues that al
 runs do not exclude that it made this case worse; the 31.1 s run ended at a load average of 124. The likely root cause is that mappers have no backpressure: a replay can produce more than a peer's queue holds.
 The next step is to start map tasks only while the queues have room.
 
+### Later runs, on a quieter machine
+
+The same three faults, all exact. The first two rows alternated.
+
+| configuration | stall, s | dropped messages |
+|---|---|---|
+| before `a7b83db` (`a28e2ce`), relay grid forced on 5 workers | 13.6, 50.9, 25.8 | 11, 29, 516 |
+| `08453d8`, likewise | 44.6, 34.4, 34.9; later 69.4, 16.9, 46.5 | 54, 20, 45; 33, 402, 179 |
+| the same with `peer_queue_bytes` of 1 GiB | 10.7, 15.4, 17.9 | 0 |
+| `08453d8`, defaults, 5 workers: direct shuffle | 10.5, 14.8, 9.6, 9.2 | 0, 0, 24, 0 |
+| `08453d8`, defaults, 48 workers on 32 CPUs: relay grid | 10.9, 8.6, 12.8 | 0 |
+
+So the stall was not a matter of a busy machine. A larger queue removes both the drops and the long stall, which confirms the cause. It needs few relays with much traffic each, and
+neither default configuration showed it. The old and new ranges overlap; the new median is higher, and three runs cannot say whether that is `a7b83db`. Backpressure on mappers is still the right fix.
+
 ## The election during two million gaps
 
 A cut holds up to `max_batch_runs`, 250,000 frames, and every coordinator applies it in one action of the event loop that also carries the heartbeats. A frame that opens a gap takes the

@@ -38,6 +38,8 @@ on a 32-core machine that was also building and testing. The runs were not alter
 
 The last two rows ran at the same time, and their restarts overlapped. They show that snapshots alone bound the replay, but that three or four elections remained in two of three restarts.
 
+On an otherwise idle machine, [three runs](target-measurements.md) of the restart took 8.0, 8.7 and 8.3 s, against 9.2, 9.5 and 10.4 s before on another. Batches of 100 ms kept their p99 of about 190 ms.
+
 ## Where the 6.6 s go
 
 The second restart of the second row, from log timestamps and metrics polled every 0.5 s:

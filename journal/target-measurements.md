@@ -1,6 +1,6 @@
 # The targets, measured against the baseline
 
-A first series found no CPU gain over the baseline; a second found 24%, which leaves the CPU target missed by 11%, while the latency and stall targets hold on an undisturbed machine.
+A first series found no CPU gain over the baseline; two more found 24% and 15%, which leaves the CPU target missed by 12%, while the latency and stall targets hold in all but a few runs.
 
 [docs/performance.md](../docs/performance.md) has the commands and the hardware. Runs are listed in the order in which
 they ran; each series had a fresh virtual machine. Every run was exact and valid, and no node exited by itself.
@@ -131,6 +131,87 @@ On another machine, whose virtual CPUs waited 369, 1,357 and 233 s for the host 
 `stall-worker-phases-dense.json`, which misses on 8 cores, ran once on an idle 32-core machine: kills stalled for 1,037 to 1,901 ms, pauses for
 1,050 to 1,457 and isolations for 1,044 to 1,755. `ledger-reads.json` had a lookup p99 of 11 ms there, with the ledger on 2.3 cores.
 
+## Third series: the release candidate
+
+`0b6a6b1` against `19b686f`, by the second series' method. All 27 runs were exact and valid.
+
+| figure | `19b686f` | baseline |
+|---|---|---|
+| total cores | 2.177 / 2.244 / 2.238 | 3.096 / 2.590 / 2.621 |
+| worker cores | 1.855 / 1.918 / 1.915 | 2.492 / 2.162 / 2.198 |
+| coordinator cores | 0.158 / 0.161 / 0.160 | 0.226 / 0.184 / 0.184 |
+| ledger cores | 0.165 / 0.164 / 0.163 | 0.377 / 0.244 / 0.239 |
+| feed cores | 1.110 / 1.137 / 1.151 | 1.245 / 1.130 / 1.152 |
+| records_per_s | 2000107 / 2000607 / 2000311 | 2000415 / 2000358 / 2000372 |
+| records_per_cpu_s | 918709 / 891569 / 893960 | 646111 / 772314 / 763258 |
+| ack p50, ms | 22 / 22 / 22 | 17 / 16 / 17 |
+| ack p99, ms | 39 / 39 / 39 | 47 / 47 / 32 |
+| visible p50, ms | 636 / 645 / 632 | 761 / 650 / 645 |
+| visible p99, ms | 1130 / 1132 / 1134 | 1252 / 1148 / 1149 |
+| visible max, ms | 1204 / 1200 / 1194 | 1314 / 1241 / 1238 |
+| max stall, ms | 1031 / 1028 / 1038 | 1080 / 1071 / 1085 |
+| peak RSS, bytes | 11353268224 / 11130277888 / 11197644800 | 11528028160 / 11584593920 / 11620335616 |
+| disk bytes per record | 89.671 / 89.656 / 89.681 | 109.443 / 109.161 / 109.065 |
+| feed lag p99, ms | 2 / 2 / 2 | 2 / 2 / 2 |
+
+The [flat sequence index](cpu-profile.md) shows as 0.01 cores on the coordinators and is lost in the total. The baseline's later runs were 0.1 to 0.3 cores cheaper than in the second series, so the
+gain over it is 15% here and 24% there.
+
+| fault | max_stall_ms | backlog_clear_s |
+|---|---|---|
+| kill worker | 1058 / **2533** / 1269 | 0.921 / 0.509 / 0.608 |
+| kill leader | 1020 / 1054 / 1015 | 0.175 / 0.203 / 0.213 |
+| pause worker | 1563 / 1589 / 1621 | 0.222 / 0.229 / 0.249 |
+| pause leader | 1495 / 1553 / 1570 | 0.558 / 0.572 / 0.633 |
+| isolate worker | 1144 / 1131 / 1060 | 0.539 / 0.572 / 0.635 |
+| isolate leader | 1115 / 1010 / 1014 | 0.582 / 0.561 / 0.520 |
+| pause 3 coordinators, 30 s | 31237 / 31230 / 31793 | 1.778 / 1.887 / 2.335 |
+| kill all | 7985 / 8681 / 8314 | 7.332 / 7.805 / 7.931 |
+
+The 2,533 ms looked like a regression. That fault alone, five times alternately on another machine, stalled for 1,037, 1,470, 1,402, 1,189 and 1,227 ms at `49673dd`, before the candidate's changes, and for
+1,337, 1,078, 1,050, 1,419 and 1,054 ms at `08453d8`. So no regression shows, and the outlier is unexplained.
+
+Rolling pause, batches of 100 ms, forced speculation and its control, on a host that withheld 90 to 150 CPU-seconds per round:
+
+| figure | (a) rolling pause | (b) short batches | (c) forced speculation | (d) control |
+|---|---|---|---|---|
+| whole_run_visible_p99_ms | 1428 / 1598 / 1272 | 180 / 191 / 201 | 1128 / 1123 / 1193 | 1152 / 1132 / 1143 |
+| visible p99, ms | null | 180 / 191 / 201 | 1128 / 1123 / 1193 | 1152 / 1132 / 1143 |
+| visible p50, ms | null | 116 / 124 / 130 | 646 / 638 / 672 | 644 / 627 / 661 |
+| ack p99, ms | null | 40 / 40 / 42 | 40 / 38 / 44 | 41 / 40 / 39 |
+| max stall, ms | 1234 / 1573 / 1035 | 167 / 155 / 190 | 1033 / 1023 / 1067 | 1045 / 1032 / 1040 |
+| total cores | 4.704 / 4.610 / 3.779 | 2.931 / 3.267 / 3.576 | 2.105 / 2.124 / 2.901 | 2.445 / 2.241 / 2.446 |
+| feed lag p99, ms | 8 / 14 / 4 | 2 / 2 / 3 | 2 / 2 / 3 | 2 / 2 / 2 |
+| rejected duplicate writes | 4493 / 5590 / 4496 | 1125 / 0 / 0 | 4140 / 4050 / 4050 | 0 / 0 / 0 |
+| batch count (visible_batch) | 81 / 81 / 81 | 802 / 805 / 805 | 81 / 81 / 81 | 81 / 81 / 81 |
+
+`backlog-sites.json` and `ledger-reads.json`:
+
+| figure | (e) backlog at sites | (f) ledger reads |
+|---|---|---|
+| exit code | 1 / 0 / 0 | 0 / 0 / 0 |
+| backlog_clear_s | **6.121** / 4.256 / 4.532 | |
+| lookup p99, ms | | 10 / 12 / 14 |
+| ledger scans | | 5 / 5 / 5 |
+| failed ledger reads | | 0 / 0 / 0 |
+| whole_run_visible_p99_ms | 34175 / 32063 / 32367 | 1141 / 1155 / 1148 |
+| visible p99, ms | 1262 / 1148 / 1152 | 1141 / 1155 / 1148 |
+| visible p50, ms | 753 / 668 / 664 | 659 / 666 / 660 |
+| ack p99, ms | 46 / 41 / 41 | 40 / 40 / 41 |
+| max stall, ms | 1625 / 1781 / 1845 | 1086 / 1054 / 1031 |
+| total cores | 3.133 / 2.453 / 2.541 | 4.388 / 4.961 / 4.675 |
+| worker cores | 2.562 / 2.033 / 2.106 | 1.964 / 2.209 / 2.097 |
+| coordinator cores | 0.174 / 0.165 / 0.165 | 0.154 / 0.188 / 0.176 |
+| ledger cores | 0.398 / 0.255 / 0.270 | 2.270 / 2.564 / 2.401 |
+| feed lag p99, ms | 94 / 15 / 14 | 2 / 2 / 2 |
+| peak RSS, bytes | 15874846720 / 15416717312 / 16417370112 | 12176109568 / 12226953216 / 12141617152 |
+
+Single runs at `08453d8`: the dense sweep stalled for 1,056 to 1,636 ms on kills, 1,038 to 1,669 on pauses and 1,045 to 1,832 on isolations. At 10 million records/s, the six faults stalled for
+2,002, 1,146, 1,973, 2,000, 1,644 and 1,085 ms.
+
+Beside Flink, Tallystream's figures did not move: 2.56 million records per CPU-second before, 2.54 now. Flink's best run did, from 757,000 to 899,000, with 614,000 in the same configuration two rounds later.
+The ratio to Flink's best run therefore fell from 3.4 to 2.8, below the target. One comparison of three runs says as much about Flink's variation as about Tallystream.
+
 ## What separates 2.2 cores from 2.0
 
 | cost | cores | what could still be tried |
@@ -138,4 +219,4 @@ On another machine, whose virtual CPUs waited 369, 1,357 and 233 s for the host 
 | Reading and acknowledging frames | about 0.8 | Half of an acknowledgement's cost is loopback delivering it to the site's socket. `io_uring` would save the poll and the system call entries, perhaps 0.1. |
 | Blocks: two sends, two answers, one sync | about 0.4 | A lazy third copy, about 0.07, at the price of the acknowledgement's p99 |
 | Map and reduce | 0.43 | Half is cache misses on state rows, and Java 17 has no prefetch instruction. |
-| Sequence index, on three coordinators | 0.05 | A flat table, for one cache miss per run instead of two |
+| Sequence index, on three coordinators | 0.05 | A flat table, [since built](cpu-profile.md) |
