@@ -206,8 +206,23 @@ Rolling pause, batches of 100 ms, forced speculation and its control, on a host 
 | feed lag p99, ms | 94 / 15 / 14 | 2 / 2 / 2 |
 | peak RSS, bytes | 15874846720 / 15416717312 / 16417370112 | 12176109568 / 12226953216 / 12141617152 |
 
+The 6.1 s was checked likewise: `49673dd` cleared the backlog in 6.0, 3.5 and 3.6 s, and `08453d8` in 3.8, 4.1 and 3.7 s. Both misses were a new machine's first full-size run, which suggests untouched memory; that was not tested.
+
 Single runs at `08453d8`: the dense sweep stalled for 1,056 to 1,636 ms on kills, 1,038 to 1,669 on pauses and 1,045 to 1,832 on isolations. At 10 million records/s, the six faults stalled for
 2,002, 1,146, 1,973, 2,000, 1,644 and 1,085 ms.
+
+The first run of 1,000 nodes with faults had a visible p99 of 5,131 ms, against 2,321 at `5fd7d15`, with an extra election and 1,996 map retries. The guess was the more frequent metadata snapshots.
+Three alternating pairs on another machine did not reproduce it:
+
+| figure | `49673dd` | `08453d8` |
+|---|---|---|
+| visible p99 over the run, ms | 2,445 / 2,059 / 2,687 | 2,507 / 2,797 / 2,437 |
+| longest stall, ms | 2,316 / 2,026 / 2,704 | 2,513 / 2,632 / 2,460 |
+| stall of the first worker kill, ms | 2,316 / 1,298 / 1,293 | 2,306 / 2,427 / 2,162 |
+| worker kills above 2 s, of the 30 that did not adjoin the leader's | 1 | 5 |
+| cores | 12.6 / 11.3 / 12.0 | 11.4 / 12.1 / 11.9 |
+
+The p99 is the same. Worker kills may have become slower at this size; that was not profiled.
 
 Beside Flink, Tallystream's figures did not move: 2.56 million records per CPU-second before, 2.54 now. Flink's best run did, from 757,000 to 899,000, with 614,000 in the same configuration two rounds later.
 The ratio to Flink's best run therefore fell from 3.4 to 2.8, below the target. One comparison of three runs says as much about Flink's variation as about Tallystream.
