@@ -46,6 +46,7 @@ class DashboardIT {
             4000,
             "<i>waiting</i>",
             List.of("<b>alarm</b>"),
+            List.of(),
             workers,
             List.of(running));
 

@@ -23,7 +23,7 @@ public record ClusterStatus(
    * @param lineageBatchCount the most batches that the recovery of a partition would replay
    * @param checkpointAgeMillis the time since the cut of the first of those batches
    * @param waitingFor one sentence that says what the next batch needs
-   * @param alarms conditions that need an operator
+   * @param alarms the cause and next step of each of {@code alarmDetails}, as text
    * @param batches the latest batches of this epoch, oldest first
    */
   public record LeaderStatus(
@@ -35,8 +35,16 @@ public record ClusterStatus(
       long checkpointAgeMillis,
       String waitingFor,
       List<String> alarms,
+      List<AlarmStatus> alarmDetails,
       List<WorkerStatus> workers,
       List<BatchTimeline> batches) {}
+
+  /**
+   * A condition that needs an operator.
+   *
+   * @param subject the node, site or other resource; empty for the whole cluster
+   */
+  public record AlarmStatus(String code, String subject, String cause, String nextStep) {}
 
   /** A worker as the leader sees it. */
   public record WorkerStatus(

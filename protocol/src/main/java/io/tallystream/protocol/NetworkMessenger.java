@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * directions, so a reply also reaches a sender that has no address of its own.
  */
 public final class NetworkMessenger implements Messenger {
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(NetworkMessenger.class);
 

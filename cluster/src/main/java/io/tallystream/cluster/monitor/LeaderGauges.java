@@ -10,7 +10,7 @@ import java.util.List;
 /** Copies a coordinator's status into gauges. The leader's gauges are 0 on a follower. */
 final class LeaderGauges {
   private static final LeaderStatus NOT_LEADING =
-      new LeaderStatus(0, 0, false, 0, 0, 0, "", List.of(), List.of(), List.of());
+      new LeaderStatus(0, 0, false, 0, 0, 0, "", List.of(), List.of(), List.of(), List.of());
 
   private final Metrics metrics;
 

@@ -33,7 +33,8 @@ class SampleHistoryTest {
             .toList();
     history.addSample(
         timeMillis,
-        new LeaderStatus(1, publishedBatch, true, 0, 0, 0, "", List.of(), List.of(), batches));
+        new LeaderStatus(
+            1, publishedBatch, true, 0, 0, 0, "", List.of(), List.of(), List.of(), batches));
     List<Sample> samples = history.listSamples();
     return samples.get(samples.size() - 1);
   }

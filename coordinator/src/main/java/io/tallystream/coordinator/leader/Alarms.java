@@ -1,64 +1,88 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.runtime.EventLoop;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Conditions that need an operator. An alarm ends when it has not been raised for a while. */
+/**
+ * Conditions that need an operator. The code that detects a condition raises its alarm for as long
+ * as it holds, so a new leader raises it again. An alarm ends when it is cleared, or has not been
+ * raised for a while.
+ */
 final class Alarms {
-  /** The kinds of alarm; each has at most one message at a time. */
-  enum Kind {
-    METADATA_LOST,
-    CHECKPOINT_MISSING,
-    BLOCKS_MISSING,
-    AUDIT_TRAIL_MISSING,
-    JOB_ERROR,
-    CHECKSUM_CONFLICT,
-    CONTROL_TOTALS,
-    SEQUENCE_CONFLICT
-  }
+  private static final String JOB_NEXT_STEP = "See \"The job stalls a batch\" in the runbook.";
+  static final AlarmType JOB_ERROR = new AlarmType("job_error", JOB_NEXT_STEP);
+  static final AlarmType CHECKSUM_CONFLICT = new AlarmType("checksum_conflict", JOB_NEXT_STEP);
+  static final AlarmType CONTROL_TOTALS = new AlarmType("control_totals", JOB_NEXT_STEP);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Alarms.class);
   private static final long EXPIRY_MILLIS = 30_000;
+  private static final int MAX_SUBJECTS_PER_CODE = 20;
 
-  private record Alarm(String message, long raisedMillis) {}
+  private record RaisedAlarm(Alarm alarm, long raisedMillis) {}
 
   private final EventLoop eventLoop;
-  private final Map<Kind, Alarm> alarms = new TreeMap<>();
+  private final Map<String, Map<String, RaisedAlarm>> alarmsByCode = new LinkedHashMap<>();
 
   Alarms(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
   }
 
-  void raiseAlarm(Kind kind, String message) {
-    removeExpired();
-    if (alarms.put(kind, new Alarm(message, eventLoop.getMonotonicMillis())) == null) {
-      LOGGER.error(message);
+  /** Raises or renews an alarm. Only the first subjects of each code are listed. */
+  void raiseAlarm(Alarm alarm) {
+    Map<String, RaisedAlarm> bySubject = getSubjects(alarm.getCode());
+    if (!bySubject.containsKey(alarm.getSubject())) {
+      if (bySubject.size() == MAX_SUBJECTS_PER_CODE) {
+        return;
+      }
+      LOGGER.error("Alarm {}: {}", alarm.getCode(), alarm.getCause());
     }
+    bySubject.put(alarm.getSubject(), new RaisedAlarm(alarm, eventLoop.getMonotonicMillis()));
   }
 
-  List<String> listMessages() {
-    removeExpired();
-    return alarms.values().stream().map(Alarm::message).toList();
+  void raiseAlarm(AlarmType type, String subject, String cause) {
+    raiseAlarm(type.createAlarm(subject, cause));
   }
 
-  /** Returns the message of an alarm that the job's code may have caused. */
+  void clearAlarm(AlarmType type, String subject) {
+    getSubjects(type.code()).remove(subject);
+  }
+
+  List<AlarmStatus> listAlarms() {
+    return List.copyOf(alarmsByCode.keySet()).stream()
+        .flatMap(this::streamAlarms)
+        .map(
+            alarm ->
+                new AlarmStatus(
+                    alarm.getCode(), alarm.getSubject(), alarm.getCause(), alarm.getNextStep()))
+        .toList();
+  }
+
+  /** Returns the cause of an alarm that the job's code may have caused. */
   Optional<String> findJobAlarm() {
-    removeExpired();
-    return Stream.of(Kind.JOB_ERROR, Kind.CHECKSUM_CONFLICT, Kind.CONTROL_TOTALS)
-        .flatMap(kind -> Stream.ofNullable(alarms.get(kind)))
-        .map(Alarm::message)
+    return Stream.of(JOB_ERROR, CHECKSUM_CONFLICT, CONTROL_TOTALS)
+        .flatMap(type -> streamAlarms(type.code()))
+        .map(Alarm::getCause)
         .findFirst();
   }
 
-  private void removeExpired() {
-    alarms
-        .values()
-        .removeIf(alarm -> eventLoop.getMonotonicMillis() - alarm.raisedMillis() > EXPIRY_MILLIS);
+  private Stream<Alarm> streamAlarms(String code) {
+    return getSubjects(code).values().stream().map(RaisedAlarm::alarm);
+  }
+
+  private Map<String, RaisedAlarm> getSubjects(String code) {
+    Map<String, RaisedAlarm> bySubject =
+        alarmsByCode.computeIfAbsent(code, absent -> new LinkedHashMap<>());
+    long nowMillis = eventLoop.getMonotonicMillis();
+    bySubject.values().removeIf(raised -> nowMillis - raised.raisedMillis() > EXPIRY_MILLIS);
+    return bySubject;
   }
 }

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.ShardStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,10 @@ import java.util.List;
  * second attempt starts beside a missing or late one, and whichever is not needed later is removed.
  */
 final class AttemptScheduler {
+  private static final AlarmType CHECKPOINT_MISSING =
+      new AlarmType(
+          "checkpoint_missing", "Start the nodes that held the data, on their original disks.");
+
   /**
    * How long a leader that found no state waits for all workers, so that the first assignment is
    * even.
@@ -186,7 +191,8 @@ final class AttemptScheduler {
       }
     } else if (runningCount == 0 && !attempts.isBackingOff(partition) && workers.isStable()) {
       context.alarms.raiseAlarm(
-          Alarms.Kind.CHECKPOINT_MISSING,
+          CHECKPOINT_MISSING,
+          "",
           "Partition %d cannot be rebuilt: its checkpoint of batch %d is missing on every worker."
               .formatted(partition, context.metadata.getReleasedCheckpointBatch(partition)));
     }

@@ -139,9 +139,11 @@ public final class Leader {
     }
     if (!report.getJobError().isEmpty()) {
       context.alarms.raiseAlarm(
-          Alarms.Kind.JOB_ERROR,
+          Alarms.JOB_ERROR,
+          sender,
           "A task of the job failed on %s with %s.".formatted(sender, report.getJobError()));
     }
+    report.getAlarmsList().forEach(context.alarms::raiseAlarm);
     StorageInventory inventory = report.getStorage();
     blocks.replaceInventory(worker, previous.getStorage(), inventory);
     checkpoints.replaceInventory(
@@ -162,6 +164,7 @@ public final class Leader {
   }
 
   public void handleShardStatus(String sender, ShardStatus status) {
+    status.getAlarmsList().forEach(context.alarms::raiseAlarm);
     shards.handleStatus(sender, status);
     publisher.advancePublication(this::reconcile);
     cutter.cutIfDue(this::reconcile);

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
 import io.tallystream.protocol.proto.Envelope;
@@ -16,6 +17,11 @@ import org.slf4j.LoggerFactory;
 
 /** Publishes batches in order, and brings a shard that lost data back to the published batch. */
 final class Publisher {
+  private static final AlarmType SEQUENCE_CONFLICT =
+      new AlarmType("sequence_conflict", "List the records with `tally ledger rejects`.");
+  private static final AlarmType AUDIT_TRAIL_MISSING =
+      new AlarmType(
+          "audit_trail_missing", "Start the nodes that held the data, on their original disks.");
   private static final Logger LOGGER = LoggerFactory.getLogger(Publisher.class);
   private static final long REQUEST_TIMEOUT_MILLIS = 500;
   private static final long DISCARD_DELAY_MILLIS = 5_000;
@@ -136,7 +142,8 @@ final class Publisher {
   private boolean recoverShard(ShardView shard) {
     if (!shard.status.getConflict().isEmpty()) {
       context.alarms.raiseAlarm(
-          Alarms.Kind.CHECKSUM_CONFLICT,
+          Alarms.CHECKSUM_CONFLICT,
+          shard.name,
           "Two attempts produced different output, so the job is not deterministic or a worker's memory is faulty: "
               + shard.status.getConflict());
       if (getWaitMillis() > DISCARD_DELAY_MILLIS && !shard.status.hasNextTotals()) {
@@ -153,7 +160,8 @@ final class Publisher {
       long batch = metadata.getLatestReleasedCheckpointBatch();
       if (shard.status.hasLongestArchiveBatch() && shard.status.getLongestArchiveBatch() < batch) {
         context.alarms.raiseAlarm(
-            Alarms.Kind.AUDIT_TRAIL_MISSING,
+            AUDIT_TRAIL_MISSING,
+            shard.name,
             "%s cannot be rebuilt: the audit trail of batches %d to %d is missing on it and on every coordinator."
                 .formatted(shard.name, shard.status.getLongestArchiveBatch() + 1, batch));
       }
@@ -214,7 +222,8 @@ final class Publisher {
       return true;
     }
     context.alarms.raiseAlarm(
-        Alarms.Kind.CONTROL_TOTALS,
+        Alarms.CONTROL_TOTALS,
+        "",
         "Batch %d is not published, because its outputs account for %d of %d records and consumed %d of %d shuffled rows, with shuffleChecksum=%d where 0 is expected; the job may not be deterministic."
             .formatted(
                 manifest.getHeader().getBatch(),
@@ -234,7 +243,8 @@ final class Publisher {
         .add(conflictCount);
     if (conflictCount > 0) {
       context.alarms.raiseAlarm(
-          Alarms.Kind.SEQUENCE_CONFLICT,
+          SEQUENCE_CONFLICT,
+          "",
           "A site reused record ids: batch %d has %d rejects with reason sequence_conflict."
               .formatted(batch, conflictCount));
     }

@@ -4,6 +4,7 @@ import io.tallystream.coordinator.leader.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.CheckpointDirectory.Copy;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.SegmentId;
@@ -18,6 +19,9 @@ import java.util.Map;
 
 /** Restores the copies of retained blocks and of the checkpoints that the release names. */
 final class Repairer {
+  private static final AlarmType BLOCKS_MISSING =
+      new AlarmType(
+          "blocks_missing", "Start the nodes that held the data, on their original disks.");
   private static final long MIN_INTERVAL_MILLIS = 250;
 
   /** The rounds after which every block that existed before the first one has been examined. */
@@ -161,7 +165,8 @@ final class Repairer {
                       span.listLiveHolders()));
     } else if (workers.isStable()) {
       context.alarms.raiseAlarm(
-          Alarms.Kind.BLOCKS_MISSING,
+          BLOCKS_MISSING,
+          "",
           "Batch %d cannot be recomputed: blocks between %d and %d of segment %s are missing on every worker."
               .formatted(batch, range.getStart(), range.getEnd() - 1, segment.id));
     }

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
@@ -11,6 +12,9 @@ import java.util.Optional;
 
 /** Fences the ledger shards and tracks their status. */
 final class ShardRegistry {
+  private static final AlarmType METADATA_LOST =
+      new AlarmType(
+          "metadata_lost", "Start the nodes that held the data, on their original disks.");
   private static final long FENCE_INTERVAL_MILLIS = 200;
   private static final long STATUS_TIMEOUT_MILLIS = 2_000;
 
@@ -67,8 +71,7 @@ final class ShardRegistry {
   }
 
   void fenceIfDue() {
-    contradiction.ifPresent(
-        message -> context.alarms.raiseAlarm(Alarms.Kind.METADATA_LOST, message));
+    contradiction.ifPresent(message -> context.alarms.raiseAlarm(METADATA_LOST, "", message));
     if (context.getMonotonicMillis() - lastFenceMillis >= FENCE_INTERVAL_MILLIS) {
       lastFenceMillis = context.getMonotonicMillis();
       shards.forEach(this::sendFence);

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
 import io.tallystream.coordinator.PendingRecords;
@@ -54,6 +55,7 @@ record StatusReporter(
                         worker.attempts.size(),
                         worker.report.getStorage().getLogUsagePercent()))
             .toList();
+    List<AlarmStatus> alarms = context.alarms.listAlarms();
     return new LeaderStatus(
         context.epoch,
         publishedBatch,
@@ -63,7 +65,8 @@ record StatusReporter(
         Math.max(0, metadata.getPlannedBatch() - checkpointBatch),
         checkpointAgeMillis,
         describeWait(publishedBatch + 1),
-        context.alarms.listMessages(),
+        alarms.stream().map(alarm -> alarm.cause() + " " + alarm.nextStep()).toList(),
+        alarms,
         workerStatuses,
         timelines.listTimelines());
   }

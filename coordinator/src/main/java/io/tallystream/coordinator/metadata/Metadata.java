@@ -30,7 +30,7 @@ import java.util.TreeMap;
  * the same entries.
  */
 public final class Metadata {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int SNAPSHOT_RUNS_PER_CHUNK = 1 << 16;
   private static final int REMEMBERED_COMMAND_COUNT = 4096;
 
@@ -61,7 +61,10 @@ public final class Metadata {
     checkVersion(entry.getFormatVersion());
     switch (entry.getBodyCase()) {
       case CUT ->
-          applyCut(entry.getCut(), ByteBuffer.wrap(Checksums.computeSha256(encoded)).getLong());
+          applyCut(
+              entry.getCut(),
+              entry.getFormatVersion(),
+              ByteBuffer.wrap(Checksums.computeSha256(encoded)).getLong());
       case PUBLISH_INTENT -> intentBatch = Math.max(intentBatch, entry.getPublishIntent());
       case RELEASE -> applyRelease(entry.getRelease());
       case WORKER_CHANGE -> applyWorkerChange(entry.getWorkerChange());
@@ -196,7 +199,7 @@ public final class Metadata {
     return metadata;
   }
 
-  private void applyCut(BatchCut cut, long planHash) {
+  private void applyCut(BatchCut cut, int formatVersion, long planHash) {
     BatchHeader previous = getLastHeader();
     if (cut.getPreviousPlanHash() != previous.getPlanHash()) {
       return;
@@ -207,6 +210,9 @@ public final class Metadata {
             .setCutTimeMillis(Math.max(previous.getCutTimeMillis(), cut.getCutTimeMillis()))
             .setRangeCount(cut.getRangesCount())
             .setPlanHash(planHash);
+    if (formatVersion > 1) {
+      header.setPlanVersion(formatVersion);
+    }
     watermarkMillis.ifPresent(header::setWatermarkMillis);
     cut.getCommandsList().forEach(command -> planCommand(command, header));
     if (jobRegistry.getVersion().getNumber() > 0) {
@@ -287,9 +293,9 @@ public final class Metadata {
   }
 
   private static void checkVersion(int version) {
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
-          "metadata format version=%d, expected %d".formatted(version, FORMAT_VERSION));
+          "metadata format version=%d, expected 1 to %d".formatted(version, FORMAT_VERSION));
     }
   }
 }
