@@ -86,14 +86,35 @@ final class CsvRowReader implements RowReader {
           "the row has %d values but the header names %d; quote a value that contains the delimiter"
               .formatted(row.valueColumnCount, header.namedColumnCount()));
     }
+    if (row.hasLineBreak) {
+      checkLineBreaks();
+    }
     int rowIndex = target.addRows(1);
     for (int columnIndex = 0; columnIndex < fieldIndexes.length; columnIndex++) {
       if (fieldIndexes[columnIndex] != UNKNOWN_FIELD) {
         parseColumn(target, fieldIndexes[columnIndex], rowIndex, columnIndex);
       }
     }
+    if (row.columnCount < header.namedColumnCount()) {
+      throw new MalformedDataException(
+          "the row has %d values but the header names %d, so its values may be in the wrong columns"
+              .formatted(row.columnCount, header.namedColumnCount()));
+    }
     for (int fieldIndex : absentFields) {
       target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex));
+    }
+  }
+
+  private void checkLineBreaks() {
+    int columnCount = Math.min(row.columnCount, header.fieldIndexes().length);
+    for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+      int start = row.offsets[columnIndex];
+      String value = new String(row.text, start, row.offsets[columnIndex + 1] - start);
+      if (EnclosedRows.containsRows(value, columnIndex, header, schema)) {
+        throw new MalformedDataException(
+            "the quote that opens column %d encloses later rows: %s; double each quote in a value, and quote that value"
+                .formatted(columnIndex + 1, FieldValues.quoteText(value)));
+      }
     }
   }
 
@@ -123,6 +144,7 @@ final class CsvRowReader implements RowReader {
     private char[] text = new char[256];
     private long lineNumber;
     private int columnCount;
+    private boolean hasLineBreak;
 
     /** The number of columns up to the last one that is not blank. */
     private int valueColumnCount;
@@ -136,6 +158,7 @@ final class CsvRowReader implements RowReader {
       lineNumber = startingLineNumber;
       columnCount = 0;
       valueColumnCount = 0;
+      hasLineBreak = false;
     }
 
     @Override
@@ -146,6 +169,9 @@ final class CsvRowReader implements RowReader {
           valueColumnCount = columnCount;
           break;
         }
+      }
+      for (int index = offset; quoted && index < offset + length; index++) {
+        hasLineBreak |= source[index] == '\n' || source[index] == '\r';
       }
       if (columnCount >= offsets.length) {
         return;

@@ -15,6 +15,9 @@ public final class FieldValues {
   private static final int MAX_QUOTED_LENGTH = 80;
   private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("[0-9.,]+[eE][+-]?[0-9]+");
 
+  /** Spreadsheets keep 15 significant digits. */
+  private static final long MAX_EXACT_DECIMAL = 1_000_000_000_000_000L;
+
   private FieldValues() {}
 
   /** Sets a cell from {@code text}, or throws a {@link MalformedDataException} that names both. */
@@ -110,10 +113,27 @@ public final class FieldValues {
   }
 
   private static long parseInteger(char[] text, int start, int end) {
+    int pointIndex = end - 1;
+    while (pointIndex > start && text[pointIndex] == '0') {
+      pointIndex--;
+    }
+    if (pointIndex > start && pointIndex < end - 1 && text[pointIndex] == '.') {
+      return parseWholeDecimal(text, start, pointIndex, end);
+    }
     boolean plain = start < end && end - start <= Digits.MAX_LENGTH && text[start] > '-';
     return plain
         ? appendDigits(0, text, start, end)
         : Long.parseLong(new String(text, start, end - start));
+  }
+
+  /** Parses {@code 10.0}, as tools that hold integers in floating point write them. */
+  private static long parseWholeDecimal(char[] text, int start, int pointIndex, int end) {
+    long value = Long.parseLong(new String(text, start, pointIndex - start));
+    boolean mayBeGrouped = end - pointIndex - 1 == 3 && value != 0 && Math.abs(value) < 1000;
+    if (mayBeGrouped || value <= -MAX_EXACT_DECIMAL || value >= MAX_EXACT_DECIMAL) {
+      throw new NumberFormatException("ambiguous or rounded");
+    }
+    return value;
   }
 
   /** Returns {@code prefix} followed by at most 18 ASCII digits. */

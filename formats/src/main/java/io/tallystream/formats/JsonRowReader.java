@@ -33,6 +33,8 @@ final class JsonRowReader implements RowReader {
   /** Jackson suggests parser features, which a user cannot set. */
   private static final Pattern PARSER_ADVICE = Pattern.compile(": (enable `|maybe a).*");
 
+  private static final Pattern COMMENT_START = Pattern.compile("^Unexpected character \\('[/#]'.*");
+
   private final Schema schema;
   private final FieldNames names;
   private final JsonFactory factory;
@@ -146,7 +148,7 @@ final class JsonRowReader implements RowReader {
     if (token == JsonToken.VALUE_NULL && field.optional()) {
       target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex));
     } else if (token == JsonToken.VALUE_STRING
-        || (token == JsonToken.VALUE_NUMBER_INT && field.type() != FieldType.STRING)) {
+        || (token.isNumeric() && field.type() != FieldType.STRING)) {
       char[] text = parser.getTextCharacters();
       int start = parser.getTextOffset();
       FieldValues.parseCell(
@@ -158,11 +160,14 @@ final class JsonRowReader implements RowReader {
 
   private MalformedDataException createSyntaxError(boolean insideRow, @Nullable String reason) {
     String fieldName = parser.getParsingContext().getCurrentName();
+    String cause =
+        !insideRow && COMMENT_START.matcher(String.valueOf(reason)).lookingAt()
+            ? "JSON Lines has no comments; remove the comment"
+            : PARSER_ADVICE.matcher(String.valueOf(reason)).replaceFirst("");
     return createLineError(
         insideRow ? lineNumber : parser.currentLocation().getLineNr(),
         "invalid JSON%s: %s"
             .formatted(
-                fieldName == null ? "" : " at field " + FieldValues.quoteText(fieldName),
-                PARSER_ADVICE.matcher(String.valueOf(reason)).replaceFirst("")));
+                fieldName == null ? "" : " at field " + FieldValues.quoteText(fieldName), cause));
   }
 }

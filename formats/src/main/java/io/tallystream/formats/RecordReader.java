@@ -4,6 +4,8 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -30,6 +32,9 @@ public final class RecordReader {
 
   /** Records in the input schema, grouped by stream, and runs that cover each row once. */
   public record Chunk(Columns records, List<Run> runs) {}
+
+  /** Rows with their id fields in input order, and the line on which each starts. */
+  public record Lines(Columns rows, LongList lineNumbers) {}
 
   private final Schema inputSchema;
   private final RowReader reader;
@@ -74,22 +79,24 @@ public final class RecordReader {
 
   /**
    * Reads up to {@code maxRowCount} records into a new chunk, which has no runs only at the end of
-   * the input. Records with equal ids keep their input order.
+   * the input. Two different records with one id in a chunk are refused.
    */
   public Chunk readChunk(int maxRowCount, int maxRunLength) throws IOException {
-    return RunGrouper.groupRows(readRows(maxRowCount), inputSchema, maxRunLength);
+    return RunGrouper.groupLines(readLines(maxRowCount), inputSchema, maxRunLength);
   }
 
   /**
    * Returns up to {@code maxRowCount} new rows for {@link RunGrouper}, and none only at the end.
    */
-  public Columns readRows(int maxRowCount) throws IOException {
+  public Lines readLines(int maxRowCount) throws IOException {
     Columns rows = new Columns(schema, previousRowCount == maxRowCount ? maxRowCount : 64);
+    LongList lineNumbers = new LongArrayList();
     long stringBytes = 0;
     while (rows.getRowCount() < maxRowCount
         && stringBytes < MAX_CHUNK_STRING_BYTES
         && reader.readRow(rows)) {
       int rowIndex = rows.getRowCount() - 1;
+      lineNumbers.add(reader.getLineNumber());
       if ((rows.getLong(siteField, rowIndex)
               | rows.getLong(streamField, rowIndex)
               | rows.getLong(sequenceField, rowIndex))
@@ -101,7 +108,7 @@ public final class RecordReader {
       }
     }
     previousRowCount = rows.getRowCount();
-    return rows;
+    return new Lines(rows, lineNumbers);
   }
 
   private void handleMissingId(Columns rows, int rowIndex) {

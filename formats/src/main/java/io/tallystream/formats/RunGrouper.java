@@ -1,15 +1,13 @@
 package io.tallystream.formats;
 
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.RecordReader.Chunk;
+import io.tallystream.formats.RecordReader.Lines;
 import io.tallystream.formats.RecordReader.Run;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -32,12 +30,24 @@ public final class RunGrouper {
    * inputSchema}. Rows with equal ids keep their order.
    */
   public static Chunk groupRows(Columns rows, Schema inputSchema, int maxRunLength) {
-    return new RunGrouper(rows, inputSchema.getFieldCount()).createChunk(inputSchema, maxRunLength);
+    RunGrouper grouper = new RunGrouper(rows, inputSchema.getFieldCount());
+    return grouper.createChunk(inputSchema, grouper.sortRowsById(), maxRunLength);
   }
 
-  private Chunk createChunk(Schema inputSchema, int maxRunLength) {
+  /** As {@link #groupRows}, but refuses two rows with one id and different values. */
+  public static Chunk groupLines(Lines lines, Schema inputSchema, int maxRunLength) {
+    RunGrouper grouper = new RunGrouper(lines.rows(), inputSchema.getFieldCount());
+    int[] order = grouper.sortRowsById();
+    for (int index = 1; index < order.length; index++) {
+      if (grouper.compareIds(order[index - 1], order[index]) == 0) {
+        grouper.checkEqualValues(order[index - 1], order[index], lines.lineNumbers());
+      }
+    }
+    return grouper.createChunk(inputSchema, order, maxRunLength);
+  }
+
+  private Chunk createChunk(Schema inputSchema, int[] order, int maxRunLength) {
     int rowCount = rows.getRowCount();
-    int[] order = sortRowsById();
     Columns records = new Columns(inputSchema, rowCount);
     List<Run> runs = new ArrayList<>();
     int runStart = 0;
@@ -64,47 +74,27 @@ public final class RunGrouper {
   private int[] sortRowsById() {
     int[] order = IntStream.range(0, rows.getRowCount()).toArray();
     IntArrays.mergeSort(order, this::compareIds);
-    int streamStart = 0;
-    boolean hasReusedId = false;
-    for (int index = 1; index <= order.length; index++) {
-      if (index < order.length && isSameStream(order[index - 1], order[index])) {
-        hasReusedId |= isReusedId(order[index - 1], order[index]);
-        continue;
-      }
-      if (hasReusedId) {
-        sortBetweenRestarts(order, streamStart, index);
-      }
-      streamStart = index;
-      hasReusedId = false;
-    }
     return order;
   }
 
-  /**
-   * Orders one stream's rows, {@code order[start, end)}, so that none moves across a restart of the
-   * sequence. Otherwise a later record would be accepted first, and its event time would make the
-   * reused ids look like resends.
-   */
-  private void sortBetweenRestarts(int[] order, int start, int end) {
-    Arrays.sort(order, start, end);
-    int partStart = start;
-    while (partStart < end) {
-      LongSet sequences = new LongOpenHashSet();
-      int partEnd = partStart;
-      while (partEnd < end && sequences.add(rows.getLong(sequenceField, order[partEnd]))) {
-        partEnd++;
+  private void checkEqualValues(int row, int laterRow, LongList lineNumbers) {
+    for (int fieldIndex = 0; fieldIndex < siteField; fieldIndex++) {
+      String value = FieldValues.formatCell(rows, fieldIndex, row);
+      String laterValue = FieldValues.formatCell(rows, fieldIndex, laterRow);
+      if (!value.equals(laterValue)) {
+        throw FieldNames.createLineError(
+            lineNumbers.getLong(laterRow),
+            "site_id=%d, stream_id=%d, sequence=%d has %s=%s here and %s on line %d; different records need different ids"
+                .formatted(
+                    rows.getLong(siteField, row),
+                    rows.getLong(streamField, row),
+                    rows.getLong(sequenceField, row),
+                    rows.getSchema().getField(fieldIndex).name(),
+                    FieldValues.quoteText(laterValue),
+                    FieldValues.quoteText(value),
+                    lineNumbers.getLong(row)));
       }
-      IntArrays.mergeSort(order, partStart, partEnd, this::compareIds);
-      partStart = partEnd;
     }
-  }
-
-  /** Returns whether two rows of one stream have the same sequence and different timestamps. */
-  private boolean isReusedId(int row, int otherRow) {
-    return rows.getLong(sequenceField, row) == rows.getLong(sequenceField, otherRow)
-        && IntStream.range(0, siteField)
-            .filter(field -> rows.getSchema().getField(field).type() == FieldType.TIMESTAMP)
-            .anyMatch(field -> rows.getLong(field, row) != rows.getLong(field, otherRow));
   }
 
   private boolean isSameStream(int row, int otherRow) {

@@ -10,6 +10,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Parses ISO 8601 timestamps that have an offset. */
 final class Timestamps {
@@ -28,6 +29,15 @@ final class Timestamps {
               .optionalStart()
               .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
               .toFormatter(Locale.ROOT));
+
+  private static final Pattern UTC_NAME = Pattern.compile("(?i) ?(UTC|GMT)$");
+  private static final Pattern SPACE_BEFORE_OFFSET = Pattern.compile(" (?=Z$|[+-][0-9:]+$)");
+
+  /** A leap second becomes the last millisecond of its minute, which keeps it in its day. */
+  private static final Pattern LEAP_SECOND =
+      Pattern.compile("(T[0-9]{2}:?[0-9]{2}:?)60(?:\\.[0-9]+)?");
+
+  private static final Pattern EXCESS_FRACTION = Pattern.compile("(\\.[0-9]{9})[0-9]+");
 
   private Timestamps() {}
 
@@ -53,12 +63,14 @@ final class Timestamps {
    * {@link DateTimeFormatter}, which costs more than the rest of a row.
    */
   static long parseEpochMillis(char[] text, int start, int end) {
-    if (end - start > DATE_TIME_LENGTH && hasDateTimeSeparators(text, start)) {
-      if (text[end - 1] == 'Z') {
+    if (end - start > DATE_TIME_LENGTH && hasPlainLayout(text, start)) {
+      if (text[end - 1] == 'Z' && text[end - 2] != ' ') {
         return parseLocalMillis(text, start, end - 1);
       }
       int signIndex = end - OFFSET_LENGTH;
-      if (signIndex - start >= DATE_TIME_LENGTH && text[end - 3] == ':') {
+      if (signIndex - start >= DATE_TIME_LENGTH
+          && text[end - 3] == ':'
+          && text[signIndex - 1] != ' ') {
         int sign = text[signIndex] == '+' ? 1 : text[signIndex] == '-' ? -1 : 0;
         if (sign != 0) {
           ZoneOffset offset =
@@ -68,17 +80,24 @@ final class Timestamps {
         }
       }
     }
-    String general = new String(text, start, end - start).replace(' ', 'T').replace(',', '.');
+    String general = new String(text, start, end - start);
+    general = UTC_NAME.matcher(general).replaceFirst("Z");
+    general = SPACE_BEFORE_OFFSET.matcher(general).replaceFirst("");
+    general = general.replace(' ', 'T').replace(',', '.');
+    general = LEAP_SECOND.matcher(general).replaceFirst("$159.999");
+    general = EXCESS_FRACTION.matcher(general).replaceFirst("$1");
     DateTimeFormatter format = text[start + 4] == '-' ? EXTENDED_FORMAT : BASIC_FORMAT;
     return OffsetDateTime.parse(general, format).toInstant().toEpochMilli();
   }
 
-  private static boolean hasDateTimeSeparators(char[] text, int start) {
+  /** Returns whether the text has the separators of RFC 3339, and no leap second. */
+  private static boolean hasPlainLayout(char[] text, int start) {
     char timeSeparator = text[start + DATE_LENGTH];
     return text[start + 7] == '-'
         && (timeSeparator == 'T' || timeSeparator == ' ')
         && text[start + 13] == ':'
-        && text[start + 16] == ':';
+        && text[start + 16] == ':'
+        && text[start + 17] != '6';
   }
 
   private static long parseLocalMillis(char[] text, int start, int end) {
@@ -99,14 +118,15 @@ final class Timestamps {
       return 0;
     }
     int digitCount = end - start - 1;
-    if ((text[start] != '.' && text[start] != ',') || digitCount < 1 || digitCount > 9) {
+    if ((text[start] != '.' && text[start] != ',') || digitCount < 1) {
       throw new NumberFormatException("fraction of a second");
     }
-    int nanos = parseNumber(text, start + 1, digitCount);
-    for (int scale = digitCount; scale < 9; scale++) {
-      nanos *= 10;
+    int millis = 0;
+    for (int digitIndex = 0; digitIndex < Math.max(3, digitCount); digitIndex++) {
+      int digit = digitIndex < digitCount ? parseNumber(text, start + 1 + digitIndex, 1) : 0;
+      millis = digitIndex < 3 ? millis * 10 + digit : millis;
     }
-    return nanos / 1_000_000;
+    return millis;
   }
 
   private static int parseNumber(char[] text, int start, int length) {

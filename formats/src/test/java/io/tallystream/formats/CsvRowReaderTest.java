@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvRowReaderTest {
   private static final String HEADER = "subscriber_id,event_time,volume\n";
@@ -41,6 +42,12 @@ class CsvRowReaderTest {
         "Usage report, January\n\n" + CLEAN.replace(',', ';'),
         "\"Usage\" report for 5\" tablets\n" + CLEAN,
         "Volume\n" + CLEAN,
+        HEADER + "007,2026-01-31 23:59:59 UTC,12.0\n",
+        HEADER + "007,2026-01-31T23:59:59 Z,12.00\n",
+        HEADER + "007,2026-02-01 00:59:59 +01:00,12\n",
+        HEADER + "007,2026-02-01 00:59:59.000000000999 +0100,12\n",
+        HEADER + "007,2026-01-31T23:59:59.000999999999Z,12\n",
+        "subscriber_id,event_time,volume,rating_group,day,note,x\n007,1769903999000,12,,,,\"a\nb,c,d,e,f,g,h\"\n",
         HEADER + "007,20260131T235959Z,12\n",
         HEADER + "007,20260201T005959.000+0100,12\n",
         "VOLUME,Event Time,\"Subscriber_Id\"\n\"12\",1769903999000,007\n",
@@ -52,6 +59,13 @@ class CsvRowReaderTest {
   @MethodSource("listEquivalentFiles")
   void readsVariantLikeCleanFile(String file) throws IOException {
     assertThat(formatRows(JSON_LINES, parseRows(CSV, file))).isEqualTo(EXPECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2016-12-31T23:59:60Z", "20170101T005960.5+0100"})
+  void keepsLeapSecondInItsDay(String time) throws IOException {
+    assertThat(formatRows(JSON_LINES, parseRows(CSV, HEADER + "1," + time + ",1")))
+        .contains("2016-12-31T23:59:59.999Z");
   }
 
   @Test
@@ -72,6 +86,19 @@ class CsvRowReaderTest {
         arguments("Title\r\n" + CLEAN + "\n1,0,abc\n", "line 5: volume=\"abc\" must be an integer"),
         arguments(noteHeader + "1,0,1,\"a\nb\"\n1,0,-1,\n", "line 4: volume=\"-1\""),
         arguments(HEADER + "1,0,9223372036854775808", "line 2: volume=\"9223372036854775808\""),
+        arguments(HEADER + "1,0,1.000", "line 2: volume=\"1.000\""),
+        arguments(HEADER + "1,0,1.50", "line 2: volume=\"1.50\""),
+        arguments(HEADER + "1,0,9007199254740992.0", "line 2: volume="),
+        arguments(HEADER + "1.0,0,1", "line 2: subscriber_id="),
+        arguments(
+            "subscriber_id,event_time,rating_group,volume,day,note,duration\n1,0,1,2,,\n",
+            "line 2: the row has 6 values but the header names 7"),
+        arguments(
+            "subscriber_id,event_time,note,volume\n1,0,\"Tab,1\n1,0,x,10\n1,0,Tab 10\",100\n",
+            "line 2: the quote that opens column 3 encloses later rows"),
+        arguments(
+            noteHeader + "1,0,1,\"Tab\r\n1,0,10,Tab 10\"\r\n",
+            "line 2: the quote that opens column 4 encloses later rows"),
         arguments(HEADER + "1,0,", "line 2: volume=\"\""),
         arguments(HEADER + "1,0", "line 2: volume is missing"),
         arguments(HEADER + "1,0,1,234", "line 2: the row has 4 values but the header names 3"),

@@ -46,6 +46,8 @@ class JsonRowReaderTest {
           {"subscriber_id":007}                                     | invalid JSON at field "subscriber_id"
           {"subscriber_id":1,                                       | invalid JSON
           [{"subscriber_id":1}]                                     | expected one JSON object per line
+          // note                                                   | invalid JSON: JSON Lines has no comments
+          {"subscriber_id":1,"event_time":0,"volume":1e3}           | volume="1e3"
           garbage                                                   | invalid JSON
           """)
   void refusesInvalidLine(String line, String expectedMessage) {

@@ -44,26 +44,20 @@ class RecordReaderTest {
   }
 
   @Test
-  void keepsRecordsAfterSequenceRestartInLaterRuns() throws IOException {
-    String file =
-        """
-        site_id,stream_id,sequence,event_time
-        1,1,1,11
-        1,1,0,10
-        2,1,0,12
-        1,1,0,20
-        1,1,1,21
-        1,1,2,22
-        """;
-    Schema schema = Schema.of(Field.ofTimestamp("event_time"));
-    RecordReader reader =
-        new RecordReader(TextFormat.CSV, new ByteArrayInputStream(file.getBytes(UTF_8)), schema);
+  void firstRowIdentityOutlastsGrowth() throws IOException {
+    RecordReader reader = openReader("volume\n7\n8");
+    ContentHash hash = reader.allowMissingIds();
+    reader.readChunk(10, 10);
+    assertThat(hash.findFirstRowIdentity())
+        .contains(new ContentHash.StreamIdentity(5931952526198427750L, 3693361327903391379L));
+  }
 
-    Chunk chunk = reader.readChunk(100, 100);
-
-    assertThat(chunk.runs())
-        .containsExactly(new Run(1, 1, 0, 0, 2), new Run(1, 1, 0, 2, 3), new Run(2, 1, 0, 5, 1));
-    assertThat(chunk.records().getColumn(0)).containsExactly(10, 11, 20, 21, 22, 12);
+  @Test
+  void refusesDifferentRecordsWithOneId() {
+    String file = "site_id,stream_id,sequence,volume\n22,1,0,5\n22,1,1,6\n\n22,1,0,700";
+    assertThatThrownBy(() -> openReader(file).readChunk(10, 10))
+        .hasMessageStartingWith(
+            "line 5: site_id=22, stream_id=1, sequence=0 has volume=\"700\" here and \"5\" on line 2");
   }
 
   @Test
@@ -76,7 +70,7 @@ class RecordReaderTest {
         2,1,11,2
         1,1,5,3
         2,1,12,4
-        1,1,6,5
+        1,1,6,1
         1,2,7,6
         """;
     RecordReader reader = openReader(file);
@@ -90,7 +84,7 @@ class RecordReaderTest {
             new Run(1, 2, 7, 3, 1),
             new Run(2, 1, 10, 4, 2),
             new Run(2, 1, 12, 6, 1));
-    assertThat(chunk.records().getColumn(0)).containsExactly(3, 1, 5, 6, 0, 2, 4);
+    assertThat(chunk.records().getColumn(0)).containsExactly(3, 1, 1, 6, 0, 2, 4);
     assertThat(reader.readChunk(100, 2).runs()).isEmpty();
   }
 }

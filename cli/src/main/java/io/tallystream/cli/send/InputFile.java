@@ -14,7 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A file or pipe, read once. Its first bytes tell whether it is gzip, and then its format. */
 public final class InputFile implements Closeable {
@@ -23,10 +24,15 @@ public final class InputFile implements Closeable {
   private static final String GZIP_MAGIC = "\u001f\u008b";
   private static final String ZIP_MAGIC = "PK\u0003\u0004";
 
-  /** An object or an array of objects, after a byte-order mark and white space of any encoding. */
+  /**
+   * An object or an array of objects, after a byte-order mark, white space and comments of any
+   * encoding.
+   */
   private static final Pattern JSON_START =
-      Pattern.compile("[\\x00\\s\\xef\\xbb\\xbf\\xfe\\xff]*+(\\[[\\x00\\s]*+)?\\{");
+      Pattern.compile(
+          "[\\x00\\s\\xef\\xbb\\xbf\\xfe\\xff]*+((#|/\\x00*+/)[^\\n]*+[\\x00\\s]*+|/\\*(?s:.*?)\\*/\\s*+)*+(\\[[\\x00\\s]*+)?\\{");
 
+  private final @Nullable Path regularFile;
   private final long sizeBytes;
   private final InputStream content;
   private long readBytes;
@@ -40,14 +46,15 @@ public final class InputFile implements Closeable {
     if (!standardInput && Files.isDirectory(file)) {
       throw new ConfigurationException("%s is a directory, not a file".formatted(file));
     }
-    sizeBytes = standardInput ? 0 : Files.size(file);
+    regularFile = !standardInput && Files.isRegularFile(file) ? file : null;
+    sizeBytes = regularFile == null ? 0 : Files.size(file);
     InputStream raw =
         new BufferedInputStream(
             new CountingStream(standardInput ? System.in : new FileInputStream(file.toFile())),
             BUFFER_BYTES);
     content =
         peekText(raw).startsWith(GZIP_MAGIC)
-            ? new BufferedInputStream(new GZIPInputStream(raw, BUFFER_BYTES), BUFFER_BYTES)
+            ? new BufferedInputStream(new GzipContent(raw), BUFFER_BYTES)
             : raw;
   }
 
@@ -94,13 +101,42 @@ public final class InputFile implements Closeable {
     public int read(byte[] target, int offset, int length) throws IOException {
       int count = super.read(target, offset, length);
       readBytes += Math.max(0, count);
+      if (count < 0 && regularFile != null && readBytes != sizeBytes) {
+        throw new MalformedDataException(
+            "the file went from %d to %d bytes while it was read; use it once it is complete"
+                .formatted(sizeBytes, readBytes));
+      }
       return count;
     }
+  }
 
-    /** At 0, GZIPInputStream would silently drop the members that a pipe has yet to deliver. */
+  /** All members of a gzip file. The JDK's decoder would silently stop at any other data. */
+  private static final class GzipContent extends FilterInputStream {
+    GzipContent(InputStream compressed) {
+      super(null);
+      try {
+        in =
+            GzipCompressorInputStream.builder()
+                .setInputStream(compressed)
+                .setDecompressConcatenated(true)
+                .get();
+      } catch (IOException invalid) {
+        throw createError(invalid);
+      }
+    }
+
     @Override
-    public int available() throws IOException {
-      return Math.max(1, super.available());
+    public int read(byte[] target, int offset, int length) {
+      try {
+        return super.read(target, offset, length);
+      } catch (IOException invalid) {
+        throw createError(invalid);
+      }
+    }
+
+    private static MalformedDataException createError(IOException cause) {
+      return new MalformedDataException(
+          "the gzip data is damaged, incomplete or followed by other data: " + cause, cause);
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.DirectoryOption;
@@ -13,14 +12,13 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.formats.ContentHash;
 import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.formats.RecordReader;
-import java.io.EOFException;
+import io.tallystream.formats.RecordReader.Lines;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.zip.ZipException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -100,11 +98,11 @@ public final class SendCommand implements Callable<Integer> {
       RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
       ContentHash hash = assignIds ? reader.allowMissingIds() : null;
       long recordCount = 0;
-      for (Columns rows = reader.readRows(CHUNK_ROW_COUNT);
-          rows.getRowCount() > 0;
-          rows = reader.readRows(CHUNK_ROW_COUNT)) {
-        recordCount += rows.getRowCount();
-        writer.submitRows(rows);
+      for (Lines lines = reader.readLines(CHUNK_ROW_COUNT);
+          lines.rows().getRowCount() > 0;
+          lines = reader.readLines(CHUNK_ROW_COUNT)) {
+        recordCount += lines.rows().getRowCount();
+        writer.submitLines(lines);
         progress.updateProgress(input.getReadBytes(), input.getSizeBytes(), recordCount);
       }
       writer.awaitWrite();
@@ -113,8 +111,6 @@ public final class SendCommand implements Callable<Integer> {
           : hash.finishIdentity();
     } catch (MalformedDataException invalid) {
       throw createRefusal(String.valueOf(invalid.getMessage()), invalid);
-    } catch (ZipException | EOFException invalid) {
-      throw createRefusal("the gzip data is damaged or incomplete", invalid);
     }
   }
 

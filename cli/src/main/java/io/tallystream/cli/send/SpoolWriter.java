@@ -1,7 +1,8 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
+import io.tallystream.formats.RecordReader.Lines;
 import io.tallystream.formats.RunGrouper;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -24,13 +25,13 @@ final class SpoolWriter implements AutoCloseable {
     this.inputSchema = inputSchema;
   }
 
-  /** Waits for the previous rows to be written, and starts to write {@code rows}. */
-  void submitRows(Columns rows) throws IOException, InterruptedException {
+  /** Waits for the previous rows to be written, and starts to write {@code lines}. */
+  void submitLines(Lines lines) throws IOException, InterruptedException {
     awaitWrite();
     pendingWrite =
         executor.submit(
             () -> {
-              spool.writeChunk(RunGrouper.groupRows(rows, inputSchema, MAX_RUN_LENGTH));
+              spool.writeChunk(RunGrouper.groupLines(lines, inputSchema, MAX_RUN_LENGTH));
               return null;
             });
   }
@@ -39,6 +40,9 @@ final class SpoolWriter implements AutoCloseable {
     try {
       pendingWrite.get();
     } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof MalformedDataException invalid) {
+        throw invalid;
+      }
       throw new IOException("cannot write the temporary file: " + failure.getCause(), failure);
     }
   }
