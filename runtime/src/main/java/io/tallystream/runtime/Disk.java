@@ -22,6 +22,11 @@ public interface Disk {
 
   void syncDirectory() throws IOException;
 
+  /** Returns false once the directory or its lock file has been deleted or replaced. */
+  default boolean isLocked() throws IOException {
+    return true;
+  }
+
   /** Returns the bytes that the file system can still allocate. */
   long getUsableBytes() throws IOException;
 }

@@ -30,6 +30,14 @@ final class LogFileScanner {
     this.syncedOffset = sealed ? Long.MAX_VALUE : 0;
   }
 
+  /** Returns the first record at or after {@code offset} whose header is intact, or null. */
+  static @Nullable RecordLocation findRecord(LogFile file, long offset) throws IOException {
+    LocatedHeader next = findHeader(file, file.handle().getSize(), offset);
+    return next == null || next.header().isEndMarker()
+        ? null
+        : new RecordLocation(file.id(), next.offset(), next.header().length());
+  }
+
   /** Returns whether the scan found neither a record nor damage. */
   boolean isEmpty() {
     return empty;
@@ -50,7 +58,7 @@ final class LogFileScanner {
           continue;
         }
       }
-      LocatedHeader next = findHeader(offset + 1);
+      LocatedHeader next = findHeader(file, fileSize, offset + 1);
       if (!wasSynced(offset, next)) {
         break;
       }
@@ -84,7 +92,7 @@ final class LogFileScanner {
     while (current != null && syncedOffset <= offset) {
       syncedOffset = Math.max(syncedOffset, current.header().syncedOffset());
       int payloadLength = Math.max(0, current.header().length());
-      current = findHeader(current.offset() + RecordHeader.BYTES + payloadLength);
+      current = findHeader(file, fileSize, current.offset() + RecordHeader.BYTES + payloadLength);
     }
     return syncedOffset > offset;
   }
@@ -109,7 +117,8 @@ final class LogFileScanner {
   }
 
   /** Returns the first valid header at or after {@code startOffset}. */
-  private @Nullable LocatedHeader findHeader(long startOffset) throws IOException {
+  private static @Nullable LocatedHeader findHeader(LogFile file, long fileSize, long startOffset)
+      throws IOException {
     // Most searches end within a few bytes, so the window starts small.
     int stride = RecordHeader.BYTES;
     for (long base = startOffset; base + RecordHeader.BYTES <= fileSize; base += stride) {

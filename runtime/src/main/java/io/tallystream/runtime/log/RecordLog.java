@@ -59,6 +59,7 @@ public final class RecordLog implements Closeable {
 
   private final Disk disk;
   private final Options options;
+  private final Pattern namePattern;
   private final SplittableRandom saltGenerator;
   private final NavigableMap<Long, LogFile> filesById = new ConcurrentSkipListMap<>();
   private final Deque<String> recycledFileNames = new ArrayDeque<>();
@@ -69,6 +70,9 @@ public final class RecordLog implements Closeable {
   private RecordLog(Disk disk, Options options, long randomSeed) {
     this.disk = disk;
     this.options = options;
+    this.namePattern =
+        Pattern.compile(
+            Pattern.quote(options.prefix()) + "-v(\\d{1,9})-(\\d{12})-([0-9a-f]{16})\\.log");
     this.saltGenerator = new SplittableRandom(randomSeed);
   }
 
@@ -190,6 +194,26 @@ public final class RecordLog implements Closeable {
     throw new CorruptDataException("%s in %s is damaged".formatted(location, file.name()));
   }
 
+  /**
+   * Returns the first record of the file at or after {@code offset} whose header is intact, or
+   * null. With it, a sequential reader needs no list of locations.
+   */
+  public @Nullable RecordLocation findRecord(long fileId, long offset) throws IOException {
+    LogFile file = filesById.get(fileId);
+    return file == null ? null : LogFileScanner.findRecord(file, offset);
+  }
+
+  /**
+   * Returns whether {@code directoryListing} has all of this log's files, and no other with its
+   * prefix.
+   */
+  public boolean matchesListing(List<String> directoryListing) {
+    return directoryListing.stream()
+        .filter(namePattern.asMatchPredicate())
+        .toList()
+        .equals(filesById.values().stream().map(LogFile::name).toList());
+  }
+
   /** Syncs and ends the active file, unless it is empty, so that it can be deleted later. */
   public synchronized void startNewFile() throws IOException {
     sync();
@@ -255,9 +279,6 @@ public final class RecordLog implements Closeable {
   }
 
   private synchronized void recoverFiles(@Nullable Visitor visitor) throws IOException {
-    Pattern namePattern =
-        Pattern.compile(
-            Pattern.quote(options.prefix()) + "-v(\\d{1,9})-(\\d{12})-([0-9a-f]{16})\\.log");
     for (String name : disk.listFiles()) {
       Matcher matcher = namePattern.matcher(name);
       if (matcher.matches()) {

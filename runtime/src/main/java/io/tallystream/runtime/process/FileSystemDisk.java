@@ -11,37 +11,68 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** A directory of the file system, locked against use by a second process. */
 public final class FileSystemDisk implements Disk, Closeable {
   private static final String LOCK_FILE_NAME = ".lock";
 
+  /**
+   * Channels whose lock another channel of this JVM holds, by file key. Closing any descriptor of a
+   * file releases the whole process's POSIX lock, so they stay open for the next attempt.
+   */
+  private static final Map<Object, FileChannel> RETAINED_CHANNELS = new HashMap<>();
+
   private final Path directory;
   private final FileChannel lockFile;
+  private final Object lockFileKey;
 
-  private FileSystemDisk(Path directory, FileChannel lockFile) {
+  private FileSystemDisk(Path directory, FileChannel lockFile, Object lockFileKey) {
     this.directory = directory;
     this.lockFile = lockFile;
+    this.lockFileKey = lockFileKey;
   }
 
   /** Locks {@code directory}, creating it with owner-only permissions if it does not exist. */
   public static FileSystemDisk openDirectory(Path directory) throws IOException {
     OwnerOnlyFiles.createDirectories(directory);
-    FileChannel lockFile = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE);
-    try {
-      if (lockFile.tryLock() == null) {
-        throw new OverlappingFileLockException();
+    Path lockPath = directory.resolve(LOCK_FILE_NAME);
+    synchronized (RETAINED_CHANNELS) {
+      FileChannel lockFile =
+          Files.exists(lockPath) ? RETAINED_CHANNELS.remove(readFileKey(lockPath)) : null;
+      if (lockFile == null) {
+        lockFile = FileChannel.open(lockPath, CREATE, WRITE);
       }
-    } catch (OverlappingFileLockException exception) {
+      Object fileKey = readFileKey(lockPath);
+      try {
+        if (lockFile.tryLock() != null) {
+          return new FileSystemDisk(directory, lockFile, fileKey);
+        }
+      } catch (OverlappingFileLockException overlap) {
+        RETAINED_CHANNELS.put(fileKey, lockFile);
+        throw new IOException(
+            "data directory %s is in use by this process".formatted(directory), overlap);
+      }
       lockFile.close();
-      throw new IOException(
-          "data directory %s is in use by another node".formatted(directory), exception);
+      throw new IOException("data directory %s is in use by another process".formatted(directory));
     }
-    return new FileSystemDisk(directory, lockFile);
+  }
+
+  @Override
+  public boolean isLocked() throws IOException {
+    try {
+      return lockFile.isOpen()
+          && lockFileKey.equals(readFileKey(directory.resolve(LOCK_FILE_NAME)));
+    } catch (NoSuchFileException deleted) {
+      return false;
+    }
   }
 
   @Override
@@ -84,7 +115,14 @@ public final class FileSystemDisk implements Disk, Closeable {
   /** Releases the lock. Open files stay open. */
   @Override
   public void close() throws IOException {
-    lockFile.close();
+    synchronized (RETAINED_CHANNELS) {
+      lockFile.close();
+    }
+  }
+
+  private static Object readFileKey(Path file) throws IOException {
+    Object fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    return fileKey == null ? file.toRealPath() : fileKey;
   }
 
   private Path resolveName(String name) {

@@ -29,6 +29,32 @@ class DataDirectoryTest {
   }
 
   @Test
+  void failedSecondOpenKeepsTheProcessLock() throws IOException {
+    try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> FileSystemDisk.openDirectory(directory))
+            .hasMessageContaining("in use");
+      }
+      Object inode = Files.getAttribute(directory.resolve(".lock"), "unix:ino");
+      assertThat(Files.readAllLines(Path.of("/proc/locks")))
+          .anyMatch(line -> line.contains(":" + inode + " "));
+      assertThat(disk.isLocked()).isTrue();
+    }
+  }
+
+  @Test
+  void detectsDeletedAndReplacedLockFile() throws IOException {
+    try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
+      Files.delete(directory.resolve(".lock"));
+      assertThat(disk.isLocked()).isFalse();
+      try (FileSystemDisk successor = FileSystemDisk.openDirectory(directory)) {
+        assertThat(disk.isLocked()).isFalse();
+        assertThat(successor.isLocked()).isTrue();
+      }
+    }
+  }
+
+  @Test
   void identityRefusesOtherNodeAndClusterAndSurvivesDamage() throws IOException {
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
       DirectoryIdentity.claimDirectory(disk, "a/b", "worker-0");
