@@ -1,0 +1,47 @@
+package io.tallystream.api.data;
+
+/**
+ * The reasons of rejects that concern only a part of a record. Sending such a record again could
+ * count its other parts twice.
+ *
+ * <p>A record whose rows went to N partitions is listed once for each that rejected them, with
+ * {@code partial_record 1/N: REASON}. If one batch lists it N times, none of it was counted.
+ */
+public final class PartialRejects {
+  /** Starts every such reason; a job cannot use it. */
+  public static final String REASON_PREFIX = "partial_record";
+
+  private static final String PART_PREFIX = REASON_PREFIX + " 1/";
+
+  private PartialRejects() {}
+
+  public static boolean isPartial(String reason) {
+    return reason.startsWith(REASON_PREFIX);
+  }
+
+  /**
+   * Returns N for {@code partial_record 1/N}, and 0 for any other reason, such as that of a record
+   * that counts in some of its windows.
+   */
+  public static int parsePartCount(String reason) {
+    int end = reason.indexOf(':');
+    if (!reason.startsWith(PART_PREFIX) || end < 0) {
+      return 0;
+    }
+    try {
+      return Integer.parseInt(reason, PART_PREFIX.length(), end, 10);
+    } catch (NumberFormatException otherReason) {
+      return 0;
+    }
+  }
+
+  /** Returns the reason of a partition that rejects all of its rows of a record. */
+  public static String formatPartReason(int partCount, String reason) {
+    return PART_PREFIX + partCount + ": " + reason;
+  }
+
+  /** Returns the reason of a record that counts only in those of its windows that are open. */
+  public static String formatMissedWindowsReason(int missedCount) {
+    return REASON_PREFIX + ": late for " + missedCount + " of its windows, counted in the others";
+  }
+}
