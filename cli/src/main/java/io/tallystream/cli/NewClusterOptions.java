@@ -69,6 +69,11 @@ final class NewClusterOptions {
       description = "Acknowledge with one synced copy, which a one-worker cluster needs.")
   private boolean singleCopy;
 
+  @Option(
+      names = "--for-tests",
+      description = "Allow tally bench and tally feed to write generated usage into the cluster.")
+  private boolean forTests;
+
   @Mixin private LedgerOptions ledgerOptions;
 
   ClusterTemplate createTemplate() {
@@ -87,6 +92,7 @@ final class NewClusterOptions {
         .setJob(new JobConfig(jobName, jobOptions, jobClasspath))
         .setLedgerDatabase(ledgerOptions.getDatabase())
         .putSettings(settings)
+        .setForTests(forTests)
         .setSingleCopy(singleCopy);
   }
 
@@ -98,6 +104,7 @@ final class NewClusterOptions {
     addDifference(conflicts, given, "--ledger-shards", spec.getNodes(Role.LEDGER).size());
     addDifference(conflicts, given, "--job", existing.job().name());
     addDifference(conflicts, given, "--job-option", existing.job().options());
+    addDifference(conflicts, given, "--for-tests", existing.isForTests());
     // A URL with a password is refused here, before a message could repeat it.
     if (ledgerOptions.getDatabase() != null) {
       Database database = existing.ledgerDatabase();

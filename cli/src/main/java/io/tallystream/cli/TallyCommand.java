@@ -6,6 +6,7 @@ import io.tallystream.cli.audit.LedgerCommand;
 import io.tallystream.cli.send.SendCommand;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.node.JvmDefaults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -56,6 +57,7 @@ public final class TallyCommand {
   private TallyCommand() {}
 
   public static void main(String[] arguments) {
+    JvmDefaults.setLocaleAndZone();
     System.exit(createCommandLine().execute(arguments));
   }
 

@@ -129,7 +129,7 @@ class BenchIT {
             3,
             "\"faults\": [{\"at_s\": 1, \"action\": \"disconnect_sites\", \"duration_s\": 1, \"source_restart\": true}]");
     try (ClusterFixture cluster = new ClusterFixture(workDirectory.resolve("cluster"))) {
-      cluster.createCluster();
+      cluster.createCluster("--for-tests");
       List<Object> common =
           List.of(
               workload,

@@ -69,6 +69,7 @@ class PostgresLedgerIT {
   @Test
   void staysExactWhileNodesAndTheServerAreKilledAndPaused() throws Exception {
     createCluster(
+        "--for-tests",
         "--ledger-shards",
         2,
         "--set",

@@ -1,6 +1,7 @@
 package io.tallystream.cluster;
 
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.node.JvmDefaults;
 import io.tallystream.cluster.node.NodeMain;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
@@ -49,6 +50,7 @@ public final class NodeCommand {
     command.addAll(listClassArchiveOptions());
     command.addAll(config.jvmOptions().getOrDefault(node.role(), List.of()));
     command.addAll(extraOptions);
+    command.add(JvmDefaults.CHARSET_OPTION);
     command.addAll(List.of("-cp", getClasspath(), NodeMain.class.getName()));
     command.addAll(List.of(config.file().toString(), node.name()));
     return command;

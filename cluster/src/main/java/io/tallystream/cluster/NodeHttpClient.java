@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.http.AdminSecret;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -65,6 +66,8 @@ public final class NodeHttpClient {
             URI.create(config.getHttpUrl(node) + path).toURL().openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection https) {
       https.setSSLSocketFactory(getSocketFactory());
+    } else if (credentialKind == Principal.Kind.ADMIN) {
+      connection.setRequestProperty("Authorization", readAuthorization());
     }
     connection.setConnectTimeout(timeoutMillis);
     connection.setReadTimeout(timeoutMillis);
@@ -75,13 +78,17 @@ public final class NodeHttpClient {
   /** Starts one PUT of {@code text} per node. A result is empty if no response arrives. */
   public List<CompletableFuture<Optional<Response>>> startUploads(
       List<NodeSpec> nodes, String path, String text) {
+    if (config.credentialsDirectory() == null && credentialKind == Principal.Kind.ADMIN) {
+      readAuthorization(); // Reports an unusable file on this thread.
+    }
     return nodes.stream()
         .map(node -> CompletableFuture.supplyAsync(() -> exchangeText(node, path, text), executor))
         .toList();
   }
 
   /** Starts one GET per node. A result is empty unless a 200 arrives within the timeout. */
-  List<CompletableFuture<Optional<JsonNode>>> startQueries(List<NodeSpec> nodes, String path) {
+  public List<CompletableFuture<Optional<JsonNode>>> startQueries(
+      List<NodeSpec> nodes, String path) {
     config.readClientCredential(credentialKind); // Reports an unusable file on this thread.
     return nodes.stream()
         .map(node -> startQuery(node, path))
@@ -102,6 +109,17 @@ public final class NodeHttpClient {
   /** Returns the body of a 200 response. */
   public Optional<String> fetchText(NodeSpec node, String path) {
     return exchangeText(node, path, null).filter(Response::isOk).map(Response::body);
+  }
+
+  private String readAuthorization() {
+    AdminSecret secret = config.getAdminSecret();
+    try {
+      secret.createIfMissing();
+      return secret.readAuthorization();
+    } catch (IOException unusable) {
+      throw new ClusterException(
+          "this command needs the secret in %s: %s".formatted(secret.file(), unusable), unusable);
+    }
   }
 
   private synchronized SSLSocketFactory getSocketFactory() {

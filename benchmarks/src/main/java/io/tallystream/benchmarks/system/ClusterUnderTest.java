@@ -2,8 +2,10 @@ package io.tallystream.benchmarks.system;
 
 import io.tallystream.cluster.LaunchOptions;
 import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
@@ -47,7 +49,8 @@ public final class ClusterUnderTest implements AutoCloseable {
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "tally-bench-");
     try {
-      LocalCluster local = LocalCluster.createCluster(directory, template, launchOptions);
+      LocalCluster local =
+          LocalCluster.createCluster(directory, template.setForTests(true), launchOptions);
       return new ClusterUnderTest(local.getConfig(), local, new CleanupWatchdog(directory));
     } catch (RuntimeException failure) {
       Directories.deleteTree(directory);
@@ -60,15 +63,40 @@ public final class ClusterUnderTest implements AutoCloseable {
    */
   public static ClusterUnderTest openCluster(Path path, LaunchOptions launchOptions) {
     if (Files.isRegularFile(path)) {
-      return new ClusterUnderTest(ClusterConfig.readFile(path), null, null);
+      return new ClusterUnderTest(requireTestCluster(ClusterConfig.readFile(path)), null, null);
     }
     LocalCluster local = LocalCluster.openCluster(path, launchOptions);
-    return new ClusterUnderTest(local.getConfig(), local, null);
+    return new ClusterUnderTest(requireTestCluster(local.getConfig()), local, null);
   }
 
   /** Opens a cluster whose nodes the caller never starts. */
   public static ClusterUnderTest openCluster(Path path) {
     return openCluster(path, new LaunchOptions(node -> List.of(), node -> List.of()));
+  }
+
+  /** Also asks the workers, because another cluster may listen at the addresses in the file. */
+  private static ClusterConfig requireTestCluster(ClusterConfig config) {
+    if (!config.isForTests()) {
+      throw new ConfigurationException(
+          "the cluster of %s was not created for tests, and generated usage would stay in its ledger; create one with 'tally cluster start --for-tests' or 'tally cluster init --for-tests'"
+              .formatted(config.file()));
+    }
+    // A feed machine has only the gateway's credential, and the checker only the reader's.
+    Principal gateway = new Principal(Kind.GATEWAY, CredentialStore.DEFAULT_NAME);
+    boolean hasGateway =
+        config.credentialsDirectory() != null
+            && Files.exists(config.getCredentialStore().getFile(gateway));
+    NodeHttpClient client = new NodeHttpClient(config, hasGateway ? Kind.GATEWAY : Kind.READER);
+    for (var query : client.startQueries(config.spec().getNodes(Role.WORKER), "/health")) {
+      String clusterId =
+          query.join().map(health -> health.path("cluster_id").asText()).orElse(null);
+      if (clusterId != null && !clusterId.equals(config.spec().clusterId())) {
+        throw new ConfigurationException(
+            "a worker at an address in %s has cluster_id=%s, expected %s"
+                .formatted(config.file(), clusterId, config.spec().clusterId()));
+      }
+    }
+    return config;
   }
 
   /** Returns the sockets with which to read the ledger and metrics, or null without TLS. */

@@ -7,6 +7,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.http.AdminSecret;
 import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +32,9 @@ public record ClusterConfig(
     Map<Role, List<String>> jvmOptions,
     @Nullable Path credentialsDirectory,
     @Nullable Database ledgerDatabase) {
+  /** The mark is part of the id because no edit can give existing data another id. */
+  static final String TEST_CLUSTER_ID_PREFIX = "for-tests-";
+
   /** Reads {@code file}, or throws {@link ConfigurationException}. */
   public static ClusterConfig readFile(Path file) {
     return ConfigParser.parseFile(file.toAbsolutePath().normalize());
@@ -79,6 +83,16 @@ public record ClusterConfig(
     } catch (IOException unusable) {
       throw new ConfigurationException(String.valueOf(unusable.getMessage()), unusable);
     }
+  }
+
+  /** Returns the secret for admin requests without TLS. Its file may not exist yet. */
+  public AdminSecret getAdminSecret() {
+    return new AdminSecret(file.resolveSibling("admin.secret"));
+  }
+
+  /** Returns whether the cluster was created for tests, so that it may receive generated usage. */
+  public boolean isForTests() {
+    return spec.clusterId().startsWith(TEST_CLUSTER_ID_PREFIX);
   }
 
   /** Returns the URL of the node's HTTP port, without a trailing slash. */

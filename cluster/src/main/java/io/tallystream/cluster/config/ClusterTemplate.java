@@ -32,6 +32,7 @@ public final class ClusterTemplate {
   private int basePort = 7400;
   private boolean singleCopy;
   private boolean tls;
+  private boolean forTests;
   private @Nullable Database ledgerDatabase;
   private JobConfig job = new JobConfig(JobConfig.DEFAULT_NAME, Map.of(), List.of());
   private UnaryOperator<String> hostResolver = nodeName -> "127.0.0.1";
@@ -77,6 +78,12 @@ public final class ClusterTemplate {
     return this;
   }
 
+  /** Lets {@code tally bench} and {@code tally feed} write generated usage into the cluster. */
+  public ClusterTemplate setForTests(boolean enabled) {
+    forTests = enabled;
+    return this;
+  }
+
   /** Puts the ledger into PostgreSQL; null selects the built-in ledger. */
   public ClusterTemplate setLedgerDatabase(@Nullable Database database) {
     ledgerDatabase = database;
@@ -119,7 +126,9 @@ public final class ClusterTemplate {
     List<String> lines = new ArrayList<>();
     lines.add("# Tallystream cluster configuration; see docs/configuration.md.");
     lines.add("# cluster_id, job, job_options, partitions and the ledger shards cannot change.");
-    lines.add("cluster_id = " + quoteString(clusterId));
+    lines.add(
+        "cluster_id = "
+            + quoteString(forTests ? ClusterConfig.TEST_CLUSTER_ID_PREFIX + clusterId : clusterId));
     lines.add("job = " + quoteString(job.name()));
     lines.add(formatObject("job_options", job.options()));
     lines.add(

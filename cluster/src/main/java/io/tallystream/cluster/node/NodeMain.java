@@ -8,6 +8,7 @@ import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.cluster.security.RevocationService;
 import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.http.AdminSecret;
 import io.tallystream.runtime.http.HttpRoutes;
 import io.tallystream.runtime.http.HttpServer;
 import io.tallystream.runtime.log.DirectoryIdentity;
@@ -44,6 +45,7 @@ public final class NodeMain {
 
   public static void main(String[] arguments) {
     try {
+      JvmDefaults.applyToNode();
       installLogRotation();
       ClusterConfig config = ClusterConfig.readFile(Path.of(arguments[0]));
       startNode(config, config.getNode(arguments[1])).getTermination().join();
@@ -74,9 +76,25 @@ public final class NodeMain {
     HttpRoutes routes = new HttpRoutes();
     environment.callOnEventLoop(() -> startRole(config, node, environment, routes));
     // Started last, so that no route is missing while the node recovers.
-    HttpServer.startServer(environment, node.getHttpEndpoint(), routes);
+    HttpServer.startServer(environment, node.getHttpEndpoint(), routes, prepareAdminSecret(config));
     LOGGER.info("Started {} with pid={}", node, ProcessHandle.current().pid());
     return environment;
+  }
+
+  /**
+   * A node needs no write access to its configuration directory; a command creates the file too.
+   */
+  private static AdminSecret prepareAdminSecret(ClusterConfig config) {
+    AdminSecret secret = config.getAdminSecret();
+    try {
+      if (config.credentialsDirectory() == null) {
+        secret.createIfMissing();
+      }
+    } catch (IOException failure) {
+      LOGGER.warn(
+          "Admin requests are refused until {} exists: {}", secret.file(), failure.toString());
+    }
+    return secret;
   }
 
   private static void installLogRotation() throws IOException {

@@ -13,7 +13,7 @@ public enum Access {
   READ,
   /** Sending records. The handler also checks {@link Principal#maySendForSite}. */
   INGEST,
-  /** Changing the cluster. */
+  /** Changing the cluster. Without TLS, the request must also carry the {@link AdminSecret}. */
   ADMIN;
 
   /** Returns whether {@code principal} has this right. */

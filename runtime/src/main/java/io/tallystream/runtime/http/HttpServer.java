@@ -45,16 +45,29 @@ public final class HttpServer {
    * @throws java.io.UncheckedIOException if {@code endpoint} cannot be bound
    */
   public static void startServer(
+      ProcessEnvironment environment,
+      Endpoint endpoint,
+      HttpRoutes routes,
+      @Nullable AdminSecret adminSecret) {
+    startServer(environment, endpoint, routes, adminSecret, Runtime.getRuntime().maxMemory() / 8);
+  }
+
+  /** Starts a server that refuses every admin request without TLS. */
+  public static void startServer(
       ProcessEnvironment environment, Endpoint endpoint, HttpRoutes routes) {
-    startServer(environment, endpoint, routes, Runtime.getRuntime().maxMemory() / 8);
+    startServer(environment, endpoint, routes, null);
   }
 
   static void startServer(
-      ProcessEnvironment environment, Endpoint endpoint, HttpRoutes routes, long maxBufferedBytes) {
+      ProcessEnvironment environment,
+      Endpoint endpoint,
+      HttpRoutes routes,
+      @Nullable AdminSecret adminSecret,
+      long maxBufferedBytes) {
     HttpServer server =
         new HttpServer(
             environment.createIoLoop("http"),
-            new RequestGate(endpoint, routes),
+            new RequestGate(endpoint, routes, adminSecret),
             environment.getTlsContext(),
             maxBufferedBytes);
     server

@@ -38,8 +38,10 @@ final class RequestGate {
 
   private final Endpoint endpoint;
   private final HttpRoutes routes;
+  private final @Nullable AdminSecret adminSecret;
 
-  RequestGate(Endpoint endpoint, HttpRoutes routes) {
+  RequestGate(Endpoint endpoint, HttpRoutes routes, @Nullable AdminSecret adminSecret) {
+    this.adminSecret = adminSecret;
     this.endpoint = endpoint;
     this.routes = routes;
   }
@@ -67,6 +69,9 @@ final class RequestGate {
     String method = head.method().name();
     HttpRoutes.Match route = findRoute(method, path);
     checkAccess(route.access(), principal);
+    if (route.access() == Access.ADMIN && Principal.LOCAL.equals(principal)) {
+      checkAdminSecret(headers.getOrDefault("authorization", ""));
+    }
     if (HttpUtil.getContentLength(head, 0L) > HttpRequest.MAX_BODY_BYTES) {
       throw RefusedRequestException.createBodyTooLarge();
     }
@@ -138,6 +143,16 @@ final class RequestGate {
     throw new RefusedRequestException(
         HttpResponse.createError(405, "method=%s must be %s".formatted(method, allowed))
             .withHeader("Allow", allowed));
+  }
+
+  private void checkAdminSecret(String authorization) throws RefusedRequestException {
+    if (adminSecret == null || !adminSecret.matchesAuthorization(authorization)) {
+      throw new RefusedRequestException(
+          HttpResponse.createError(
+                  401,
+                  "an admin request needs the header 'Authorization: Bearer SECRET', with the content of admin.secret in the cluster's directory")
+              .withHeader("WWW-Authenticate", "Bearer"));
+    }
   }
 
   private static void checkAccess(Access access, Principal principal)

@@ -11,6 +11,9 @@ import io.tallystream.runtime.TestPorts;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +32,8 @@ class HttpServerTest {
   private final Endpoint endpoint = TestPorts.findFreeEndpoint();
   private final HttpRoutes routes = new HttpRoutes();
   private final AtomicInteger uploadCount = new AtomicInteger();
+
+  @TempDir Path directory;
 
   @BeforeEach
   void startServer() {
@@ -53,7 +59,12 @@ class HttpServerTest {
           }
           responder.sendResponse(HttpResponse.createJson(200, "<" + request.body().length() + ">"));
         });
-    HttpServer.startServer(environment, endpoint, routes, HttpRequest.MAX_BODY_BYTES);
+    HttpServer.startServer(
+        environment,
+        endpoint,
+        routes,
+        new AdminSecret(directory.resolve("secret")),
+        HttpRequest.MAX_BODY_BYTES);
   }
 
   @AfterEach
@@ -88,6 +99,28 @@ class HttpServerTest {
 
     assertThat(response).startsWith("HTTP/1.1 " + expectedStatus).contains("{\"error\": ");
     assertThat(uploadCount).hasValue(0);
+  }
+
+  @Test
+  void adminRouteRequiresSecret() throws IOException {
+    routes.addRoute(
+        "GET",
+        "/admin",
+        Access.ADMIN,
+        (request, responder) -> responder.sendResponse(HttpResponse.createJson(200, "{}")));
+    AdminSecret secret = new AdminSecret(directory.resolve("secret"));
+    String request = "GET /admin HTTP/1.1\r\nAuthorization: %s\r\n" + CLOSE;
+    assertThat(exchangeText(request.replace("%s", "Bearer "))).startsWith("HTTP/1.1 401");
+
+    secret.createIfMissing();
+    String authorization = secret.readAuthorization();
+    secret.createIfMissing();
+
+    assertThat(Files.getPosixFilePermissions(secret.file()))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    assertThat(exchangeText("GET /admin HTTP/1.1\r\n" + CLOSE)).startsWith("HTTP/1.1 401");
+    assertThat(exchangeText(request.replace("%s", authorization + "0"))).startsWith("HTTP/1.1 401");
+    assertThat(exchangeText(request.replace("%s", authorization))).startsWith("HTTP/1.1 200");
   }
 
   @Test

@@ -1,0 +1,59 @@
+package io.tallystream.runtime.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallystream.runtime.process.OwnerOnlyFiles;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/**
+ * The bearer token that grants {@link Access#ADMIN} on a cluster without TLS. The file is read at
+ * each use, so replacing it needs no restart.
+ */
+public record AdminSecret(Path file) {
+  private static final String SCHEME = "Bearer ";
+  private static final int RANDOM_BYTE_COUNT = 32;
+
+  /** Creates the file with mode 0600 unless it exists. Of concurrent callers, one succeeds. */
+  public void createIfMissing() throws IOException {
+    if (Files.exists(file)) {
+      return;
+    }
+    byte[] randomBytes = new byte[RANDOM_BYTE_COUNT];
+    new SecureRandom().nextBytes(randomBytes);
+    Path candidate = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".tmp");
+    try {
+      OwnerOnlyFiles.writeText(candidate, HexFormat.of().formatHex(randomBytes) + "\n");
+      // Unlike a rename, a link never replaces the secret of another caller.
+      Files.createLink(file, candidate);
+    } catch (FileAlreadyExistsException createdConcurrently) {
+      // The other caller's secret is as good.
+    } finally {
+      Files.delete(candidate);
+    }
+  }
+
+  /** Returns the value of the Authorization header. */
+  public String readAuthorization() throws IOException {
+    String secret = Files.readString(file).strip();
+    if (secret.isEmpty()) {
+      throw new IOException("%s is empty; delete it to get a new secret".formatted(file));
+    }
+    return SCHEME + secret;
+  }
+
+  /** Returns whether {@code authorization} has the secret; false if the file is unusable. */
+  public boolean matchesAuthorization(String authorization) {
+    try {
+      return MessageDigest.isEqual(
+          readAuthorization().getBytes(UTF_8), authorization.getBytes(UTF_8));
+    } catch (IOException unusable) {
+      return false;
+    }
+  }
+}
