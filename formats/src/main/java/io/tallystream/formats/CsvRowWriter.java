@@ -12,9 +12,6 @@ import java.util.Objects;
 
 /** Writes RFC 4180 CSV with a header row. */
 final class CsvRowWriter implements RowWriter {
-  /** A spreadsheet evaluates a value that starts with one of these, unless it follows a quote. */
-  private static final String FORMULA_PREFIXES = "=+-@\t\r";
-
   private final Schema schema;
   private final CsvWriter writer;
   private final String[] values;
@@ -30,11 +27,8 @@ final class CsvRowWriter implements RowWriter {
   public void writeRow(Columns source, int rowIndex) throws IOException {
     for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
       String value = FieldValues.formatCell(source, fieldIndex, rowIndex);
-      boolean formula =
-          schema.getField(fieldIndex).type() == FieldType.STRING
-              && !value.isEmpty()
-              && FORMULA_PREFIXES.indexOf(value.charAt(0)) >= 0;
-      values[fieldIndex] = formula ? "'" + value : value;
+      boolean text = schema.getField(fieldIndex).type() == FieldType.STRING;
+      values[fieldIndex] = text ? FormulaEscape.escapeValue(value) : value;
     }
     try {
       writer.writeRecord(values);

@@ -12,17 +12,21 @@ import java.io.IOException;
 import java.io.OutputStream;
 
 /**
- * Writes one JSON object per line. Integers are numbers, and all other types are strings.
+ * Writes one JSON object per line. Integers are numbers, and all other types are strings. In an
+ * export of rejects, which is edited and sent again, so is an integer that a tool with 64-bit
+ * floating-point numbers would round.
  *
  * <p>A full read of the ledger writes gigabytes, so the text between the values is precomputed
  * instead of passing through a generator; see journal/wide-workloads.md.
  */
 final class JsonRowWriter implements RowWriter {
   private static final int BUFFER_BYTES = 4096;
-  private static final int MAX_NUMBER_BYTES = 20;
+  private static final int MAX_NUMBER_BYTES = 22;
+  private static final long MAX_EXACT_DOUBLE = (1L << 53) - 1;
 
   private final OutputStream output;
   private final FieldType[] types;
+  private final boolean quotesLargeIntegers;
 
   /** The text before each value, and then the text that ends a row. */
   private final byte[][] separators;
@@ -33,6 +37,7 @@ final class JsonRowWriter implements RowWriter {
   JsonRowWriter(OutputStream output, Schema schema) {
     this.output = output;
     types = schema.fields().stream().map(Field::type).toArray(FieldType[]::new);
+    quotesLargeIntegers = schema.findFieldIndex(FormulaEscape.REJECT_EXPORT_FIELD) >= 0;
     separators = new byte[types.length + 1][];
     String quote = "";
     for (int fieldIndex = 0; fieldIndex < types.length; fieldIndex++) {
@@ -51,7 +56,7 @@ final class JsonRowWriter implements RowWriter {
       writeBytes(separators[fieldIndex]);
       long value = source.getLong(fieldIndex, rowIndex);
       switch (types[fieldIndex]) {
-        case INTEGER -> length = NumberOutput.outputLong(value, buffer, length);
+        case INTEGER -> writeInteger(value);
         case DIGITS -> {
           // The stored form has a leading 1, which goes where the opening quote is.
           int quoteIndex = length - 1;
@@ -71,6 +76,16 @@ final class JsonRowWriter implements RowWriter {
   public void flush() throws IOException {
     drainBuffer();
     output.flush();
+  }
+
+  private void writeInteger(long value) {
+    if (quotesLargeIntegers && (value > MAX_EXACT_DOUBLE || value < -MAX_EXACT_DOUBLE)) {
+      buffer[length] = '"';
+      length = NumberOutput.outputLong(value, buffer, length + 1);
+      buffer[length++] = '"';
+    } else {
+      length = NumberOutput.outputLong(value, buffer, length);
+    }
   }
 
   /** Leaves space for a number in the buffer. A separator always fits in an empty one. */
