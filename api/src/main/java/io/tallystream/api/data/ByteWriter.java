@@ -12,6 +12,8 @@ public final class ByteWriter {
   static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
+
   private byte[] array;
   private int length;
 
@@ -86,7 +88,9 @@ public final class ByteWriter {
   byte[] ensureSpace(int count) {
     if (array.length - length < count) {
       int required = Math.addExact(length, count);
-      array = Arrays.copyOf(array, Math.max(required, array.length * 2));
+      array =
+          Arrays.copyOf(
+              array, Math.max(required, (int) Math.min(MAX_ARRAY_LENGTH, 2L * array.length)));
     }
     return array;
   }

@@ -65,7 +65,7 @@ public final class RecordLog implements Closeable {
   private final Deque<String> recycledFileNames = new ArrayDeque<>();
   private long appendOffset;
   private long syncedOffset;
-  private @Nullable IOException syncFailure;
+  private @Nullable IOException writeFailure;
 
   private RecordLog(Disk disk, Options options, long randomSeed) {
     this.disk = disk;
@@ -110,7 +110,7 @@ public final class RecordLog implements Closeable {
 
   /**
    * Appends one record, the concatenation of {@code parts}. It is readable at once and durable
-   * after {@link #sync}.
+   * after {@link #sync}. After a failure, the log refuses all further writes.
    */
   public RecordLocation appendRecord(ByteSlice... parts) throws IOException {
     return appendRecords(List.<ByteSlice[]>of(parts)).get(0);
@@ -149,7 +149,13 @@ public final class RecordLog implements Closeable {
   private void writeSlices(LogFile file, List<ByteSlice> slices, long endOffset)
       throws IOException {
     if (!slices.isEmpty()) {
-      file.handle().writeSlices(appendOffset, slices);
+      try {
+        file.handle().writeSlices(appendOffset, slices);
+      } catch (IOException failure) {
+        // A shorter record in the same position could make the rest of these reachable.
+        writeFailure = failure;
+        throw failure;
+      }
       appendOffset = endOffset;
       slices.clear();
     }
@@ -162,7 +168,7 @@ public final class RecordLog implements Closeable {
       try {
         getActiveFile().syncPrefix(appendOffset);
       } catch (IOException failure) {
-        syncFailure = failure;
+        writeFailure = failure;
         throw failure;
       }
       syncedOffset = appendOffset;
@@ -222,7 +228,7 @@ public final class RecordLog implements Closeable {
         getActiveFile().handle().sync(); // The end marker.
         createFile();
       } catch (IOException failure) {
-        syncFailure = failure;
+        writeFailure = failure;
         throw failure;
       }
     }
@@ -294,12 +300,14 @@ public final class RecordLog implements Closeable {
         recycledFileNames.add(name);
       }
     }
-    if (visitor == null) {
-      createFile();
-      return;
-    }
     List<Long> emptyFileIds = new ArrayList<>();
     for (LogFile file : filesById.values()) {
+      if (visitor == null) {
+        if (file.handle().getSize() == 0) {
+          emptyFileIds.add(file.id());
+        }
+        continue;
+      }
       boolean sealed = file.id() != getActiveFileId();
       if (sealed && visitor.skipFile(file.id())) {
         continue;
@@ -338,9 +346,10 @@ public final class RecordLog implements Closeable {
   }
 
   private void checkWritable() throws IOException {
-    if (syncFailure != null) {
+    if (writeFailure != null) {
       throw new IOException(
-          "log %s is read-only after a failed sync".formatted(options.prefix()), syncFailure);
+          "log %s is read-only after a failed write or sync".formatted(options.prefix()),
+          writeFailure);
     }
   }
 }
