@@ -11,6 +11,7 @@ import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.PublishedBatch;
+import io.tallystream.api.sink.QueryableSink;
 import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkManifest;
@@ -101,6 +102,11 @@ public final class SinkDriver implements Closeable {
   public void raiseEpoch() throws IOException {
     sink.raiseEpoch(token.epoch() + 1);
     token = new WriteToken(token.epoch() + 1, token.generation());
+  }
+
+  /** Confirms a {@link QueryableSink}, as a shard does once it has caught up. */
+  public void confirmSink() throws IOException {
+    ((QueryableSink) sink).setConfirmed(token, true);
   }
 
   /** Returns a commit with random rows, final rows and rejects, without writing it. */

@@ -46,6 +46,7 @@ final class Compactor {
       long deltaCount) {}
 
   private final SinkSpec spec;
+  private final String vacuumStatement;
   private final PostgresOptions options;
   private final ConnectionPool pool;
   private final ParallelTasks tasks;
@@ -63,11 +64,15 @@ final class Compactor {
 
   Compactor(
       SinkSpec spec,
+      String schemaName,
       PostgresOptions options,
       ConnectionPool pool,
       ParallelTasks tasks,
       Metrics metrics) {
     this.spec = spec;
+    vacuumStatement =
+        "VACUUM %1$s.total_chunks, %1$s.commits, %1$s.history_log, %1$s.partitions, %1$s.shards"
+            .formatted('"' + schemaName + '"');
     this.options = options;
     this.pool = pool;
     this.tasks = tasks;
@@ -103,11 +108,6 @@ final class Compactor {
     if (!retention.equals(trimmedRetention)) {
       trimmedRetention = retention;
       work.add(() -> trimHistory(retention));
-    }
-    if (work.isEmpty()) {
-      // An idle shard must notice a restart too, because the server may have come back with less
-      // data.
-      pool.runWrite(session -> ShardRow.readRow(session, spec, ShardRow.Lock.NONE));
     }
     tasks.runTasks(work);
     if (merged && duePartitions.isEmpty()) {
@@ -225,8 +225,7 @@ final class Compactor {
       vacuum =
           tasks.startTask(
               () -> {
-                pool.runMaintenance(
-                    "VACUUM total_chunks, commits, history_log, partitions, shards");
+                pool.runMaintenance(vacuumStatement);
                 return null;
               });
     }

@@ -35,6 +35,11 @@ public final class CopyBuffer {
     return this;
   }
 
+  CopyBuffer addNull() {
+    reserveBytes(Integer.BYTES).putInt(-1);
+    return this;
+  }
+
   public CopyBuffer addBytes(ByteSlice value) {
     reserveBytes(Integer.BYTES + value.length())
         .putInt(value.length())

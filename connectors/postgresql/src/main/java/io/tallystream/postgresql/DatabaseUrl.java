@@ -1,5 +1,6 @@
 package io.tallystream.postgresql;
 
+import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Properties;
 import org.postgresql.Driver;
@@ -34,7 +35,7 @@ public record DatabaseUrl(String text) {
    * tally}.
    */
   public String getSchemaName() {
-    return getSchemaName(Objects.requireNonNull(Driver.parseURL(text, null)));
+    return getSchemaName(parseParameters());
   }
 
   /**
@@ -42,6 +43,34 @@ public record DatabaseUrl(String text) {
    */
   public DatabaseUrl withSchema(String schemaName) {
     return new DatabaseUrl(text + (text.contains("?") ? "&" : "?") + "currentSchema=" + schemaName);
+  }
+
+  /**
+   * Returns the URL for the driver, with {@code overrides} appended. It has no schema, which the
+   * driver would send as a start-up parameter that poolers refuse.
+   */
+  String formatLoginUrl(String overrides) {
+    return text.replaceAll("(?<=[?&])currentSchema=[^&]*", "")
+        + (text.contains("?") ? "&" : "?")
+        + overrides;
+  }
+
+  int getIntParameter(PGProperty parameter, int defaultValue) throws SQLException {
+    Properties parameters = parseParameters();
+    return parameter.isPresent(parameters) ? parameter.getInt(parameters) : defaultValue;
+  }
+
+  /** Returns whether a host is on another machine and its certificate is not verified. */
+  boolean isUnverifiedRemote() {
+    Properties parameters = parseParameters();
+    String loopback = "(localhost|127(\\.\\d+){3}|\\[::1])";
+    return !parameters.getProperty("PGHOST", "").matches(loopback + "(," + loopback + ")*")
+        && !parameters.getProperty("sslmode", "").startsWith("verify-")
+        && !(parameters.containsKey("ssl") && !parameters.containsKey("sslmode"));
+  }
+
+  private Properties parseParameters() {
+    return Objects.requireNonNull(Driver.parseURL(text, null));
   }
 
   @Override

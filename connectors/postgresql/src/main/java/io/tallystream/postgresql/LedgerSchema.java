@@ -13,12 +13,24 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Creates the objects of schema.sql, and checks that existing ones belong to this ledger. */
+/** Creates or upgrades the schema, and checks that an existing one is whole and this ledger's. */
 final class LedgerSchema {
   private static final Logger LOGGER = LoggerFactory.getLogger(LedgerSchema.class);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final String DATA_TABLES =
+      "partitions,commits,total_chunks,reject_chunks,history_log,audit_log";
+  private static final String FORMAT_1_TABLES = "shards," + DATA_TABLES;
+  private static final String TABLES = FORMAT_1_TABLES + ",instance";
 
-  private LedgerSchema() {}
+  private final DatabaseUrl url;
+  private final String schemaName;
+  private final SinkSpec spec;
+
+  LedgerSchema(DatabaseUrl url, SinkSpec spec) {
+    this.url = url;
+    schemaName = url.getSchemaName();
+    this.spec = spec;
+  }
 
   static boolean isCreated(Session session) throws SQLException {
     return session
@@ -27,57 +39,142 @@ final class LedgerSchema {
         .isPresent();
   }
 
-  /** Throws {@link IllegalStateException} if the schema holds another ledger. */
-  static void prepareSchema(Session session, String schemaName, SinkSpec spec)
-      throws SQLException, IOException {
+  /**
+   * Returns the id of this copy of the data, as format-2.sql explains. The call is one transaction,
+   * so an interrupted upgrade changes nothing.
+   *
+   * @param damagedInstanceId a copy that is emptied, so that the cluster rebuilds it
+   * @throws IllegalStateException if the schema holds another ledger
+   */
+  long openInstance(Session session, long damagedInstanceId) throws SQLException, IOException {
     // All shards start at once, and the first one creates everything.
     session.findLong(
         "SELECT 1 FROM pg_advisory_xact_lock(hashtext('tallystream'), hashtext(?))", schemaName);
     if (!isCreated(session)) {
-      createObjects(session, schemaName, spec);
+      createFormat1(session);
     }
-    String expected = formatIdentity(spec, spec.shardIndex());
+    // The lock of this read keeps a restore from loading rows until the transaction ends.
     List<String> stored =
         session.queryRows(row -> row.getString(1), "SELECT identity FROM shards ORDER BY shard");
-    if (!stored.contains(expected)) {
+    boolean format1 = stored.contains(formatIdentity(1, spec.shardIndex()));
+    String expected = formatIdentity(FORMAT_VERSION, spec.shardIndex());
+    if (!format1 && !stored.isEmpty() && !stored.contains(expected)) {
       throw new IllegalStateException(
           "PostgreSQL schema %s holds the ledger %s, but this shard is [%s]"
               .formatted(schemaName, stored, expected));
     }
-    if (session.findLong("SELECT 1 WHERE current_setting('fsync') = 'off'").isPresent()) {
-      LOGGER.warn("The PostgreSQL server has fsync=off, so a power loss can corrupt the ledger");
+    checkComplete(session, format1, stored.size());
+    if (format1) {
+      session.executeScript(formatScript("format-2.sql"));
+      session.executeScript(formatScript("views.sql"));
+    }
+    long instanceId = session.findLong("SELECT get_instance_id()").orElseThrow();
+    if (instanceId != 0 && instanceId != damagedInstanceId) {
+      return instanceId;
+    }
+    if (instanceId != 0) {
+      eraseData(session);
+    }
+    warnOfUnsafeSettings(session);
+    session.executeUpdate("DELETE FROM instance");
+    return session
+        .findLong(
+            "INSERT INTO instance VALUES (hashtextextended(gen_random_uuid()::text, 0) | 1) RETURNING id")
+        .orElseThrow();
+  }
+
+  /** A restore commits table by table, and creates primary keys and triggers after all rows. */
+  private void checkComplete(Session session, boolean format1, int shardRowCount)
+      throws SQLException, IOException {
+    List<String> incompleteTables =
+        session.queryRows(
+            row -> row.getString(1),
+            """
+            SELECT name FROM unnest(string_to_array(?, ',')) name, to_regclass(format('%I.%I', ?::text, name)) relation
+            WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = relation AND contype = 'p')
+              OR (SELECT count(*) FROM pg_trigger WHERE tgrelid = relation AND tgname IN ('refuse_foreign_write', 'set_checksums'))
+                <> CASE WHEN ? THEN 0 WHEN name LIKE '%chunks' THEN 2 ELSE 1 END
+            """,
+            format1 ? FORMAT_1_TABLES : TABLES,
+            schemaName,
+            format1);
+    if (!incompleteTables.isEmpty() || shardRowCount != spec.shardCount()) {
+      throw new IOException(
+          "PostgreSQL schema %s is incomplete: it has %s of %s shards, and the tables %s lack a primary key or trigger. If no restore is running, drop the schema, and the cluster rebuilds it"
+              .formatted(schemaName, shardRowCount, spec.shardCount(), incompleteTables));
     }
   }
 
-  private static void createObjects(Session session, String schemaName, SinkSpec spec)
-      throws SQLException, IOException {
+  /** Empties all shards, because unlike DELETE, TRUNCATE reads no damaged page. */
+  private void eraseData(Session session) throws SQLException {
+    LOGGER.error("PostgreSQL schema {} is damaged, and is emptied to be rebuilt", schemaName);
+    session.executeScript(
+        """
+        LOCK shards;
+        TRUNCATE %s;
+        UPDATE shards SET generation = generation + 1, published_batch = 0, plan_hash = 0,
+          reseeding = false, reseeded_batch = 0, missing_audit_batch = 0
+        """
+            .replace("%s", DATA_TABLES));
+    insertPartitions(session);
+  }
+
+  private void warnOfUnsafeSettings(Session session) throws SQLException {
+    if (session.findLong("SELECT 1 WHERE current_setting('fsync') = 'off'").isPresent()) {
+      LOGGER.warn("The PostgreSQL server has fsync=off, so a power loss can corrupt the ledger");
+    }
+    if (session.findLong("SELECT 1 WHERE current_setting('data_checksums') = 'off'").isPresent()) {
+      LOGGER.warn(
+          "The PostgreSQL server has data_checksums=off, so only damage to totals and rejects is detected");
+    }
+    if (url.isUnverifiedRemote()) {
+      LOGGER.warn("The ledger URL lacks sslmode=verify-full, so the server is not authenticated");
+    }
+  }
+
+  private void createFormat1(Session session) throws SQLException, IOException {
     // IF NOT EXISTS would need the right to create schemas even if this one exists.
     if (session.findLong("SELECT 1 FROM pg_namespace WHERE nspname = ?", schemaName).isEmpty()) {
       session.executeScript("CREATE SCHEMA \"%s\"".formatted(schemaName));
     }
-    session.executeScript(formatScript(spec));
+    session.executeScript(formatScript("format-1.sql"));
     for (int shardIndex = 0; shardIndex < spec.shardCount(); shardIndex++) {
       session.executeUpdate(
           "INSERT INTO shards (shard, identity) VALUES (?, ?)",
           shardIndex,
-          formatIdentity(spec, shardIndex));
+          formatIdentity(1, shardIndex));
     }
+    insertPartitions(session);
+  }
+
+  private void insertPartitions(Session session) throws SQLException {
     session.executeUpdate(
         "INSERT INTO partitions SELECT partition, partition % ?, 0, 0 FROM generate_series(0, ? - 1) partition",
         spec.shardCount(), spec.partitionCount());
   }
 
-  private static String formatScript(SinkSpec spec) throws IOException {
+  private String formatScript(String resourceName) throws IOException {
     JobSchemas schemas = spec.schemas();
     Map<String, String> values = new TreeMap<>();
     SqlFields.putPlaceholders(values, "output", schemas.outputSchema());
     SqlFields.putPlaceholders(values, "reject", schemas.getRejectSchema());
     SqlFields.putLookupPlaceholders(values, schemas);
+    Map.of(
+            "output",
+            ChunkChecksums.forTotals(schemas),
+            "reject",
+            ChunkChecksums.forRejects(schemas))
+        .forEach(
+            (prefix, checksums) -> {
+              values.put(prefix + ".checksums", checksums.formatChecksums("new"));
+              values.put(prefix + ".checked", checksums.formatCheckedTable());
+            });
+    values.put("tables", TABLES);
     values.put("keys", SqlFields.joinFields(schemas.keyFieldCount(), index -> "f" + index));
     values.put("partitionCount", Integer.toString(spec.partitionCount()));
     values.put("shardCount", Integer.toString(spec.shardCount()));
     try (InputStream input =
-        Objects.requireNonNull(LedgerSchema.class.getResourceAsStream("schema.sql"))) {
+        Objects.requireNonNull(LedgerSchema.class.getResourceAsStream(resourceName))) {
       String script = new String(input.readAllBytes(), StandardCharsets.UTF_8);
       for (Map.Entry<String, String> value : values.entrySet()) {
         script = script.replace("${" + value.getKey() + "}", value.getValue());
@@ -87,11 +184,11 @@ final class LedgerSchema {
   }
 
   /** The tables and functions also depend on the partition fields and the input schema. */
-  private static String formatIdentity(SinkSpec spec, int shardIndex) {
+  private String formatIdentity(int formatVersion, int shardIndex) {
     JobSchemas schemas = spec.schemas();
     return "format=%s %s partitionFields=%s inputFields=%s"
         .formatted(
-            FORMAT_VERSION,
+            formatVersion,
             new SinkSpec(
                     spec.clusterId(), shardIndex, spec.shardCount(), spec.partitionCount(), schemas)
                 .getIdentity(),

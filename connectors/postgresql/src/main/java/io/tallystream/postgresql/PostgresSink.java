@@ -5,6 +5,7 @@ import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.PublishedBatch;
+import io.tallystream.api.sink.QueryableSink;
 import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkManifest;
@@ -22,13 +23,15 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * A ledger shard's storage in PostgreSQL. A commit is one table row of arrays, publishing changes
  * one number, and deltas are merged into snapshots in the background. It keeps no state in memory.
  * See journal/postgresql-layout.md.
  */
-public final class PostgresSink implements Sink {
+public final class PostgresSink implements QueryableSink {
   /** A smaller share of a group of commits is not worth a transaction of its own. */
   private static final int MIN_ROWS_PER_CONNECTION = 8192;
 
@@ -41,26 +44,49 @@ public final class PostgresSink implements Sink {
   private final ParallelTasks tasks = new ParallelTasks();
   private final ShardWriter writer;
   private final ShardReader reader;
+  private final AuditLog audit;
   private final Compactor compactor;
+  private final Scrubber scrubber;
 
-  private PostgresSink(SinkSpec spec, Database database, PostgresOptions options, Metrics metrics) {
+  private PostgresSink(
+      SinkSpec spec,
+      Database database,
+      PostgresOptions options,
+      Metrics metrics,
+      LongConsumer onDamagedInstance) {
     writeConnections = options.writeConnections();
-    pool = new ConnectionPool(database);
+    pool = new ConnectionPool(database, spec.shardIndex(), onDamagedInstance);
     TotalChunks chunks = new TotalChunks(spec.schemas());
-    writer = new ShardWriter(spec, chunks);
+    audit = new AuditLog(spec, options.auditBytes());
+    writer = new ShardWriter(spec, chunks, audit);
     reader = new ShardReader(spec, chunks);
-    compactor = new Compactor(spec, options, pool, tasks, metrics);
+    compactor = new Compactor(spec, database.url().getSchemaName(), options, pool, tasks, metrics);
+    scrubber = new Scrubber(spec, pool);
   }
 
+  /** A sink that finds damage fails, and the factory empties the ledger when it next opens one. */
   public static Sink.Factory createFactory(
       Database database, PostgresOptions options, Metrics metrics) {
+    AtomicLong damagedInstanceId = new AtomicLong();
     return spec -> {
-      // A failed transaction closes its connection, so a failure here leaks nothing.
-      PostgresSink sink = new PostgresSink(spec, database, options, metrics);
-      sink.runWrite(
-          session -> LedgerSchema.prepareSchema(session, database.url().getSchemaName(), spec));
-      return sink;
+      PostgresSink sink =
+          new PostgresSink(spec, database, options, metrics, damagedInstanceId::set);
+      try {
+        sink.openSchema(new LedgerSchema(database.url(), spec), damagedInstanceId.get());
+        return sink;
+      } catch (IOException | RuntimeException failure) {
+        sink.close();
+        throw failure;
+      }
     };
+  }
+
+  private void openSchema(LedgerSchema schema, long damagedInstanceId) throws IOException {
+    pool.terminateAbandonedTransactions();
+    // The watchdog's failure closes the pool, and so reaches every caller.
+    var unused = tasks.startTask(pool::runWatchdog);
+    pool.bindInstance(
+        pool.runBulkWrite(session -> schema.openInstance(session, damagedInstanceId)));
   }
 
   @Override
@@ -126,6 +152,29 @@ public final class PostgresSink implements Sink {
   }
 
   @Override
+  public void setConfirmed(WriteToken token, boolean confirmed) throws IOException {
+    runWrite(session -> writer.setConfirmed(session, token, confirmed));
+  }
+
+  @Override
+  public long getMissingAuditBatch() throws IOException {
+    return pool.runRead(audit::getMissingBatch);
+  }
+
+  @Override
+  public long restoreAudit(
+      long batch, SinkManifest manifest, SortedMap<Integer, PackedRows> rejectsByPartition)
+      throws IOException {
+    return pool.runWrite(
+        session -> audit.restoreBatch(session, batch, manifest, rejectsByPartition));
+  }
+
+  @Override
+  public void endAuditRestore(long batch) throws IOException {
+    runWrite(session -> audit.replaceMissingBatch(session, batch, 0));
+  }
+
+  @Override
   public Optional<PublishedBatch> readBatch(long batch) throws IOException {
     return pool.runRead(session -> reader.readBatch(session, batch));
   }
@@ -144,6 +193,9 @@ public final class PostgresSink implements Sink {
 
   @Override
   public boolean compactStorage(Retention retention) throws IOException {
+    // An idle shard learns here what the watchdog has found.
+    pool.checkOpen();
+    scrubber.runStepIfDue();
     return compactor.runStep(retention);
   }
 

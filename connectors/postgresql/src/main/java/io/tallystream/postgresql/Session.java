@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.postgresql.PGConnection;
-import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyIn;
 
 /** Runs parameterized statements on one connection. */
@@ -88,12 +87,30 @@ final class Session {
     copy.endCopy();
   }
 
-  /** Runs statements without preparing them, so that each may use what an earlier one creates. */
-  void executeScript(String script) throws SQLException {
+  /**
+   * Runs statements without preparing them, so that each may use what an earlier one creates.
+   *
+   * @return the number that the last query selects; 0 for SQL NULL or if there is no query
+   */
+  long executeScript(String script) throws SQLException {
+    // A statement that inherits a negative threshold describes the whole script before it runs it.
+    PGConnection driverConnection = connection.unwrap(PGConnection.class);
+    int prepareThreshold = driverConnection.getPrepareThreshold();
+    driverConnection.setPrepareThreshold(0);
     try (Statement statement = connection.createStatement()) {
-      statement.unwrap(PGStatement.class).setPrepareThreshold(0);
       statement.setEscapeProcessing(false);
-      statement.execute(script);
+      long number = 0;
+      for (boolean query = statement.execute(script);
+          query || statement.getUpdateCount() >= 0;
+          query = statement.getMoreResults()) {
+        if (query) {
+          ResultSet row = statement.getResultSet();
+          number = row.next() && row.getObject(1) instanceof Number value ? value.longValue() : 0;
+        }
+      }
+      return number;
+    } finally {
+      driverConnection.setPrepareThreshold(prepareThreshold);
     }
   }
 

@@ -35,6 +35,8 @@ final class ShardReader {
 
   /** The lock waits for a write that timed out at the client but may still commit at the server. */
   SinkState loadState(Session session) throws SQLException, IOException {
+    // The next opening terminates a transaction that is still in the way.
+    session.executeUpdate("SET LOCAL lock_timeout = '3s'");
     ShardRow stored = ShardRow.readRow(session, spec, Lock.EXCLUSIVE);
     List<PartitionHead> heads =
         session.queryRows(
@@ -120,7 +122,8 @@ final class ShardReader {
     return ArrayCodec.queryChunk(
         session,
         schema,
-        "reject_chunks WHERE shard = ? AND batch = ? AND partition = ?",
+        ChunkChecksums.forRejects(spec.schemas()).formatCheckedTable()
+            + " chunks WHERE shard = ? AND batch = ? AND partition = ?",
         shard,
         batch,
         partition);

@@ -9,7 +9,6 @@ import java.sql.SQLException;
 /** A shard's row in the table {@code shards}. Its lock orders all writes of the shard. */
 record ShardRow(WriteToken token, long publishedBatch, long planHash, boolean reseeding) {
   enum Lock {
-    NONE(""),
     /** For writes that add rows, which may run on several connections at once. */
     SHARED(" FOR SHARE"),
     /** For writes that change the shard's row. */

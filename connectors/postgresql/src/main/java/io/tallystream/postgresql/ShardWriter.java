@@ -21,16 +21,15 @@ import java.util.SortedMap;
  */
 final class ShardWriter {
   /** About the size of a row of {@code commits} or of a log, with its index entry. */
-  private static final int ROW_OVERHEAD_BYTES = 160;
-
-  /** A run's latest event time is not stored. */
-  private static final int RUN_FIELD_COUNT = 4;
+  static final int ROW_OVERHEAD_BYTES = 160;
 
   private final SinkSpec spec;
   private final int shard;
   private final TotalChunks chunks;
+  private final AuditLog audit;
 
-  ShardWriter(SinkSpec spec, TotalChunks chunks) {
+  ShardWriter(SinkSpec spec, TotalChunks chunks, AuditLog audit) {
+    this.audit = audit;
     this.spec = spec;
     shard = spec.shardIndex();
     this.chunks = chunks;
@@ -44,11 +43,18 @@ final class ShardWriter {
     session.executeUpdate("UPDATE shards SET epoch = ? WHERE shard = ?", epoch, shard);
   }
 
+  void setConfirmed(Session session, WriteToken token, boolean confirmed)
+      throws SQLException, IOException {
+    ShardRow.readRow(session, spec, Lock.EXCLUSIVE).checkToken(token);
+    session.executeUpdate(
+        "UPDATE shards SET confirmed_instance_id = CASE WHEN ? THEN get_instance_id() END WHERE shard = ?",
+        confirmed,
+        shard);
+  }
+
   void commitPartitions(Session session, WriteToken token, List<Commit> commits)
       throws SQLException, IOException {
     Columns rows = new Columns(spec.schemas().outputSchema(), 0);
-    Columns rejects = new Columns(spec.schemas().getRejectSchema(), 0);
-    int rejectFieldCount = rejects.getSchema().getFieldCount();
     int rowCount =
         commits.stream()
             .mapToInt(commit -> commit.rows().rowCount() + commit.finalRows().rowCount())
@@ -65,16 +71,8 @@ final class ShardWriter {
             chunkBuffer, head.partition(), TotalChunks.getPrecedence(head.batch(), output), rows);
         historyBytes += ArrayCodec.estimateStoredBytes(rows);
       }
-      commit.rejects().decodeInto(rejects);
-      if (rejects.getRowCount() > 0) {
-        rejectBuffer
-            .startRow(3 + rejectFieldCount)
-            .addInt(shard)
-            .addLong(head.batch())
-            .addInt(head.partition())
-            .addArrays(rejects, rejectFieldCount);
-      }
-      long rejectBytes = ArrayCodec.estimateStoredBytes(rejects);
+      long rejectBytes =
+          audit.addRejects(rejectBuffer, head.batch(), head.partition(), commit.rejects());
       commitBuffer
           .startRow(7)
           .addInt(shard)
@@ -98,9 +96,13 @@ final class ShardWriter {
     checkComplete(session, stored, batch);
     if (stored.reseeding()) {
       session.executeUpdate(
-          "UPDATE shards SET reseeding = false, reseeded_batch = ? WHERE shard = ?", batch, shard);
+          "UPDATE shards SET reseeding = false, reseeded_batch = ?, missing_audit_batch = ? WHERE shard = ?",
+          batch,
+          batch,
+          shard);
     } else {
-      appendLogs(session, batch, manifest);
+      appendHistory(session, batch, manifest);
+      audit.appendBatch(session, batch, manifest);
     }
     session.executeUpdate(
         "UPDATE shards SET published_batch = ?, plan_hash = ? WHERE shard = ?",
@@ -118,7 +120,7 @@ final class ShardWriter {
       // This waits for running merges, so that the statements below see the snapshots they wrote.
       session.executeUpdate("DELETE FROM partitions WHERE shard = ?", shard);
       session.executeUpdate(
-          "UPDATE shards SET reseeding = true, published_batch = 0, plan_hash = 0 WHERE shard = ?",
+          "UPDATE shards SET reseeding = true, published_batch = 0, plan_hash = 0, missing_audit_batch = 0 WHERE shard = ?",
           shard);
     }
     session.executeUpdate(
@@ -184,55 +186,31 @@ final class ShardWriter {
     }
   }
 
-  private void appendLogs(Session session, long batch, SinkManifest manifest) throws SQLException {
-    Columns runs = new Columns(SinkManifest.RUN_SCHEMA, 0);
-    if (shard == 0) {
-      manifest.runs().decodeInto(runs);
-    }
-    CopyBuffer history = startLogRow(session, "history", batch, 1, manifest.encoded().length());
-    session.copyRows("history_log", history.addBytes(manifest.encoded()));
-    CopyBuffer audit =
-        startLogRow(
-            session,
-            "audit",
-            batch,
-            5 + RUN_FIELD_COUNT,
-            RUN_FIELD_COUNT * Long.BYTES * runs.getRowCount());
-    audit
-        .addLong(manifest.cutTimeMillis())
-        .addLong(manifest.recordCount())
-        .addLong(manifest.excludedCount())
-        .addLong(manifest.conflictCount())
-        .addLong(manifest.rejectedCount());
-    session.copyRows("audit_log", audit.addArrays(runs, RUN_FIELD_COUNT));
-  }
-
-  /**
-   * Starts a row of {@code history_log} or {@code audit_log} with the four columns that both have.
-   */
-  private CopyBuffer startLogRow(
-      Session session, String logName, long batch, int payloadColumnCount, int payloadBytes)
+  private void appendHistory(Session session, long batch, SinkManifest manifest)
       throws SQLException {
     long commitBytes =
         session
             .findLong(
-                "SELECT sum(" + logName + "_bytes) FROM commits WHERE shard = ? AND batch = ?",
+                "SELECT sum(history_bytes) FROM commits WHERE shard = ? AND batch = ?",
                 shard,
                 batch)
             .orElseThrow();
     long startOffset =
         session
             .findLong(
-                "SELECT end_offset FROM " + logName + "_log WHERE shard = ? AND batch = ?",
+                "SELECT end_offset FROM history_log WHERE shard = ? AND batch = ?",
                 shard,
                 batch - 1)
             .orElse(0L);
-    long byteCount = commitBytes + payloadBytes + ROW_OVERHEAD_BYTES;
-    return new CopyBuffer(2 * payloadBytes)
-        .startRow(4 + payloadColumnCount)
-        .addInt(shard)
-        .addLong(batch)
-        .addLong(startOffset + byteCount)
-        .addLong(byteCount);
+    long byteCount = commitBytes + manifest.encoded().length() + ROW_OVERHEAD_BYTES;
+    session.copyRows(
+        "history_log",
+        new CopyBuffer(manifest.encoded().length() + ROW_OVERHEAD_BYTES)
+            .startRow(5)
+            .addInt(shard)
+            .addLong(batch)
+            .addLong(startOffset + byteCount)
+            .addLong(byteCount)
+            .addBytes(manifest.encoded()));
   }
 }

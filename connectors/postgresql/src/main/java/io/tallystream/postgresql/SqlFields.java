@@ -53,7 +53,7 @@ final class SqlFields {
     return IntStream.range(0, fieldCount).mapToObj(formatter).collect(Collectors.joining(", "));
   }
 
-  /** Adds the placeholders of schema.sql that start with {@code prefix}. */
+  /** Adds the placeholders of the SQL scripts that start with {@code prefix}. */
   static void putPlaceholders(Map<String, String> values, String prefix, Schema schema) {
     int fieldCount = schema.getFieldCount();
     values.put(

@@ -12,21 +12,23 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads and writes the table {@code total_chunks}, whose precedences schema.sql explains. */
+/** Reads and writes the table {@code total_chunks}, whose precedences format-1.sql explains. */
 final class TotalChunks {
   /**
-   * The chunks that make up a partition as of a batch, newest first. The parameters are the
-   * partition, the batch and the snapshot's batch.
+   * The chunks that make up a partition as of a batch. The parameters are the partition, the batch
+   * and the snapshot's batch.
    */
-  private static final String VERSION_CHUNKS =
-      "total_chunks WHERE partition = ? AND precedence <= 2 * ? + 1 AND precedence NOT BETWEEN 1 AND 2 * ? + 1 ORDER BY precedence DESC";
+  private static final String VERSION_CONDITION =
+      "partition = ? AND precedence <= 2 * ? + 1 AND precedence NOT BETWEEN 1 AND 2 * ? + 1";
 
   private final JobSchemas schemas;
   private final Schema schema;
+  private final String checkedTable;
 
   TotalChunks(JobSchemas schemas) {
     this.schemas = schemas;
     schema = schemas.outputSchema();
+    checkedTable = ChunkChecksums.forTotals(schemas).formatCheckedTable() + " chunks";
   }
 
   static long getPrecedence(long batch, Sink.Output output) {
@@ -44,11 +46,12 @@ final class TotalChunks {
     int fieldCount = rows.getSchema().getFieldCount();
     if (rows.getRowCount() > 0) {
       buffer
-          .startRow(3 + fieldCount)
+          .startRow(4 + fieldCount)
           .addInt(partition)
           .addLong(precedence)
           .addInt(rows.getRowCount())
-          .addArrays(rows, fieldCount);
+          .addArrays(rows, fieldCount)
+          .addNull();
     }
   }
 
@@ -74,7 +77,7 @@ final class TotalChunks {
     return ArrayCodec.queryChunk(
         session,
         schema,
-        "total_chunks WHERE partition = ? AND precedence = ?",
+        checkedTable + " WHERE partition = ? AND precedence = ?",
         partition,
         precedence);
   }
@@ -86,7 +89,9 @@ final class TotalChunks {
     List<Object> parameters = new ArrayList<>(List.of(partition, batch, snapshotBatch));
     String sql;
     if (filter.fieldIndexes().isEmpty()) {
-      sql = "SELECT " + ArrayCodec.formatSelectList(schema, "") + " FROM " + VERSION_CHUNKS;
+      sql =
+          "SELECT %s FROM %s WHERE %s ORDER BY precedence DESC"
+              .formatted(ArrayCodec.formatSelectList(schema, ""), checkedTable, VERSION_CONDITION);
     } else {
       int fieldIndex = filter.fieldIndexes().get(0);
       sql = formatFilteredQuery(fieldIndex);
@@ -111,11 +116,12 @@ final class TotalChunks {
    */
   private String formatFilteredQuery(int fieldIndex) {
     // OFFSET 0 has each array searched once. A whole key needs only its newest chunk.
-    return "SELECT %s FROM (SELECT *, array_positions(f%d, ?) AS indexes FROM %s OFFSET 0) chunks WHERE cardinality(indexes) > 0 ORDER BY precedence DESC%s"
+    return "SELECT %s FROM %s, LATERAL (SELECT array_positions(f%s, ?) AS indexes OFFSET 0) matches WHERE %s AND cardinality(indexes) > 0 ORDER BY precedence DESC%s"
         .formatted(
             ArrayCodec.formatSelectList(schema, "[indexes[1]:indexes[cardinality(indexes)]]"),
+            checkedTable,
             fieldIndex,
-            VERSION_CHUNKS,
+            VERSION_CONDITION,
             schemas.keyFieldCount() == 1 ? " LIMIT 1" : "");
   }
 }

@@ -51,6 +51,7 @@ class SqlViewsTest {
               ServerExtension.createEagerFactory(database, NO_LIMIT),
               new SinkSpec("views", shard, 2, 5, SCHEMAS),
               shard));
+      shards.get(shard).confirmSink();
     }
     connection = database.openConnection();
   }
@@ -123,6 +124,7 @@ class SqlViewsTest {
             new SinkSpec("keys", 0, 1, 7, schemas),
             1)) {
       driver.publishBatches(2);
+      driver.confirmSink();
       String schemaName = other.url().getSchemaName();
       assertThat(
               queryRows(

@@ -15,6 +15,7 @@ import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.PublishedBatch;
+import io.tallystream.api.sink.QueryableSink;
 import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
@@ -80,10 +81,7 @@ class StoredLedgerTest {
   void readsEveryRowAndContinues(String release) throws Exception {
     Database database = SERVER.getServer().getDatabase();
     database.dropSchema();
-    // By default the driver describes all statements first, before their tables exist.
-    DatabaseUrl simpleQueryUrl = new DatabaseUrl(database.url() + "&preferQueryMode=simple");
-    try (Connection connection =
-        new Database(simpleQueryUrl, database.passwordFile()).openConnection()) {
+    try (Connection connection = database.openConnection()) {
       new Session(connection).executeScript(Files.readString(DUMPS.resolve(release + ".sql")));
     }
 
@@ -98,6 +96,7 @@ class StoredLedgerTest {
                   TOKEN, 3, -3, false, List.of(createHead(0, 3), createHead(1, 3)), List.of()));
       checkSummaries(state.unpublishedCommits(), 4);
       checkTotals(sink, 2);
+      ((QueryableSink) sink).setConfirmed(TOKEN, true);
       checkPublishedBatches(sink, database, 3);
       assertThat(
               queryRows(

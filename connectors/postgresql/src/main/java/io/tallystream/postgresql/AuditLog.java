@@ -1,0 +1,151 @@
+package io.tallystream.postgresql;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.SinkManifest;
+import io.tallystream.api.sink.SinkSpec;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/** Writes the rows behind the views of manifests and rejects. */
+final class AuditLog {
+  /** A run's latest event time is not stored. */
+  private static final int RUN_FIELD_COUNT = 4;
+
+  private final SinkSpec spec;
+  private final int shard;
+  private final long maxBytes;
+
+  AuditLog(SinkSpec spec, long maxBytes) {
+    this.spec = spec;
+    shard = spec.shardIndex();
+    this.maxBytes = maxBytes;
+  }
+
+  /** Adds a row of {@code reject_chunks} unless there are no rejects, and returns its size. */
+  long addRejects(CopyBuffer buffer, long batch, int partition, PackedRows packed) {
+    if (packed.rowCount() == 0) {
+      return 0;
+    }
+    Columns rejects = new Columns(spec.schemas().getRejectSchema(), 0);
+    packed.decodeInto(rejects);
+    int fieldCount = rejects.getSchema().getFieldCount();
+    buffer
+        .startRow(4 + fieldCount)
+        .addInt(shard)
+        .addLong(batch)
+        .addInt(partition)
+        .addArrays(rejects, fieldCount)
+        .addNull();
+    return ArrayCodec.estimateStoredBytes(rejects);
+  }
+
+  /** Appends the batch that is being published. */
+  void appendBatch(Session session, long batch, SinkManifest manifest) throws SQLException {
+    long rejectBytes =
+        session
+            .findLong(
+                "SELECT sum(audit_bytes) FROM commits WHERE shard = ? AND batch = ?", shard, batch)
+            .orElseThrow();
+    long byteCount = rejectBytes + getRowBytes(manifest);
+    long startOffset =
+        session
+            .findLong(
+                "SELECT end_offset FROM audit_log WHERE shard = ? AND batch = ?", shard, batch - 1)
+            .orElse(0L);
+    insertRow(session, batch, manifest, startOffset + byteCount, byteCount);
+  }
+
+  long getMissingBatch(Session session) throws SQLException {
+    return session
+        .findLong("SELECT missing_audit_batch FROM shards WHERE shard = ?", shard)
+        .orElseThrow();
+  }
+
+  /**
+   * Prepends the missing batch, and returns the next one. Offsets start at 0 after a reseed, so
+   * those of restored batches are negative.
+   */
+  long restoreBatch(
+      Session session,
+      long batch,
+      SinkManifest manifest,
+      SortedMap<Integer, PackedRows> rejectsByPartition)
+      throws SQLException {
+    Optional<Long> publishedBatch =
+        session.findLong(
+            "SELECT published_batch FROM shards WHERE shard = ? AND missing_audit_batch = ? FOR UPDATE",
+            shard,
+            batch);
+    if (publishedBatch.isEmpty()) {
+      return getMissingBatch(session);
+    }
+    Optional<Long> endOffset =
+        publishedBatch.get() == batch
+            ? Optional.of(0L)
+            : session.findLong(
+                "SELECT end_offset - byte_count FROM audit_log WHERE shard = ? AND batch = ?",
+                shard,
+                batch + 1);
+    long lastOffset =
+        session
+            .findLong(
+                "SELECT end_offset FROM audit_log WHERE shard = ? ORDER BY batch DESC LIMIT 1",
+                shard)
+            .orElse(0L);
+    if (endOffset.isEmpty() || lastOffset - endOffset.get() > maxBytes) {
+      // The retention limit has deleted the successor, or would delete this batch.
+      return replaceMissingBatch(session, batch, 0);
+    }
+    CopyBuffer rejects = new CopyBuffer(0);
+    long byteCount = getRowBytes(manifest);
+    for (Map.Entry<Integer, PackedRows> entry : rejectsByPartition.entrySet()) {
+      byteCount += addRejects(rejects, batch, entry.getKey(), entry.getValue());
+    }
+    // Partitions with an earlier seed committed this batch again.
+    session.executeUpdate("DELETE FROM reject_chunks WHERE shard = ? AND batch = ?", shard, batch);
+    session.copyRows("reject_chunks", rejects);
+    insertRow(session, batch, manifest, endOffset.get(), byteCount);
+    return replaceMissingBatch(session, batch, batch - 1);
+  }
+
+  /** Returns {@code nextBatch}. */
+  long replaceMissingBatch(Session session, long batch, long nextBatch) throws SQLException {
+    session.executeUpdate(
+        "UPDATE shards SET missing_audit_batch = ? WHERE shard = ? AND missing_audit_batch = ?",
+        nextBatch,
+        shard,
+        batch);
+    return nextBatch;
+  }
+
+  private long getRowBytes(SinkManifest manifest) {
+    long runCount = shard == 0 ? manifest.runs().rowCount() : 0;
+    return ShardWriter.ROW_OVERHEAD_BYTES + RUN_FIELD_COUNT * Long.BYTES * runCount;
+  }
+
+  private void insertRow(
+      Session session, long batch, SinkManifest manifest, long endOffset, long byteCount)
+      throws SQLException {
+    Columns runs = new Columns(SinkManifest.RUN_SCHEMA, 0);
+    if (shard == 0) {
+      manifest.runs().decodeInto(runs);
+    }
+    session.copyRows(
+        "audit_log",
+        new CopyBuffer(Math.toIntExact(2 * getRowBytes(manifest)))
+            .startRow(9 + RUN_FIELD_COUNT)
+            .addInt(shard)
+            .addLong(batch)
+            .addLong(endOffset)
+            .addLong(byteCount)
+            .addLong(manifest.cutTimeMillis())
+            .addLong(manifest.recordCount())
+            .addLong(manifest.excludedCount())
+            .addLong(manifest.conflictCount())
+            .addLong(manifest.rejectedCount())
+            .addArrays(runs, RUN_FIELD_COUNT));
+  }
+}

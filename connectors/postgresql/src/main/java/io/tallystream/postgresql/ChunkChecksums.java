@@ -1,0 +1,48 @@
+package io.tallystream.postgresql;
+
+import io.tallystream.api.data.JobSchemas;
+
+/**
+ * The SQL that computes and verifies the checksums of a table of chunks. The server does both, so
+ * that the views are covered too. A checksum's seed is the chunk's position.
+ *
+ * @param orderColumn the {@code bigint} column that orders a partition's chunks
+ * @param otherColumns the remaining columns that queries need
+ */
+record ChunkChecksums(String table, String orderColumn, String otherColumns, int fieldCount) {
+  static ChunkChecksums forTotals(JobSchemas schemas) {
+    return new ChunkChecksums(
+        "total_chunks", "precedence", "row_count", schemas.outputSchema().getFieldCount());
+  }
+
+  static ChunkChecksums forRejects(JobSchemas schemas) {
+    return new ChunkChecksums(
+        "reject_chunks", "batch", "shard", schemas.getRejectSchema().getFieldCount());
+  }
+
+  /** Returns the expression of the column {@code checksums} for the row named {@code alias}. */
+  String formatChecksums(String alias) {
+    return "ARRAY[" + SqlFields.joinFields(fieldCount, index -> formatHash(alias, index)) + "]";
+  }
+
+  /**
+   * Returns a subquery of the table whose arrays raise SQLSTATE XX001 when a damaged one is read.
+   */
+  String formatCheckedTable() {
+    return "(SELECT partition, %s, %s, %s FROM %s stored)"
+        .formatted(
+            orderColumn,
+            otherColumns,
+            SqlFields.joinFields(
+                fieldCount,
+                index ->
+                    "CASE WHEN %s = checksums[%s] THEN f%s WHEN raise_damage(partition) THEN NULL END AS f%s"
+                        .formatted(formatHash("stored", index), index + 1, index, index)),
+            table);
+  }
+
+  private String formatHash(String alias, int fieldIndex) {
+    return "hash_array_extended(%1$s.f%2$s, %1$s.%3$s # (%1$s.partition::bigint << 40))"
+        .formatted(alias, fieldIndex, orderColumn);
+  }
+}
