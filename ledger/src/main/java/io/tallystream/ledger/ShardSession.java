@@ -49,6 +49,7 @@ final class ShardSession {
   private final ArchiveReplicator archive;
   private final WriteQueue writes;
   private final QueryExecutor queries;
+  private final SinkAuditRestorer auditRestorer;
   private boolean compacting;
 
   /** Calls {@code onFailed} once the storage has failed and no task uses it any more. */
@@ -66,6 +67,7 @@ final class ShardSession {
     tasks = new StorageTasks(onFailed);
     compactionTasks = tasks.createLane(context.compactionExecutor());
     StorageTasks.Lane auditTasks = tasks.createLane(context.auditExecutor());
+    auditRestorer = new SinkAuditRestorer(storage, auditTasks);
     floor = new VersionFloor(cluster.getSetting(LedgerSettings.READ_FLOOR_MILLIS));
     floor.recordPublishedBatch(
         storage.initialView().status().getPublishedBatch(), eventLoop.getMonotonicMillis());
@@ -139,6 +141,7 @@ final class ShardSession {
     if (!hasFailed()) {
       archive.advanceCopies(getPublishedBatch());
       writes.reportMissingLeader();
+      auditRestorer.startStepIfDue(writes.getView());
       if (!compacting) {
         compactSink();
       }

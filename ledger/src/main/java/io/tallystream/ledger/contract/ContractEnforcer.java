@@ -11,6 +11,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.api.sink.QueryableSink;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.api.sink.SinkSpec;
@@ -63,6 +64,7 @@ public final class ContractEnforcer {
   private long publishedBatch;
   private long publishedPlanHash;
   private boolean reseeding;
+  private boolean confirmed;
   private String conflict = "";
 
   /** The leader that fenced this start of the shard; empty until one has. */
@@ -176,6 +178,14 @@ public final class ContractEnforcer {
       sink.commitPartitions(token, List.copyOf(bufferedCommits));
       bufferedCommits.clear();
     }
+  }
+
+  /** Lets the sink's own readers read for as long as the shard's readers may. */
+  void updateConfirmation(boolean readable) throws IOException {
+    if (readable != confirmed && sink instanceof QueryableSink queryable) {
+      queryable.setConfirmed(token, readable);
+    }
+    confirmed = readable;
   }
 
   public DurableShardState getView() {

@@ -192,7 +192,9 @@ public final class WriteQueue {
       }
     }
     enforcer.flushCommits();
-    return new GroupResult(replies, enforcer.getView());
+    DurableShardState newView = enforcer.getView();
+    enforcer.updateConfirmation(newView.readable());
+    return new GroupResult(replies, newView);
   }
 
   private void finishGroup(List<Request> group, GroupResult result) {
