@@ -20,6 +20,9 @@ public record JobSchemas(
   /** The reason of a rejected record whose id another record already had. */
   public static final String CONFLICT_REASON = "sequence_conflict";
 
+  /** The reason of a rejected record whose id is taken by a record that is no longer retained. */
+  public static final String UNVERIFIED_REASON = "unverified_duplicate";
+
   /** The fields that identify every input record. */
   public static final List<Field> RECORD_ID_FIELDS = List.of(SITE_ID, STREAM_ID, SEQUENCE);
 

@@ -13,8 +13,11 @@ public final class RecordRejectedException extends RuntimeException {
 
   public RecordRejectedException(String reason) {
     super(reason, null, false, false);
-    // The audit counts records with the reserved reason apart from those that a job rejects.
-    String prefix = reason.equals(JobSchemas.CONFLICT_REASON) ? "job_" : "";
+    // The audit counts records with a reserved reason apart from those that a job rejects.
+    String prefix =
+        reason.equals(JobSchemas.CONFLICT_REASON) || reason.equals(JobSchemas.UNVERIFIED_REASON)
+            ? "job_"
+            : "";
     this.reason = prefix + reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
   }
 
