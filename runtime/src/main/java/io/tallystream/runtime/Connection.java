@@ -11,6 +11,9 @@ public interface Connection {
   /** Returns the bytes that were queued and not yet accepted by the operating system. */
   long getQueuedBytes();
 
+  /** Returns whether the peer's host has accepted the connection. TLS may still be starting. */
+  boolean isEstablished();
+
   /** Suspends or resumes reading. Messages that were already read are still delivered. */
   void setReadEnabled(boolean enabled);
 

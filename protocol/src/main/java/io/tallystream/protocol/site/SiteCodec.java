@@ -15,8 +15,11 @@ import io.tallystream.protocol.site.SiteMessage.Hello;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
+import io.tallystream.protocol.site.SiteMessage.SiteLimited;
 import io.tallystream.protocol.site.SiteMessage.Welcome;
+import io.tallystream.protocol.site.SiteMessage.WorkerList;
 import io.tallystream.runtime.Checksums;
+import io.tallystream.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,11 +37,14 @@ public final class SiteCodec {
   private static final int ACKNOWLEDGEMENT = 4;
   private static final int RETRY_LATER = 5;
   private static final int REFUSAL = 6;
+  private static final int WORKER_LIST = 7;
+  private static final int SITE_LIMITED = 8;
 
   /** "TLLY" in ASCII, read as a little-endian integer. */
   private static final int MAGIC = 0x594C4C54;
 
   private static final int MAX_TEXT_BYTES = 65_535;
+  private static final int MAX_PORT = 65_535;
 
   /** The field types, by wire value minus 1. */
   private static final List<FieldType> FIELD_TYPES =
@@ -91,6 +97,16 @@ public final class SiteCodec {
       output.writeLong(refusal.requestId());
       output.writeByte(refusal.code().getWireValue());
       writeText(refusal.reason(), output);
+    } else if (message instanceof WorkerList list) {
+      output.writeByte(WORKER_LIST);
+      writeEndpoint(list.ownEndpoint(), output);
+      output.writeInt(list.workers().size());
+      list.workers().forEach(worker -> writeEndpoint(worker, output));
+    } else if (message instanceof SiteLimited limited) {
+      output.writeByte(SITE_LIMITED);
+      output.writeLong(limited.requestId());
+      output.writeInt(limited.delayMillis());
+      writeText(limited.reason(), output);
     } else {
       throw new IllegalArgumentException("Cannot encode " + message);
     }
@@ -149,7 +165,9 @@ public final class SiteCodec {
               readText(input),
               readText(input));
       case REFUSAL -> new Refusal(input.readLong(), readRefusalCode(input), readText(input));
-      default -> throw new MalformedDataException("message type=%d must be 1 to 6".formatted(type));
+      case WORKER_LIST -> readWorkerList(input);
+      case SITE_LIMITED -> new SiteLimited(input.readLong(), input.readInt(), readText(input));
+      default -> throw new MalformedDataException("message type=%d must be 1 to 8".formatted(type));
     };
   }
 
@@ -159,11 +177,35 @@ public final class SiteCodec {
       throw new MalformedDataException("hello magic=%08x, expected %08x".formatted(magic, MAGIC));
     }
     int version = input.readInt();
-    if (version != SiteMessage.VERSION) {
+    if (version < SiteMessage.VERSION || version > SiteMessage.LATEST_VERSION) {
       // Only the magic and the version have the same layout in every version.
       input.skip(input.getRemaining());
     }
     return new Hello(version);
+  }
+
+  private static WorkerList readWorkerList(ByteReader input) {
+    Endpoint ownEndpoint = readEndpoint(input);
+    long workerCount = Integer.toUnsignedLong(input.readInt());
+    List<Endpoint> workers = new ArrayList<>();
+    while (workers.size() < workerCount) {
+      workers.add(readEndpoint(input));
+    }
+    return new WorkerList(ownEndpoint, workers);
+  }
+
+  private static void writeEndpoint(Endpoint endpoint, ByteWriter output) {
+    writeText(endpoint.host(), output);
+    output.writeInt(endpoint.port());
+  }
+
+  private static Endpoint readEndpoint(ByteReader input) {
+    Endpoint endpoint = new Endpoint(readText(input), input.readInt());
+    if (endpoint.port() < 0 || endpoint.port() > MAX_PORT) {
+      throw new MalformedDataException(
+          "port=%d must be between 0 and %d".formatted(endpoint.port(), MAX_PORT));
+    }
+    return endpoint;
   }
 
   private static RefusalCode readRefusalCode(ByteReader input) {

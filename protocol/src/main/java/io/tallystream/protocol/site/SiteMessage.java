@@ -2,11 +2,16 @@ package io.tallystream.protocol.site;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
+import io.tallystream.runtime.Endpoint;
+import java.util.List;
 
 /** A message of the site protocol. {@link SiteCodec} encodes and decodes it. */
 public sealed interface SiteMessage {
-  /** The protocol version that this build speaks. */
+  /** The protocol version that every receiver speaks. */
   int VERSION = 1;
+
+  /** Adds {@link WorkerList} and {@link SiteLimited}. */
+  int LATEST_VERSION = 2;
 
   /** The request id of an answer that concerns the connection, which the receiver then closes. */
   long CONNECTION_REQUEST_ID = 0;
@@ -64,6 +69,20 @@ public sealed interface SiteMessage {
       String preferredReceiver,
       String reason)
       implements SiteMessage {}
+
+  /**
+   * Nothing of the frame was kept, because its site is at a limit. The connection's other sites are
+   * not affected.
+   */
+  record SiteLimited(long requestId, int delayMillis, String reason) implements SiteMessage {}
+
+  /**
+   * Follows the welcome, and each change of the cluster's workers.
+   *
+   * @param ownEndpoint the sender's site endpoint; a site that dialled another is behind a proxy
+   * @param workers the site endpoints of the workers that accept input
+   */
+  record WorkerList(Endpoint ownEndpoint, List<Endpoint> workers) implements SiteMessage {}
 
   /** Nothing of the frame was kept, or the connection is refused. */
   record Refusal(long requestId, RefusalCode code, String reason) implements SiteMessage {}

@@ -18,6 +18,7 @@ import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
 import io.tallystream.protocol.site.SiteMessage.Welcome;
 import io.tallystream.runtime.Checksums;
+import io.tallystream.runtime.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,8 @@ class SiteCodecTest {
           new Hello(SiteMessage.VERSION),
           new Welcome(1, 2, 3, 4, SCHEMA),
           new Acknowledgement(-1),
+          new SiteMessage.SiteLimited(6, 36, "site_id=7"),
+          new SiteMessage.WorkerList(new Endpoint("a", 1), List.of(new Endpoint("b", 7410))),
           new RetryLater(4, 250, true, "worker-1:7410", "débordé"),
           new Refusal(5, RefusalCode.FORBIDDEN_SITE, ""));
 

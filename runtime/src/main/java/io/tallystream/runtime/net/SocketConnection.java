@@ -107,6 +107,11 @@ final class SocketConnection implements Connection, RawSocket.Listener {
   }
 
   @Override
+  public boolean isEstablished() {
+    return remoteAddress != null && !connecting;
+  }
+
+  @Override
   public void setReadEnabled(boolean enabled) {
     if (readEnabled != enabled) {
       readEnabled = enabled;

@@ -18,12 +18,25 @@ import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** A private key, its certificate and the cluster authority's certificate, from one PEM file. */
+/**
+ * A private key, its certificate and the cluster authority's certificate, from one PEM file.
+ *
+ * @param file where it was read from, and where a site looks for its successor; null if nowhere
+ */
 public record Credential(
-    PrivateKey privateKey, X509Certificate certificate, X509Certificate authorityCertificate) {
+    PrivateKey privateKey,
+    X509Certificate certificate,
+    X509Certificate authorityCertificate,
+    @Nullable Path file) {
   private static final String KEY_LABEL = "PRIVATE KEY";
   static final String CERTIFICATE_LABEL = "CERTIFICATE";
+
+  public Credential(
+      PrivateKey privateKey, X509Certificate certificate, X509Certificate authorityCertificate) {
+    this(privateKey, certificate, authorityCertificate, null);
+  }
 
   /** Reads a file that {@code tally cluster init} or {@code tally credentials issue} wrote. */
   public static Credential readFile(Path file) throws IOException {
@@ -41,7 +54,7 @@ public record Credential(
       PrivateKey privateKey =
           KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
               .generatePrivate(new PKCS8EncodedKeySpec(keys.get(0)));
-      return new Credential(privateKey, certificate, parseCertificate(certificates.get(1)));
+      return new Credential(privateKey, certificate, parseCertificate(certificates.get(1)), file);
     } catch (GeneralSecurityException | IllegalArgumentException invalid) {
       throw new IOException(
           "%s is not a credential file: %s".formatted(file, invalid.getMessage()), invalid);

@@ -10,16 +10,22 @@ import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.Principal.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The TLS state of one node or client: its credential and the newest revocations. Thread-safe. */
 public final class TlsContext {
@@ -40,7 +46,13 @@ public final class TlsContext {
     }
   }
 
-  private final Credential credential;
+  private static final Logger LOG = LoggerFactory.getLogger(TlsContext.class);
+
+  private volatile Credential credential;
+
+  /** Identifies the version of the credential's file that was last read. */
+  private List<Object> fileVersion = List.of();
+
   private final Map<Side, SslContext> contexts = new EnumMap<>(Side.class);
   private volatile RevocationList revocations = RevocationList.EMPTY;
 
@@ -76,8 +88,14 @@ public final class TlsContext {
     return getContext(side).newEngine(ByteBufAllocator.DEFAULT);
   }
 
-  /** Creates an engine that also requires the certificate of {@code peer} to name its host. */
+  /**
+   * Creates an engine that also requires the certificate of {@code peer} to name its host. A site
+   * first reads its credential's file again, if that has changed.
+   */
   public SSLEngine createClientEngine(Side side, Endpoint peer) {
+    if (side == Side.SITE_CLIENT) {
+      reloadCredential();
+    }
     return getContext(side).newEngine(ByteBufAllocator.DEFAULT, peer.host(), peer.port());
   }
 
@@ -102,6 +120,36 @@ public final class TlsContext {
           "the %s credential %s is revoked".formatted(peer.kind(), peer.name()));
     }
     return identity;
+  }
+
+  /** Keeps the current credential while its file is missing or invalid, as during a copy. */
+  private synchronized void reloadCredential() {
+    Path file = credential.file();
+    if (file == null) {
+      return;
+    }
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      List<Object> version =
+          List.of(
+              attributes.lastModifiedTime(),
+              attributes.size(),
+              String.valueOf(attributes.fileKey()));
+      if (!version.equals(fileVersion)) {
+        Credential current = Credential.readFile(file);
+        fileVersion = version;
+        if (!current.equals(credential)) {
+          credential = current;
+          contexts.remove(Side.SITE_CLIENT);
+          LOG.info("Using the new credential in {}", file);
+        }
+      }
+    } catch (IOException failure) {
+      if (!fileVersion.equals(List.of(failure.toString()))) {
+        fileVersion = List.of(failure.toString());
+        LOG.warn("Keeping the previous credential: {}", failure.toString());
+      }
+    }
   }
 
   private synchronized SslContext getContext(Side side) {

@@ -62,6 +62,11 @@ final class SimulatedSocket implements Connection {
   }
 
   @Override
+  public boolean isEstablished() {
+    return peer != null;
+  }
+
+  @Override
   public void setReadEnabled(boolean enabled) {
     readEnabled = enabled;
     if (enabled && peer != null) {

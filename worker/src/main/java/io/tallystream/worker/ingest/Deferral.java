@@ -4,8 +4,9 @@ package io.tallystream.worker.ingest;
  * Why a sender has to send again later.
  *
  * @param switchReceiver whether another receiver is likely to do better
+ * @param limitsOneSite whether the sender's other sites may continue
  */
-record Deferral(int delayMillis, boolean switchReceiver, String reason) {
+record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, String reason) {
   static final Deferral OUT_OF_MEMORY =
       new Deferral(50, false, "too much unacknowledged input; see max_pending_input_bytes");
   static final Deferral LOG_FULL =
@@ -15,4 +16,12 @@ record Deferral(int delayMillis, boolean switchReceiver, String reason) {
   static final Deferral DRAINING = new Deferral(1_000, true, "this worker is leaving the cluster");
   static final Deferral TIMED_OUT =
       new Deferral(250, true, "replication timed out; the records may or may not be stored");
+
+  Deferral(int delayMillis, boolean switchReceiver, String reason) {
+    this(delayMillis, switchReceiver, false, reason);
+  }
+
+  static Deferral createSiteLimit(int delayMillis, String reason) {
+    return new Deferral(delayMillis, false, true, reason);
+  }
 }

@@ -106,9 +106,8 @@ final class OpeningLimiter {
               0,
               refillMillisBySite.getOrDefault(openings.getKey(), (double) nowMillis) - nowMillis);
       if (debtMillis + chargeMillis > MILLIS_PER_HOUR) {
-        return new Deferral(
+        return Deferral.createSiteLimit(
             (int) Math.ceil(debtMillis + chargeMillis - MILLIS_PER_HOUR),
-            false,
             "site_id=%d opens more than max_site_openings_per_hour=%d streams and sequence gaps"
                 .formatted(openings.getKey(), maxOpeningsPerHour));
       }

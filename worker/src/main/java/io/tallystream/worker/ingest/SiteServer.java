@@ -3,6 +3,7 @@ package io.tallystream.worker.ingest;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
@@ -11,13 +12,17 @@ import io.tallystream.protocol.site.SiteMessage.Hello;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
+import io.tallystream.protocol.site.SiteMessage.SiteLimited;
 import io.tallystream.protocol.site.SiteMessage.Welcome;
+import io.tallystream.protocol.site.SiteMessage.WorkerList;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Network.Audience;
 import io.tallystream.worker.storage.WorkerContext;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +45,14 @@ public final class SiteServer {
   private final Receiver receiver;
   private final SiteSteering steering;
   private final FrameValidator validator;
-  private final ByteSlice encodedWelcome;
+  private final Schema schema;
+  private final Set<Session> version2Sessions = new LinkedHashSet<>();
   private final long maxConnectionCount;
   private final Metric connectionGauge;
   private final Metric refusalCount;
   private final Metric suspensionCount;
   private final Metric droppedConnectionCount;
+  private ByteSlice encodedWorkerList;
   private int connectionCount;
   private int busyConnectionCount;
 
@@ -58,14 +65,9 @@ public final class SiteServer {
     this.receiver = receiver;
     this.steering = steering;
     validator = new FrameValidator(schema);
-    encodedWelcome =
-        SiteCodec.encodeMessage(
-            new Welcome(
-                SiteMessage.VERSION,
-                SiteMessage.MAX_FRAME_RECORDS,
-                Audience.SITES.getMaxMessageBytes(),
-                (int) receiver.getIntervalMillis(),
-                schema));
+    this.schema = schema;
+    encodedWorkerList = encodeWorkerList();
+    context.roster().addListener(this::announceWorkers);
     maxConnectionCount = context.getSetting(IngestSettings.MAX_SITE_CONNECTIONS);
     connectionGauge = context.getMetric("site_connections", "Open site connections.");
     refusalCount = context.getMetric("site_refusals_total", "Refused frames and connections.");
@@ -100,6 +102,18 @@ public final class SiteServer {
           context.getEventLoop().schedule(HELLO_TIMEOUT_MILLIS, session::dropConnection);
     }
     return session;
+  }
+
+  private ByteSlice encodeWorkerList() {
+    return SiteCodec.encodeMessage(
+        new WorkerList(
+            context.node().getSiteEndpoint(),
+            context.roster().getActiveWorkers().stream().map(NodeSpec::getSiteEndpoint).toList()));
+  }
+
+  private void announceWorkers() {
+    encodedWorkerList = encodeWorkerList();
+    version2Sessions.forEach(session -> session.connection.sendMessage(encodedWorkerList));
   }
 
   private long getMemoryShareBytes() {
@@ -155,17 +169,30 @@ public final class SiteServer {
     public void handleClose() {
       closed = true;
       cancelHelloTimer();
+      version2Sessions.remove(this);
       connectionGauge.set(--connectionCount);
     }
 
     private void handleHello(Hello hello) {
       cancelHelloTimer();
-      if (hello.version() == SiteMessage.VERSION) {
-        connection.sendMessage(encodedWelcome);
-      } else {
+      int version = hello.version();
+      if (version < SiteMessage.VERSION || version > SiteMessage.LATEST_VERSION) {
         refuseConnection(
             RefusalCode.UNSUPPORTED_VERSION,
-            "protocol version=%d, expected %d".formatted(hello.version(), SiteMessage.VERSION));
+            "protocol version=%d must be between %d and %d"
+                .formatted(version, SiteMessage.VERSION, SiteMessage.LATEST_VERSION));
+        return;
+      }
+      sendAnswer(
+          new Welcome(
+              version,
+              SiteMessage.MAX_FRAME_RECORDS,
+              Audience.SITES.getMaxMessageBytes(),
+              (int) receiver.getIntervalMillis(),
+              schema));
+      if (version > SiteMessage.VERSION) {
+        version2Sessions.add(this);
+        connection.sendMessage(encodedWorkerList);
       }
     }
 
@@ -241,6 +268,10 @@ public final class SiteServer {
     }
 
     private void deferRequest(long requestId, Deferral deferral) {
+      if (deferral.limitsOneSite() && version2Sessions.contains(this)) {
+        sendAnswer(new SiteLimited(requestId, deferral.delayMillis(), deferral.reason()));
+        return;
+      }
       sendAnswer(
           new RetryLater(
               requestId, deferral.delayMillis(), deferral.switchReceiver(), "", deferral.reason()));

@@ -78,11 +78,11 @@ public final class Roster {
     return leavingWorkerNames.contains(workerName);
   }
 
-  List<NodeSpec> getActiveWorkers() {
+  public List<NodeSpec> getActiveWorkers() {
     return activeWorkers;
   }
 
-  void addListener(Runnable listener) {
+  public void addListener(Runnable listener) {
     listeners.add(listener);
   }
 

@@ -35,12 +35,28 @@ class SiteServerTest {
   }
 
   @Test
+  void listsWorkersAndNamesSiteLimitInVersion2() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of(IngestSettings.MAX_OPENINGS_PER_HOUR, 1));
+    TestSite site = cluster.openConnection(0);
+    site.sendMessage(new Hello(2));
+    site.waitForAnswer(site.sendFrame(1, 0, 1), 1_000);
+    site.sendFrame(2, 0, 1);
+    cluster.simulator.runFor(1_000);
+
+    assertThat(site.answers).hasSize(4);
+    assertThat(((Welcome) site.answers.get(0)).version()).isEqualTo(2);
+    SiteMessage.WorkerList list = (SiteMessage.WorkerList) site.answers.get(1);
+    assertThat(list.workers()).hasSize(2).startsWith(list.ownEndpoint());
+    assertThat(site.answers.get(3)).isInstanceOf(SiteMessage.SiteLimited.class);
+  }
+
+  @Test
   void closesConnectionThatBreaksProtocol() {
     TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
     TestSite withoutHello = cluster.openConnection(0);
     withoutHello.sendNextFrame(1);
     TestSite newerVersion = cluster.openConnection(0);
-    newerVersion.sendMessage(new Hello(2));
+    newerVersion.sendMessage(new Hello(SiteMessage.LATEST_VERSION + 1));
     TestSite damaged = cluster.connectSite(0);
     byte[] encoded = SiteCodec.encodeMessage(TRUNCATED_FRAME).toByteArray();
     encoded[10] ^= 1;
