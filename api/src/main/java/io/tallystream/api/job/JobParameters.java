@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** An operator's named settings for a job. They are part of each batch's plan. */
 public record JobParameters(Map<String, String> values) {
@@ -27,9 +28,13 @@ public record JobParameters(Map<String, String> values) {
     }
   }
 
-  /** Throws {@link IllegalArgumentException} if a parameter outside {@code knownNames} is set. */
+  /**
+   * Throws {@link IllegalArgumentException} if a parameter outside {@code knownNames} and {@link
+   * TimeOptions#NAMES} is set.
+   */
   public void checkNames(String... knownNames) {
-    List<String> known = List.of(knownNames);
+    List<String> known =
+        Stream.concat(Stream.of(knownNames), TimeOptions.NAMES.stream()).distinct().toList();
     for (String name : values.keySet()) {
       if (!known.contains(name)) {
         throw new IllegalArgumentException(
