@@ -82,6 +82,10 @@ final class NewClusterOptions {
           "job=%s is built in; name the class in %s with --job"
               .formatted(jobName, jobClasspath.get(0)));
     }
+    if (jobOptions.containsKey("closed_through")) {
+      throw new ConfigurationException(
+          "--job-option closed_through is refused; only 'tally period close' closes periods");
+    }
     return new ClusterTemplate()
         .setWorkerCount(workerCount)
         .setCoordinatorCount(coordinatorCount)

@@ -8,6 +8,7 @@ import io.tallystream.coordinator.log.RaftMetadataLog;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
@@ -33,11 +34,17 @@ public final class Coordinator implements MetadataLog.StateMachine {
   private final ClusterSpec cluster;
   private final Messenger messenger;
   private final MetadataLog log;
+  private final MembershipTracker membership;
   private Metadata metadata = new Metadata();
   private @Nullable Leader leader;
 
   private Coordinator(
-      NodeEnvironment environment, ClusterSpec cluster, Messenger messenger, MetadataLog log) {
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      Messenger messenger,
+      MetadataLog log,
+      MembershipTracker membership) {
+    this.membership = membership;
     this.environment = environment;
     this.cluster = cluster;
     this.messenger = messenger;
@@ -46,9 +53,10 @@ public final class Coordinator implements MetadataLog.StateMachine {
 
   public static Coordinator start(
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
+    MembershipTracker membership = new MembershipTracker(environment, cluster, nodeName, messenger);
     MetadataLog log = new RaftMetadataLog(environment, cluster, nodeName, messenger);
     LeaderWatchdog watchdog = new LeaderWatchdog(environment, log);
-    Coordinator coordinator = new Coordinator(environment, cluster, messenger, log);
+    Coordinator coordinator = new Coordinator(environment, cluster, messenger, log, membership);
     messenger.setHandler(
         Envelope.BodyCase.WORKER_REPORT,
         (sender, envelope) ->
@@ -70,6 +78,10 @@ public final class Coordinator implements MetadataLog.StateMachine {
     messenger.setHandler(
         Envelope.BodyCase.JAR_REQUEST,
         (sender, envelope) -> coordinator.sendJar(sender, envelope.getJarRequest()));
+    membership.setRequestListener(
+        request ->
+            coordinator.getLeader().ifPresent(leader -> leader.handleMembershipRequest(request)));
+    membership.start();
     log.start(coordinator);
     return coordinator;
   }
@@ -128,6 +140,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
   @Override
   public void applyEntry(ByteSlice entry) {
     metadata.applyEntry(entry);
+    membership.applyMembership(metadata.getMembership());
   }
 
   @Override
@@ -139,6 +152,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
   public void restoreSnapshot(List<ByteSlice> chunks) {
     stopLeading();
     metadata = Metadata.readSnapshot(chunks);
+    membership.applyMembership(metadata.getMembership());
   }
 
   @Override

@@ -24,6 +24,8 @@ final class MessagePolicy {
       case LEDGER -> sender != Role.WORKER;
       case METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
       case METRICS_RESPONSE -> sender == Role.LEDGER;
+      case MEMBERSHIP_REQUEST -> true;
+      case MEMBERSHIP_RESPONSE -> sender != Role.LEDGER;
       // The policy applies to the envelope that the fragments form.
       case FRAGMENT -> true;
       // A revocation list is signed, and a newer version's unknown message has no handler.

@@ -12,6 +12,17 @@ public interface Messenger {
   /** The largest serialized envelope, which must fit in one array. */
   int MAX_ENVELOPE_BYTES = 2_000_000_000;
 
+  /**
+   * Separates the name from the address in the alias of a sender whose configuration file disagrees
+   * with this node. Only membership messages arrive from an alias, and it can be answered.
+   */
+  String ALIAS_SEPARATOR = "@";
+
+  /** Returns the name that {@code sender}, a name or an alias, has authenticated. */
+  static String getNodeName(String sender) {
+    return sender.split(ALIAS_SEPARATOR, 2)[0];
+  }
+
   /** Each lane has its own connection to a peer, so bulk transfers do not delay other messages. */
   enum Lane {
     DEFAULT,

@@ -3,6 +3,7 @@ package io.tallystream.protocol;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.config.ClusterDefinition;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -53,6 +54,7 @@ public final class NetworkMessenger implements Messenger {
   private final NodeEnvironment environment;
   private final ClusterSpec spec;
   private final String localName;
+  private final ByteString definitionHash;
   private final long maxQueuedBytes;
   private final int maxFragmentBytes;
   private final Map<String, Endpoint> endpointsByName = new HashMap<>();
@@ -72,6 +74,7 @@ public final class NetworkMessenger implements Messenger {
     this.environment = environment;
     this.spec = spec;
     this.localName = localName;
+    definitionHash = ClusterDefinition.fromSpec(spec).computeHash();
     refusalWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     maxQueuedBytes = spec.getSetting(MessengerSettings.MAX_QUEUED_BYTES);
     maxFragmentBytes = (int) Math.min(maxQueuedBytes, Audience.NODES.getMaxMessageBytes() / 2);
@@ -173,6 +176,7 @@ public final class NetworkMessenger implements Messenger {
     Endpoint previous = endpointsByName.put(node.name(), node.getNodeEndpoint());
     if (previous != null && !previous.equals(node.getNodeEndpoint())) {
       closeLinks(node.name());
+      closeLinks(node.name() + ALIAS_SEPARATOR + node.getNodeEndpoint());
     }
   }
 
@@ -246,6 +250,9 @@ public final class NetworkMessenger implements Messenger {
     private boolean established;
     private boolean refused;
 
+    /** Whether the peer's file disagrees with this node, so that only membership messages pass. */
+    private boolean restricted;
+
     @Override
     public void handleMessage(ByteSlice message) {
       if (refused) {
@@ -272,7 +279,9 @@ public final class NetworkMessenger implements Messenger {
         refuseConnection(String.valueOf(invalid.getMessage()));
         return;
       }
-      dispatchEnvelope(Objects.requireNonNull(key).peerName(), envelope);
+      if (!restricted || envelope.hasMembershipRequest() || envelope.hasMembershipResponse()) {
+        dispatchEnvelope(Objects.requireNonNull(key).peerName(), envelope);
+      }
     }
 
     @Override
@@ -299,15 +308,31 @@ public final class NetworkMessenger implements Messenger {
       checkField("cluster_id", handshake.getClusterId(), spec.clusterId());
       checkField("recipient", handshake.getRecipient(), localName);
       peerRole = authenticateSender(handshake.getSender());
+      restricted = isDisagreeing(handshake);
       if (key != null && link != null) {
         checkField("sender", handshake.getSender(), key.peerName());
         link.resetBackoff();
       } else {
-        key = peerKey;
-        link = getLink(peerKey);
+        // The alias keeps a second process with a member's name from taking over its link.
+        String alias = handshake.getSender() + ALIAS_SEPARATOR + handshake.getNodeAddress();
+        key = restricted ? new LinkKey(alias, peerKey.lane()) : peerKey;
+        link = getLink(key);
         link.adoptInbound(getConnection());
       }
       established = true;
+    }
+
+    /** Returns whether the peer has another definition, or connects from an address not its own. */
+    private boolean isDisagreeing(Handshake handshake) {
+      if (handshake.getNodeAddress().isEmpty() || spec.findNode(localName).isEmpty()) {
+        return false;
+      }
+      Endpoint known = endpointsByName.get(handshake.getSender());
+      return !handshake.getDefinitionHash().equals(definitionHash)
+          || (key == null
+              && peerRole != Role.COORDINATOR
+              && known != null
+              && !known.toString().equals(handshake.getNodeAddress()));
     }
 
     private @Nullable Role authenticateSender(String sender) {
@@ -326,15 +351,20 @@ public final class NetworkMessenger implements Messenger {
     }
 
     private void sendHandshake(LinkKey peerKey) {
-      Handshake handshake =
+      Handshake.Builder handshake =
           Handshake.newBuilder()
               .setProtocolVersion(PROTOCOL_VERSION)
               .setClusterId(spec.clusterId())
               .setSender(localName)
               .setRecipient(peerKey.peerName())
-              .setBulk(peerKey.lane() == Lane.BULK)
-              .build();
-      getConnection().sendMessage(MessengerCodec.encodeMessage(handshake));
+              .setBulk(peerKey.lane() == Lane.BULK);
+      spec.findNode(localName)
+          .ifPresent(
+              node ->
+                  handshake
+                      .setDefinitionHash(definitionHash)
+                      .setNodeAddress(node.getNodeEndpoint().toString()));
+      getConnection().sendMessage(MessengerCodec.encodeMessage(handshake.build()));
     }
 
     private void refuseConnection(String reason) {

@@ -85,6 +85,18 @@ public record ClusterConfig(
     }
   }
 
+  /** Returns this configuration with its job's definition, for which it reads the JAR files. */
+  public ClusterConfig withJobDefinition() throws IOException {
+    return new ClusterConfig(
+        file,
+        spec.withJobDefinition(job.readDefinition()),
+        job,
+        dataRoot,
+        jvmOptions,
+        credentialsDirectory,
+        ledgerDatabase);
+  }
+
   /** Returns the secret for admin requests without TLS. Its file may not exist yet. */
   public AdminSecret getAdminSecret() {
     return new AdminSecret(file.resolveSibling("admin.secret"));

@@ -7,7 +7,9 @@ import io.tallystream.cluster.monitor.MetricsExporter;
 import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.cluster.security.RevocationService;
 import io.tallystream.protocol.NetworkMessenger;
+import io.tallystream.protocol.config.MembershipFile;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.NodeRefusedException;
 import io.tallystream.runtime.http.AdminSecret;
 import io.tallystream.runtime.http.HttpRoutes;
 import io.tallystream.runtime.http.HttpServer;
@@ -37,7 +39,6 @@ public final class NodeMain {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
   private static final int START_FAILURE_EXIT_CODE = 1;
-  private static final int CONFIGURATION_EXIT_CODE = 2;
   private static final int MAX_COMPUTE_THREADS = 16;
   private static final long MAX_LOG_BYTES = 8 << 20;
 
@@ -49,16 +50,17 @@ public final class NodeMain {
       installLogRotation();
       ClusterConfig config = ClusterConfig.readFile(Path.of(arguments[0]));
       startNode(config, config.getNode(arguments[1])).getTermination().join();
-    } catch (ConfigurationException invalid) {
-      exitWithError(invalid, CONFIGURATION_EXIT_CODE);
+    } catch (ConfigurationException | NodeRefusedException invalid) {
+      exitWithError(invalid, ProcessEnvironment.CONFIGURATION_EXIT_STATUS);
     } catch (IOException | UncheckedIOException failure) {
       exitWithError(failure, START_FAILURE_EXIT_CODE);
     }
   }
 
   /** Recovers the node's data directory and starts to serve. A failure later ends the JVM. */
-  public static ProcessEnvironment startNode(ClusterConfig config, NodeSpec node)
+  public static ProcessEnvironment startNode(ClusterConfig parsedConfig, NodeSpec node)
       throws IOException {
+    ClusterConfig config = parsedConfig.withJobDefinition();
     Path dataDirectory = config.getDataDirectory(node.name());
     Credential credential = config.readCredential(CredentialStore.getPrincipal(node));
     ProcessEnvironment environment =
@@ -66,11 +68,11 @@ public final class NodeMain {
             new ProcessEnvironment.Options(
                 node.name(), dataDirectory, computeThreadCount(config, node), true, credential));
     try {
-      DirectoryIdentity.claimDirectory(
+      MembershipFile.claimDirectory(
           environment.getDisk(),
           config.spec().formatIdentity(JobFiles.formatIdentity(config.job())),
           node.name());
-    } catch (IOException mismatch) {
+    } catch (DirectoryIdentity.MismatchException mismatch) {
       throw new ConfigurationException(dataDirectory + ": " + mismatch.getMessage(), mismatch);
     }
     HttpRoutes routes = new HttpRoutes();

@@ -5,6 +5,7 @@ import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.coordinator.PendingRecords;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -120,6 +121,10 @@ public final class Leader {
 
   public MembershipResult removeWorker(String name) {
     return members.removeWorker(name);
+  }
+
+  public void handleMembershipRequest(MembershipRequest request) {
+    members.handleRequest(request);
   }
 
   public void handleReport(String sender, WorkerReport report) {

@@ -4,10 +4,8 @@ import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
@@ -62,10 +60,6 @@ public final class LeaderContext {
 
   void sendMessage(String nodeName, Envelope.Builder envelope) {
     messenger.sendMessage(nodeName, envelope);
-  }
-
-  void addPeers(Membership membership) {
-    Members.addPeers(membership, messenger);
   }
 
   void schedule(long delayMillis, Runnable action) {

@@ -1,19 +1,27 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.MembershipResult;
+import io.tallystream.coordinator.leader.ConfigurationPolicy.Change;
+import io.tallystream.coordinator.leader.ConfigurationPolicy.Decision;
+import io.tallystream.coordinator.leader.ConfigurationPolicy.Refusal;
+import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Adds and drains workers, and removes a drained worker once nothing depends on it. Requests are
- * idempotent.
+ * Logs the configuration, adds and drains workers, and removes a drained worker once nothing
+ * depends on it. Requests are idempotent.
  */
 final class MembershipManager {
   /**
@@ -28,6 +36,10 @@ final class MembershipManager {
   private final BlockDirectory blocks;
   private final CheckpointDirectory checkpoints;
   private final AttemptTable attempts;
+  private final ConfigurationPolicy policy;
+  private final Map<String, Long> storedVersionsByCoordinator = new TreeMap<>();
+  private final long startMillis;
+  private long checkedVersion = -1;
   private long incompleteMillis;
   private boolean appending;
 
@@ -44,10 +56,39 @@ final class MembershipManager {
     this.blocks = blocks;
     this.checkpoints = checkpoints;
     this.attempts = attempts;
-    incompleteMillis = context.getMonotonicMillis();
+    policy = new ConfigurationPolicy(context.cluster);
+    startMillis = context.getMonotonicMillis();
+    incompleteMillis = startMillis;
+    context
+        .cluster
+        .getNodes(Role.COORDINATOR)
+        .forEach(node -> storedVersionsByCoordinator.put(node.name(), 0L));
+  }
+
+  /** Applies or refuses what a node's configuration file says about it. */
+  void handleRequest(MembershipRequest request) {
+    Membership logged = context.metadata.getMembership();
+    if (appending || checkedVersion != logged.getVersion()) {
+      return;
+    }
+    String name = request.getNode().getName();
+    storedVersionsByCoordinator.replace(name, request.getStoredVersion());
+    Decision decision = policy.planRequest(logged, request, holdsUnknownBlocks(request));
+    if (decision instanceof Refusal refusal) {
+      context.alarms.raiseAlarm(refusal.alarm());
+      return;
+    }
+    context.alarms.clearAlarm(ConfigurationPolicy.DEFINITION_MISMATCH, name);
+    context.alarms.clearAlarm(ConfigurationPolicy.EDIT_REFUSED, name);
+    if (decision instanceof Change change) {
+      appendEntry(MetadataEntry.newBuilder().setMembership(change.next()));
+    }
   }
 
   MembershipResult addWorker(NodeSpec node) {
+    if (!Members.isLogged(context.metadata.getMembership())) {
+      return MembershipResult.PENDING;
+    }
     WorkerMember expected = Members.toMember(node, State.ACTIVE);
     WorkerMember current = getMembers().get(node.name());
     if (context
@@ -62,10 +103,10 @@ final class MembershipManager {
         && current.getState() != State.REMOVED
         && !Members.toNode(current).equals(node)) {
       return MembershipResult.refuse(
-          "%s is a member with another address or domain; remove it first".formatted(node.name()));
+          "%s is a member with another address or domain; restart the coordinators and then that worker with the edited file, or remove it first"
+              .formatted(node.name()));
     }
-    // It is logged even if this node's file lists the worker, because the other nodes' may not.
-    if (!context.metadata.getMembership().getWorkersList().contains(expected)) {
+    if (!expected.equals(current)) {
       appendChange(expected);
       return MembershipResult.PENDING;
     }
@@ -100,6 +141,14 @@ final class MembershipManager {
    * Applies committed changes to the leader's views, and proposes the removal of a drained worker.
    */
   void reconcileMembers() {
+    Membership logged = context.metadata.getMembership();
+    if (checkedVersion != logged.getVersion()) {
+      policy
+          .planLeaderChange(logged)
+          .ifPresentOrElse(
+              next -> appendEntry(MetadataEntry.newBuilder().setMembership(next)),
+              () -> checkedVersion = logged.getVersion());
+    }
     for (WorkerView removed : workers.applyMembership()) {
       List.copyOf(removed.attempts.values()).forEach(attempts::removeAttempt);
       blocks.replaceInventory(
@@ -112,7 +161,7 @@ final class MembershipManager {
             .filter(worker -> worker.draining && (!worker.live || worker.attempts.isEmpty()))
             .findFirst()
             .orElse(null);
-    long version = context.metadata.getMembership().getVersion();
+    long version = logged.getVersion();
     if (drained == null
         || !repairer.hasAllCopies()
         || !workers.getWorkers().stream()
@@ -123,7 +172,8 @@ final class MembershipManager {
                         : worker.draining)) {
       incompleteMillis = context.getMonotonicMillis();
     } else if (context.getMonotonicMillis() - incompleteMillis
-        > REMOVAL_DELAY_MILLIS + 4 * workers.getPollIntervalMillis()) {
+            > REMOVAL_DELAY_MILLIS + 4 * workers.getPollIntervalMillis()
+        && isStoredByMajority(version)) {
       appendChange(Members.toMember(drained.node, State.REMOVED));
     }
   }
@@ -132,17 +182,47 @@ final class MembershipManager {
     return Members.mergeWorkers(context.cluster, context.metadata.getMembership());
   }
 
-  /** Logs one change at a time, so that each was checked against the previous one's result. */
+  /** Any majority that confirms a starting worker then includes one that knows of the drain. */
+  private boolean isStoredByMajority(long version) {
+    return storedVersionsByCoordinator.values().stream().filter(stored -> stored >= version).count()
+        > storedVersionsByCoordinator.size() / 2;
+  }
+
+  /** Is false at first, while the members have yet to report their blocks to this leader. */
+  private boolean holdsUnknownBlocks(MembershipRequest request) {
+    if (context.getMonotonicMillis() - startMillis < REMOVAL_DELAY_MILLIS) {
+      return false;
+    }
+    for (BlockInterval held : request.getHeldBlocksList()) {
+      BlockDirectory.SegmentView segment = blocks.getSegment(held);
+      IntervalSet planned = context.metadata.getPlannedBlocks().getBlocks(segment.id);
+      IntervalSet heldByMembers = new IntervalSet();
+      segment
+          .listSpans(planned)
+          .forEach(span -> heldByMembers.addInterval(span.start(), span.end()));
+      if (planned.listAbsent(held.getStart(), held.getEnd()).stream()
+          .anyMatch(absent -> !heldByMembers.containsInterval(absent.start(), absent.end()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void appendChange(WorkerMember member) {
+    appendEntry(MetadataEntry.newBuilder().setWorkerChange(member));
+  }
+
+  /** Logs one change at a time, so that each was checked against the previous one's result. */
+  private void appendEntry(MetadataEntry.Builder entry) {
     if (!appending) {
       appending = true;
       context
           .getMetric(
               "membership_changes_total",
-              "Workers that this node proposed to add, drain or remove.")
+              "Changes of the logged configuration that this node proposed.")
           .increment();
       context.appendEntry(
-          MetadataEntry.newBuilder().setWorkerChange(member),
+          entry,
           () -> {
             appending = false;
             reconcileMembers();

@@ -62,7 +62,6 @@ final class WorkerRegistry {
     }
     membershipVersion = membership.getVersion();
     lastChangeMillis = context.getMonotonicMillis();
-    context.addPeers(membership);
     for (WorkerMember member : Members.mergeWorkers(context.cluster, membership).values()) {
       NodeSpec node = Members.toNode(member);
       WorkerView current = workersByName.get(node.name());

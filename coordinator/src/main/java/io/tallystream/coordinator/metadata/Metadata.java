@@ -5,6 +5,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.proto.BatchCut;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
@@ -14,7 +15,6 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.Release;
-import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.Checksums;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -67,7 +67,9 @@ public final class Metadata {
               ByteBuffer.wrap(Checksums.computeSha256(encoded)).getLong());
       case PUBLISH_INTENT -> intentBatch = Math.max(intentBatch, entry.getPublishIntent());
       case RELEASE -> applyRelease(entry.getRelease());
-      case WORKER_CHANGE -> applyWorkerChange(entry.getWorkerChange());
+      case WORKER_CHANGE ->
+          membership = Members.replaceMembers(membership, List.of(entry.getWorkerChange()));
+      case MEMBERSHIP -> applyMembership(entry.getMembership());
       case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
   }
@@ -249,16 +251,10 @@ public final class Metadata {
         batch, new RetainedPlan(plan, encoded, getCumulativeRecordCount(batch) + recordCount));
   }
 
-  private void applyWorkerChange(WorkerMember changed) {
-    membership =
-        Membership.newBuilder()
-            .setVersion(membership.getVersion() + 1)
-            .addAllWorkers(
-                membership.getWorkersList().stream()
-                    .filter(member -> !member.getName().equals(changed.getName()))
-                    .toList())
-            .addWorkers(changed)
-            .build();
+  private void applyMembership(Membership next) {
+    if (next.getVersion() > membership.getVersion()) {
+      membership = next;
+    }
   }
 
   private void applyRelease(Release next) {

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param nodes every node; the ledger nodes are the shards, in order
  * @param singleCopy whether one synced copy counts as durable, for a cluster with one domain
  * @param settings the values of {@link Setting}s that differ from their defaults, by name
+ * @param jobDefinition the job's part of the {@link ClusterDefinition}; empty outside a node
  */
 public record ClusterSpec(
     String clusterId,
@@ -17,7 +18,8 @@ public record ClusterSpec(
     long batchIntervalMillis,
     boolean singleCopy,
     List<NodeSpec> nodes,
-    Map<String, Long> settings) {
+    Map<String, Long> settings,
+    Map<String, String> jobDefinition) {
   /** The number of copies that replication and repair aim for. */
   public static final int TARGET_COPY_COUNT = 3;
 
@@ -27,6 +29,34 @@ public record ClusterSpec(
   public ClusterSpec {
     nodes = List.copyOf(nodes);
     settings = Map.copyOf(settings);
+    jobDefinition = Map.copyOf(jobDefinition);
+  }
+
+  /** Creates a configuration without a job definition. */
+  public ClusterSpec(
+      String clusterId,
+      int partitionCount,
+      long batchIntervalMillis,
+      boolean singleCopy,
+      List<NodeSpec> nodes,
+      Map<String, Long> settings) {
+    this(clusterId, partitionCount, batchIntervalMillis, singleCopy, nodes, settings, Map.of());
+  }
+
+  public ClusterSpec withJobDefinition(Map<String, String> definition) {
+    return new ClusterSpec(
+        clusterId, partitionCount, batchIntervalMillis, singleCopy, nodes, settings, definition);
+  }
+
+  public ClusterSpec withNodes(List<NodeSpec> newNodes) {
+    return new ClusterSpec(
+        clusterId,
+        partitionCount,
+        batchIntervalMillis,
+        singleCopy,
+        newNodes,
+        settings,
+        jobDefinition);
   }
 
   public List<NodeSpec> getNodes(Role role) {

@@ -7,19 +7,30 @@ import io.tallystream.protocol.proto.WorkerMember.State;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
-/**
- * Combines the configured workers with the committed {@link Membership}, which takes precedence.
- */
+/** Reads and builds the {@link Membership}, which takes precedence over the configuration file. */
 public final class Members {
   private Members() {}
 
-  /** Returns every worker that is configured or was ever a member, by name. */
+  /** Returns whether {@code membership} is complete, unlike an empty one or one of release 0.1. */
+  public static boolean isLogged(Membership membership) {
+    return membership.getDefinitionCount() > 0;
+  }
+
+  /**
+   * Returns every worker that is or was a member, by name. Until a membership is logged, the
+   * configured workers count too.
+   */
   public static Map<String, WorkerMember> mergeWorkers(ClusterSpec cluster, Membership membership) {
     Map<String, WorkerMember> workers = new LinkedHashMap<>();
-    cluster
-        .getNodes(Role.WORKER)
-        .forEach(node -> workers.put(node.name(), toMember(node, State.ACTIVE)));
+    if (!isLogged(membership)) {
+      cluster
+          .getNodes(Role.WORKER)
+          .forEach(node -> workers.put(node.name(), toMember(node, State.ACTIVE)));
+    }
     membership.getWorkersList().forEach(member -> workers.put(member.getName(), member));
     return workers;
   }
@@ -31,7 +42,80 @@ public final class Members {
         .toList();
   }
 
-  /** Gives {@code messenger} the addresses of the added workers. */
+  /** Returns the first complete membership, which follows {@code previous}. */
+  public static Membership createInitial(ClusterSpec cluster, Membership previous) {
+    Membership.Builder initial =
+        Membership.newBuilder()
+            .setVersion(previous.getVersion() + 1)
+            .addAllWorkers(mergeWorkers(cluster, previous).values())
+            .putAllDefinition(ClusterDefinition.fromSpec(cluster).values())
+            .setSingleCopy(cluster.singleCopy());
+    cluster.nodes().stream()
+        .filter(node -> node.role() != Role.WORKER)
+        .forEach(node -> initial.addOtherNodes(toMember(node, State.ACTIVE)));
+    return initial.build();
+  }
+
+  /**
+   * Returns the next version, in which {@code changed} replace their entries or are new workers.
+   */
+  public static Membership replaceMembers(Membership membership, List<WorkerMember> changed) {
+    Map<String, WorkerMember> remaining = new LinkedHashMap<>();
+    changed.forEach(member -> remaining.put(member.getName(), member));
+    UnaryOperator<WorkerMember> replace =
+        member -> Objects.requireNonNullElse(remaining.remove(member.getName()), member);
+    return membership.toBuilder()
+        .setVersion(membership.getVersion() + 1)
+        .clearOtherNodes()
+        .addAllOtherNodes(membership.getOtherNodesList().stream().map(replace).toList())
+        .clearWorkers()
+        .addAllWorkers(membership.getWorkersList().stream().map(replace).toList())
+        .addAllWorkers(remaining.values())
+        .build();
+  }
+
+  /** Returns the entries of all roles, by name. */
+  public static Map<String, WorkerMember> indexMembers(Membership membership) {
+    Map<String, WorkerMember> members = new LinkedHashMap<>();
+    membership.getOtherNodesList().forEach(member -> members.put(member.getName(), member));
+    membership.getWorkersList().forEach(member -> members.put(member.getName(), member));
+    return members;
+  }
+
+  /**
+   * Returns whether the file gives every node another address than the log. The logged addresses
+   * may then belong to the cluster from which this one was copied.
+   */
+  public static boolean isRelocated(ClusterSpec cluster, Membership membership) {
+    Map<String, WorkerMember> members = indexMembers(membership);
+    return cluster.nodes().stream()
+        .noneMatch(
+            node -> {
+              WorkerMember member = members.get(node.name());
+              return member != null && hasAddress(member, node);
+            });
+  }
+
+  /** Returns whether other nodes that follow {@code member} connect to {@code node}. */
+  public static boolean hasAddress(WorkerMember member, NodeSpec node) {
+    return member.getHost().equals(node.host()) && member.getNodePort() == node.nodePort();
+  }
+
+  /** Names each value of {@code configured} that differs from {@code logged}, if any does. */
+  public static Optional<String> describeDifferences(WorkerMember configured, WorkerMember logged) {
+    return ClusterDefinition.describeDifferences(listValues(configured), listValues(logged));
+  }
+
+  private static Map<String, String> listValues(WorkerMember member) {
+    return Map.of(
+        "domain", member.getDomain(),
+        "host", member.getHost(),
+        "node_port", Integer.toString(member.getNodePort()),
+        "http_port", Integer.toString(member.getHttpPort()),
+        "site_port", Integer.toString(member.getSitePort()));
+  }
+
+  /** Gives {@code messenger} the addresses of the workers. */
   public static void addPeers(Membership membership, Messenger messenger) {
     membership.getWorkersList().forEach(member -> messenger.addPeer(toNode(member)));
   }

@@ -15,12 +15,21 @@ public final class DirectoryIdentity {
   private static final int FORMAT_VERSION = 1;
   private static final String NAME_PREFIX = "identity,";
 
+  /** The directory is readable, but is not this node's. */
+  public static final class MismatchException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private MismatchException(String message) {
+      super(message);
+    }
+  }
+
   private DirectoryIdentity() {}
 
   /**
    * Marks an empty directory with this identity, or verifies the mark of a used one.
    *
-   * @throws IOException if the directory has another identity, or has files but no identity
+   * @throws MismatchException if the directory has another identity, or has files but no identity
    */
   public static void claimDirectory(Disk disk, String clusterId, String nodeName)
       throws IOException {
@@ -33,13 +42,13 @@ public final class DirectoryIdentity {
     List<String> names = disk.listFiles();
     for (String name : names) {
       if (name.startsWith(NAME_PREFIX) && !name.equals(NAME_PREFIX + expected)) {
-        throw new IOException(
+        throw new MismatchException(
             "the data directory belongs to [%s], expected [%s]"
                 .formatted(name.substring(NAME_PREFIX.length()), expected));
       }
     }
     if (!names.isEmpty() && !names.contains(NAME_PREFIX + expected)) {
-      throw new IOException(
+      throw new MismatchException(
           "the data directory contains %s but no identity file; expected it to be empty or of [%s]"
               .formatted(names.get(0), expected));
     }

@@ -7,6 +7,7 @@ import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.runtime.Network;
+import io.tallystream.runtime.NodeRefusedException;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.net.NettyNetwork;
 import io.tallystream.runtime.net.Sockets;
@@ -36,6 +37,9 @@ import org.slf4j.LoggerFactory;
 public final class ProcessEnvironment extends AbstractNodeEnvironment implements AutoCloseable {
   /** The exit status of a process that {@link #haltNode} stopped. */
   public static final int HALT_EXIT_STATUS = 70;
+
+  /** The exit status of a node that no restart helps until its configuration is corrected. */
+  public static final int CONFIGURATION_EXIT_STATUS = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(ProcessEnvironment.class);
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
@@ -202,10 +206,18 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
       return;
     }
     try {
-      LOG.error("{} stops: {}", options.name(), cause.toString(), cause);
+      if (cause instanceof NodeRefusedException) {
+        LOG.error("{} stops: {}", options.name(), cause.getMessage());
+      } else {
+        LOG.error("{} stops: {}", options.name(), cause.toString(), cause);
+      }
     } finally {
       if (options.haltsProcess()) {
-        Runtime.getRuntime().halt(HALT_EXIT_STATUS);
+        Runtime.getRuntime()
+            .halt(
+                cause instanceof NodeRefusedException
+                    ? CONFIGURATION_EXIT_STATUS
+                    : HALT_EXIT_STATUS);
       }
     }
     termination.completeExceptionally(cause);

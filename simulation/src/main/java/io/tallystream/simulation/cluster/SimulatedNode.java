@@ -7,6 +7,7 @@ import io.tallystream.ledger.http.LedgerHttpApi;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.EventLoop;
@@ -193,6 +194,7 @@ public final class SimulatedNode {
         ArchiveHost.start(environment, clusterSpec, name, messenger);
       }
       case LEDGER -> {
+        new MembershipTracker(environment, clusterSpec, name, messenger).start();
         LedgerShard shard =
             LedgerShard.start(environment, clusterSpec, name, messenger, cluster.getSchemas());
         LedgerHttpApi.addRoutes(routes, environment, shard.getReader());

@@ -1,0 +1,261 @@
+package io.tallystream.protocol.config;
+
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.MembershipRequest;
+import io.tallystream.protocol.proto.MembershipResponse;
+import io.tallystream.protocol.proto.WorkerMember;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.NodeRefusedException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One node's knowledge of the logged configuration; see journal/logged-configuration.md.
+ *
+ * <p>The disk may be old, so each start needs a confirmation, from a majority of the coordinators
+ * or from a confirmed worker. Neither needs a leader. The requests also tell the leader what this
+ * node's file says. A node whose file has another {@link ClusterDefinition} halts.
+ */
+public final class MembershipTracker {
+  private static final long MIN_RETRY_INTERVAL_MILLIS = 100;
+  private static final long REFRESH_INTERVAL_MILLIS = 1_000;
+
+  private final NodeEnvironment environment;
+  private final ClusterSpec cluster;
+  private final NodeSpec ownNode;
+  private final Messenger messenger;
+  private final Map<String, String> definition;
+  private final List<String> coordinatorNames;
+  private final long nonce;
+  private final Set<String> respondedCoordinators = new HashSet<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private Supplier<List<BlockInterval>> heldBlocks = List::of;
+  private Consumer<MembershipRequest> requestListener = request -> {};
+  private Membership membership = Membership.getDefaultInstance();
+  private long storedVersion;
+  private int nextPeerIndex;
+  private boolean writing;
+  private boolean confirmed;
+  private boolean confirmedAtOwnAddress;
+  private boolean refreshSkipped;
+
+  /**
+   * Reads the stored membership.
+   *
+   * @throws NodeRefusedException if it has another definition than {@code cluster}
+   */
+  public MembershipTracker(
+      NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.messenger = messenger;
+    ownNode = cluster.findNode(nodeName).orElseThrow();
+    definition = ClusterDefinition.fromSpec(cluster).values();
+    coordinatorNames = cluster.getNodes(Role.COORDINATOR).stream().map(NodeSpec::name).toList();
+    nonce = environment.getRandom().nextLong();
+    nextPeerIndex = cluster.getNodes(Role.WORKER).indexOf(ownNode) + 1;
+    Membership stored = MembershipFile.readMembership(environment.getDisk());
+    if (Members.isLogged(stored)) {
+      Optional<NodeRefusedException> refusal = findRefusal(stored);
+      if (refusal.isPresent()) {
+        throw refusal.get();
+      }
+      storedVersion = stored.getVersion();
+      applyMembership(stored);
+    }
+  }
+
+  /** Starts to send and to answer requests. */
+  public void start() {
+    messenger.setHandler(
+        Envelope.BodyCase.MEMBERSHIP_REQUEST,
+        (sender, envelope) -> handleRequest(sender, envelope.getMembershipRequest()));
+    messenger.setHandler(
+        Envelope.BodyCase.MEMBERSHIP_RESPONSE,
+        (sender, envelope) -> handleResponse(sender, envelope.getMembershipResponse()));
+    runTick();
+  }
+
+  /** Returns the latest known membership, which is empty or {@link Members#isLogged}. */
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public boolean isConfirmed() {
+    return confirmed;
+  }
+
+  /** Adds a listener for a new membership and for the confirmation. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  public void setRequestListener(Consumer<MembershipRequest> listener) {
+    requestListener = listener;
+  }
+
+  public void setHeldBlocks(Supplier<List<BlockInterval>> supplier) {
+    heldBlocks = supplier;
+  }
+
+  /** Omits the next refresh, because a leader keeps this node informed. */
+  public void skipRefresh() {
+    refreshSkipped = true;
+  }
+
+  /** Adopts {@code committed} if it is newer than the known membership. */
+  public void applyMembership(Membership committed) {
+    if (committed.getVersion() <= membership.getVersion() || !Members.isLogged(committed)) {
+      return;
+    }
+    Optional<NodeRefusedException> refusal = findRefusal(committed);
+    if (refusal.isPresent()) {
+      environment.haltNode(refusal.get());
+      return;
+    }
+    membership = committed;
+    updatePeers();
+    storeMembership();
+    notifyListeners();
+  }
+
+  /** Records that the known membership is no older than the one that held at this start. */
+  public void confirmMembership() {
+    if (!confirmed && Members.isLogged(membership)) {
+      confirmed = true;
+      notifyListeners();
+    }
+  }
+
+  private Optional<NodeRefusedException> findRefusal(Membership logged) {
+    return ClusterDefinition.describeDifferences(definition, logged.getDefinitionMap())
+        .map(
+            differences ->
+                new NodeRefusedException(
+                    "the configuration file of %s has %s; these values cannot change, so correct the file"
+                        .formatted(ownNode.name(), differences)));
+  }
+
+  private void notifyListeners() {
+    listeners.forEach(Runnable::run);
+    WorkerMember own = Members.indexMembers(membership).get(ownNode.name());
+    if (!confirmed || own == null || ownNode.role() == Role.COORDINATOR) {
+      return;
+    }
+    if (Members.hasAddress(own, ownNode)) {
+      confirmedAtOwnAddress = true;
+    } else if (confirmedAtOwnAddress) {
+      environment.haltNode(
+          new NodeRefusedException(
+              "%s was replaced by the node at %s"
+                  .formatted(ownNode.name(), Members.toNode(own).getNodeEndpoint())));
+    }
+  }
+
+  private void updatePeers() {
+    if (Members.isRelocated(cluster, membership)) {
+      return;
+    }
+    Map<String, WorkerMember> members = Members.indexMembers(membership);
+    coordinatorNames.forEach(members::remove);
+    members.values().forEach(member -> messenger.addPeer(Members.toNode(member)));
+  }
+
+  private void storeMembership() {
+    if (writing || storedVersion == membership.getVersion()) {
+      return;
+    }
+    writing = true;
+    Membership written = membership;
+    environment
+        .getComputeExecutor()
+        .submitTask(
+            () -> {
+              MembershipFile.writeMembership(environment.getDisk(), written);
+              return written.getVersion();
+            },
+            version -> {
+              writing = false;
+              storedVersion = version;
+              storeMembership();
+            });
+  }
+
+  private void runTick() {
+    if (!confirmed || !refreshSkipped) {
+      sendRequests();
+    }
+    refreshSkipped = false;
+    // Keeps the requests of all starting workers to one coordinator near 1,000 per second.
+    long retryMillis = Math.max(MIN_RETRY_INTERVAL_MILLIS, cluster.nodes().size());
+    environment
+        .getEventLoop()
+        .schedule(confirmed ? REFRESH_INTERVAL_MILLIS : retryMillis, this::runTick);
+  }
+
+  private void sendRequests() {
+    MembershipRequest.Builder request =
+        MembershipRequest.newBuilder()
+            .setNonce(nonce)
+            .setVersion(membership.getVersion())
+            .setStoredVersion(storedVersion)
+            .setNode(Members.toMember(ownNode, WorkerMember.State.ACTIVE))
+            .putAllDefinition(definition)
+            .addAllHeldBlocks(heldBlocks.get());
+    Envelope.Builder envelope = Envelope.newBuilder().setMembershipRequest(request);
+    coordinatorNames.forEach(name -> messenger.sendMessage(name, envelope));
+    if (!confirmed && ownNode.role() == Role.WORKER) {
+      List<NodeSpec> peers = Members.listActiveWorkers(cluster, membership);
+      messenger.sendMessage(
+          peers.get(Math.floorMod(nextPeerIndex++, peers.size())).name(), envelope);
+    }
+  }
+
+  private void handleRequest(String sender, MembershipRequest request) {
+    if (!Messenger.getNodeName(sender).equals(request.getNode().getName())) {
+      return;
+    }
+    requestListener.accept(request);
+    if (ownNode.role() == Role.COORDINATOR ? !Members.isLogged(membership) : !confirmed) {
+      return;
+    }
+    MembershipResponse.Builder response =
+        MembershipResponse.newBuilder().setNonce(request.getNonce());
+    if (request.getVersion() < membership.getVersion()) {
+      response.setMembership(membership);
+    } else if (!request.getDefinitionMap().equals(definition)) {
+      return;
+    }
+    messenger.sendMessage(sender, Envelope.newBuilder().setMembershipResponse(response));
+  }
+
+  private void handleResponse(String sender, MembershipResponse response) {
+    boolean fromCoordinator = coordinatorNames.contains(sender);
+    // A node that has joined keeps running beside a coordinator that logged another definition.
+    boolean foreign =
+        Members.isLogged(membership)
+            && response.hasMembership()
+            && !response.getMembership().getDefinitionMap().equals(definition);
+    if (response.getNonce() != nonce
+        || foreign
+        || (!fromCoordinator && ownNode.role() != Role.WORKER)) {
+      return;
+    }
+    applyMembership(response.getMembership());
+    if (fromCoordinator) {
+      respondedCoordinators.add(sender);
+    }
+    if (!fromCoordinator || respondedCoordinators.size() > coordinatorNames.size() / 2) {
+      confirmMembership();
+    }
+  }
+}
