@@ -106,7 +106,7 @@ class PostgresLedgerIT {
   }
 
   @Test
-  void showsResultsInSqlAndRebuildsADroppedSchema() throws Exception {
+  void showsResultsInSqlAndRebuildsADroppedOrRestoredSchema() throws Exception {
     String password = Files.readString(database.passwordFile()).strip();
     ProcessBuilder start =
         Tally.createProcess(
@@ -137,10 +137,25 @@ class PostgresLedgerIT {
     assertThat(queryLong("SELECT sequence FROM rejects WHERE subscriber_id = '8'")).isEqualTo(2);
     assertThat(queryLong("SELECT sum(rejected_count) FROM manifests")).isEqualTo(1);
 
+    server.runClient("pg_dump", "--format=custom", "--file=backup");
     waitUpToTimeout().untilAsserted(database::dropSchema);
     cluster.postCsvRows("worker-1", "1,1,3,007,2027-01-06T00:00:00Z,10,20\n");
     waitForSqlRecordCount(3);
     assertThat(queryLong("SELECT sum(downlink_bytes) FROM find_totals('007')")).isEqualTo(42);
+    assertThat(queryLong("SELECT sequence FROM rejects")).isEqualTo(2);
+    assertThat(queryLong("SELECT sum(count) FROM manifest_runs")).isEqualTo(4);
+
+    // No record arrives after this restore. The first answer is already the current one.
+    waitUpToTimeout()
+        .untilAsserted(
+            () -> server.runClient("pg_restore", "--clean", "--single-transaction", "backup"));
+    assertThat(
+            waitUpToTimeout()
+                .until(
+                    () -> queryLong("SELECT sum(downlink_bytes) FROM find_totals('007')"),
+                    total -> true))
+        .isEqualTo(42);
+    waitForSqlRecordCount(3);
     waitUpToTimeout()
         .until(
             () ->

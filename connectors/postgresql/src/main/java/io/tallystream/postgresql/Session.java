@@ -67,17 +67,20 @@ final class Session {
     return queryRows(row -> row.getLong(1), sql, parameters).stream().findFirst();
   }
 
+  CopyIn startCopy(String table) throws SQLException {
+    return connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY " + table + " FROM STDIN (FORMAT binary)");
+  }
+
   /** Appends rows that have a value for every column of {@code table}. */
   void copyRows(String table, CopyBuffer rows) throws SQLException {
     if (rows.isEmpty()) {
       return;
     }
     ByteSlice bytes = rows.finishStream();
-    CopyIn copy =
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn("COPY " + table + " FROM STDIN (FORMAT binary)");
+    CopyIn copy = startCopy(table);
     // Small messages let the server work while later ones are in transit.
     int messageBytes = 256 << 10;
     for (int start = 0; start < bytes.length(); start += messageBytes) {

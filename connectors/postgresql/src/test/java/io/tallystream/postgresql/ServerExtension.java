@@ -6,6 +6,13 @@ import io.tallystream.api.sink.Sink;
 import io.tallystream.postgresql.testing.TemporaryServer;
 import io.tallystream.runtime.Metrics;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -18,6 +25,32 @@ final class ServerExtension implements BeforeAllCallback, AfterAllCallback {
   static Sink.Factory createEagerFactory(Database database, long auditBytes) {
     return PostgresSink.createFactory(
         database, new PostgresOptions(2, 2, 1, 1, auditBytes), new Metrics());
+  }
+
+  /** Returns {@code database} with further URL parameters. */
+  static Database addParameters(Database database, String parameters) {
+    return new Database(
+        new DatabaseUrl(database.url() + "&" + parameters), database.passwordFile());
+  }
+
+  /** Returns {@code database} at other loopback ports. */
+  static Database replacePorts(Database database, int... ports) {
+    String hosts =
+        Arrays.stream(ports).mapToObj(port -> "127.0.0.1:" + port).collect(Collectors.joining(","));
+    return new Database(
+        new DatabaseUrl(database.url().text().replaceFirst("//[^/]+", "//" + hosts)),
+        database.passwordFile());
+  }
+
+  /** Runs statements on a new connection, and returns the number that the last query selects. */
+  static long runSql(Database database, String script) throws IOException, SQLException {
+    try (Connection connection = database.openConnection()) {
+      return new Session(connection).executeScript(script);
+    }
+  }
+
+  static ConditionFactory waitUpToTimeout() {
+    return Awaitility.await().atMost(Duration.ofMinutes(1));
   }
 
   TemporaryServer getServer() {

@@ -3,9 +3,11 @@ package io.tallystream.postgresql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.Retention;
@@ -22,6 +24,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -218,6 +221,41 @@ class SqlViewsTest {
     assertTotals(2);
     connection.commit();
     assertTotals(5);
+  }
+
+  @Test
+  void readsItsOwnTablesAfterARenameAndBesideTemporaryOnes() throws Exception {
+    publishEverywhere(2);
+    String query =
+        "SELECT found.* FROM %1$s.totals t, %1$s.find_totals(t.\"user\", t.partition) found";
+    String schemaName = database.url().getSchemaName();
+    List<List<Object>> expectedRows = queryRows(query.formatted(schemaName));
+    closeShards();
+    connection = database.openConnection();
+    new Session(connection)
+        .executeScript("ALTER SCHEMA %s RENAME TO archive".formatted(schemaName));
+    try (SinkDriver successor =
+        new SinkDriver(
+            ServerExtension.createEagerFactory(database, NO_LIMIT),
+            new SinkSpec("successor", 0, 1, 5, SCHEMAS),
+            9)) {
+      successor.confirmSink();
+      successor.publishBatches(1);
+    }
+    new Session(connection)
+        .executeScript("CREATE TEMPORARY TABLE partitions (); CREATE TEMPORARY TABLE shards ()");
+    assertThat(queryRows(query.formatted("archive")))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(expectedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 7, 8, 9, 16, 23})
+  void hashesStringsAsTheJobDoes(int length) throws Exception {
+    byte[] bytes = new byte[length];
+    new Random(length).nextBytes(bytes);
+    assertThat(queryRows("SELECT combine_hash(5, ?)", (Object) bytes))
+        .containsExactly(List.of(KeyHash.combineBytes(5, ByteSlice.wrap(bytes))));
   }
 
   @Test

@@ -1,7 +1,10 @@
 package io.tallystream.postgresql;
 
+import static io.tallystream.postgresql.ServerExtension.runSql;
+import static io.tallystream.postgresql.ServerExtension.waitUpToTimeout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
@@ -31,7 +34,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,12 +84,7 @@ class StoredLedgerTest {
   @ParameterizedTest
   @ValueSource(strings = "0.1.0")
   void readsEveryRowAndContinues(String release) throws Exception {
-    Database database = SERVER.getServer().getDatabase();
-    database.dropSchema();
-    try (Connection connection = database.openConnection()) {
-      new Session(connection).executeScript(Files.readString(DUMPS.resolve(release + ".sql")));
-    }
-
+    Database database = loadDump(release);
     try (Sink sink = openSink(database)) {
       SinkState state = sink.loadState();
       assertThat(state)
@@ -115,6 +115,55 @@ class StoredLedgerTest {
       compactThrough(sink, 5);
       checkPublishedBatches(sink, database, 5);
     }
+  }
+
+  @Test
+  void upgradesAtomicallyAndKeepsGrantsAndDependentViews() throws Exception {
+    Database database = loadDump("0.1.0");
+    runSql(
+        database,
+        """
+        CREATE ROLE reader;
+        GRANT USAGE ON SCHEMA tally TO reader;
+        GRANT SELECT ON ALL TABLES IN SCHEMA tally TO reader;
+        CREATE VIEW invoices AS SELECT subscriber_id, total FROM totals
+        """);
+    // The upgrade waits for this lock near its end, and is terminated there.
+    try (Connection blocker = database.openConnection()) {
+      blocker.setAutoCommit(false);
+      new Session(blocker).executeScript("COMMENT ON VIEW rejects IS 'locked'");
+      FutureTask<Sink> upgrade = new FutureTask<>(() -> openSink(database));
+      new Thread(upgrade).start();
+      waitUpToTimeout()
+          .until(
+              () ->
+                  runSql(
+                          database,
+                          "SELECT count(pg_terminate_backend(pid)) FROM pg_locks WHERE NOT granted")
+                      > 0);
+      assertThatThrownBy(upgrade::get).hasCauseInstanceOf(IOException.class);
+    }
+    assertThat(runSql(database, "SELECT count(*) FROM shards WHERE identity LIKE 'format=1 %'"))
+        .isOne();
+    assertThat(runSql(database, "SELECT sum(total) FROM invoices")).isEqualTo(1215);
+
+    try (Sink sink = openSink(database)) {
+      ((QueryableSink) sink).setConfirmed(TOKEN, true);
+      checkPublishedBatches(sink, database, 3);
+    }
+    assertThat(runSql(database, "SELECT sum(total) FROM invoices")).isEqualTo(1215);
+    assertThat(
+            runSql(
+                database,
+                "SET ROLE reader; SELECT count(*) FROM totals, rejects; SELECT total FROM find_totals('04')"))
+        .isEqualTo(304);
+  }
+
+  private static Database loadDump(String release) throws IOException, SQLException {
+    Database database = SERVER.getServer().getDatabase();
+    database.dropSchema();
+    runSql(database, Files.readString(DUMPS.resolve(release + ".sql")));
+    return database;
   }
 
   /** Checks the totals and the whole history through the sink, and each SQL view. */

@@ -42,7 +42,7 @@ public final class TemporaryServer implements Closeable {
   private final int port;
   private @Nullable Process postmaster;
 
-  private TemporaryServer(List<String> settings) throws IOException {
+  private TemporaryServer(List<String> settings, String password) throws IOException {
     this.settings = settings;
     programDirectory =
         findProgramDirectory()
@@ -52,7 +52,7 @@ public final class TemporaryServer implements Closeable {
         Files.createTempDirectory(
             "tally-postgresql-",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Path passwordFile = Files.writeString(directory.resolve("password"), UUID.randomUUID() + "\n");
+    Path passwordFile = Files.writeString(directory.resolve("password"), password);
     database =
         new Database(
             new DatabaseUrl("jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=tally"),
@@ -60,16 +60,6 @@ public final class TemporaryServer implements Closeable {
     if (IS_ROOT) {
       runCommand(List.of("chown", "--recursive", "nobody", directory.toString()));
     }
-    runCommand(
-        createServerCommand(
-            "initdb",
-            "--pgdata=data",
-            "--username=tally",
-            "--pwfile=password",
-            "--auth=scram-sha-256",
-            "--encoding=UTF8",
-            "--no-locale",
-            "--no-sync"));
   }
 
   public static boolean isInstalled() throws IOException {
@@ -78,14 +68,66 @@ public final class TemporaryServer implements Closeable {
 
   /** Creates and starts a server. Each of {@code settings} has the form {@code name=value}. */
   public static TemporaryServer createServer(String... settings) throws IOException {
-    TemporaryServer server = new TemporaryServer(List.of(settings));
+    TemporaryServer server = new TemporaryServer(List.of(settings), UUID.randomUUID() + "\n");
     try {
+      server.runCommand(
+          server.createServerCommand(
+              "initdb",
+              "--pgdata=data",
+              "--username=tally",
+              "--pwfile=password",
+              "--auth=scram-sha-256",
+              "--encoding=UTF8",
+              "--no-locale",
+              "--no-sync"));
       server.startServer();
     } catch (IOException failure) {
       server.close();
       throw failure;
     }
     return server;
+  }
+
+  /** Starts a standby that has this server's current data and receives no later change. */
+  public TemporaryServer createStandby() throws IOException {
+    TemporaryServer standby = new TemporaryServer(settings, readPassword());
+    try {
+      standby.runCommand(
+          standby.createServerCommand(
+              "pg_basebackup",
+              "--dbname=" + getClientUrl(),
+              "--pgdata=data",
+              "--checkpoint=fast",
+              "--no-sync"));
+      Files.createFile(standby.directory.resolve("data/standby.signal"));
+      standby.startServer();
+    } catch (IOException failure) {
+      standby.close();
+      throw failure;
+    }
+    return standby;
+  }
+
+  /** Runs a client program, such as {@code pg_dump}, in the server's temporary directory. */
+  public void runClient(String program, String... arguments) throws IOException {
+    List<String> command = createServerCommand(program, arguments);
+    command.add("--dbname=" + getClientUrl());
+    runCommand(command);
+  }
+
+  /** Restarts the server with TLS and a self-signed certificate. */
+  public void enableTls() throws IOException {
+    List<String> command = createServerCommand("/usr/bin/openssl", "req", "-x509", "-nodes");
+    command.addAll(List.of("-subj", "/CN=localhost", "-keyout", "data/server.key"));
+    command.addAll(List.of("-out", "data/server.crt"));
+    runCommand(command);
+    runClient("psql", "--command=ALTER SYSTEM SET ssl = on");
+    killServer();
+    startServer();
+  }
+
+  public int getPort() {
+    return port;
   }
 
   public Database getDatabase() {
@@ -110,7 +152,10 @@ public final class TemporaryServer implements Closeable {
     Instant deadline = Instant.now().plus(TIMEOUT);
     while (true) {
       try {
-        database.openConnection().close();
+        new Database(
+                new DatabaseUrl(database.url() + "&targetServerType=any"), database.passwordFile())
+            .openConnection()
+            .close();
         return;
       } catch (IOException | SQLException refused) {
         if (waitForExit(process, Duration.ofMillis(50)) || Instant.now().isAfter(deadline)) {
@@ -194,11 +239,21 @@ public final class TemporaryServer implements Closeable {
   }
 
   private Process startProcess(List<String> command) throws IOException {
-    return new ProcessBuilder(command)
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("PGPASSWORD", readPassword().strip());
+    return builder
         .directory(directory.toFile())
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("server.log").toFile()))
         .start();
+  }
+
+  private String getClientUrl() {
+    return database.url().text().substring("jdbc:".length());
+  }
+
+  private String readPassword() throws IOException {
+    return Files.readString(directory.resolve("password"));
   }
 
   private String readLog() throws IOException {
