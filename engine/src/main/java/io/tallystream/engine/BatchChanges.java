@@ -5,6 +5,7 @@ import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Window;
+import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.table.KeyedTable;
 import io.tallystream.protocol.table.RowStore;
@@ -38,6 +39,7 @@ final class BatchChanges {
 
   private int[] resetRows = new int[0];
   private int[] selection = new int[0];
+  private Expiry expiry = new Expiry(0, Long.MIN_VALUE, false);
 
   BatchChanges(Program program) {
     this.program = program;
@@ -84,13 +86,16 @@ final class BatchChanges {
    *
    * @param firstNewRow the table's row count before the batch
    */
-  void finishBatch(StateTables state, int firstNewRow, BatchContext context) {
+  void finishBatch(
+      StateTables state, int firstNewRow, OperatorContext operatorContext, Expiry batchExpiry) {
+    BatchContext context = operatorContext.getBatchContext();
+    expiry = batchExpiry;
     KeyedTable table = state.table;
     RowStore rows = table.getRows();
     changedOutput.clear();
     finalOutput.clear();
     stateRow.setRows(rows);
-    stateRow.setBatchContext(context);
+    stateRow.setContext(operatorContext);
     collectResetRows(rows);
     // A new row is untouched if every record for it was rejected.
     for (int rowIndex = firstNewRow; rowIndex < rows.getRowCount(); rowIndex++) {
@@ -162,7 +167,12 @@ final class BatchChanges {
         Math.max(MIN_SWEEP_ROWS, rows.getRowCount() / SWEEP_SHARE_DIVISOR + touchedRows.getSize());
     state.sweepRemainingRows = Math.max(0, end - budget);
     for (int rowIndex = state.sweepRemainingRows; rowIndex < end; rowIndex++) {
-      evictIfFinal(rows, rowIndex, context);
+      if (!evictIfFinal(rows, rowIndex, context)
+          && expiry.isActive()
+          && expiry.isExpired(rows.getLong(layout.statusField, rowIndex))) {
+        layout.clearPrivateFields(rows, rowIndex);
+        state.imageChanges.requireFullImage();
+      }
     }
     removeEvictedRows(state);
   }
@@ -172,7 +182,7 @@ final class BatchChanges {
     long trigger = pipeline.finalPredicate().isPresent() ? program.versionNumber : 0;
     if (pipeline.timeToLive().isPresent()) {
       long periodMillis = 1 + pipeline.timeToLive().get().toMillis() / SWEEPS_PER_TIME_TO_LIVE;
-      trigger = KeyHash.combineHash(trigger << 32, context.planTimeMillis() / periodMillis);
+      trigger = KeyHash.combineHash(trigger << 32, expiry.nowMillis() / periodMillis);
     }
     if (pipeline.window().isPresent() && context.watermarkMillis() != Long.MIN_VALUE) {
       Window window = pipeline.window().get();
@@ -198,9 +208,7 @@ final class BatchChanges {
   private boolean isFinal(RowStore rows, int rowIndex, BatchContext context) {
     if (layout.hasStatus) {
       long status = rows.getLong(layout.statusField, rowIndex);
-      if (status == 0
-          || (pipeline.timeToLive().isPresent()
-              && StateLayout.isExpired(status, pipeline.timeToLive().get().toMillis(), context))) {
+      if (status == 0 || (expiry.isExpired(status) && !expiry.keepsRow(status))) {
         return true;
       }
     }

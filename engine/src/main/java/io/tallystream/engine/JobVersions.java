@@ -49,6 +49,10 @@ public final class JobVersions {
     checkEqual("aggregates", describeAggregates(current), describeAggregates(next));
     checkEqual(
         "use of expiry", StateLayout.needsStatusField(current), StateLayout.needsStatusField(next));
+    if (current.restartsOutput() && !next.restartsOutput()) {
+      throw new IllegalArgumentException(
+          "incompatible upgrade: restartAfter cannot be removed, because the totals of restarted keys are gone; give it a longer duration instead");
+    }
     checkEqual("window", describeWindow(current), describeWindow(next));
     for (LookupTable table : next.getLookupTables()) {
       for (LookupTable previous : current.getLookupTables()) {

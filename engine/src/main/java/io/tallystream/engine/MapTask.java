@@ -40,6 +40,7 @@ final class MapTask implements OperatorContext {
   private long[] hashes = new long[0];
   private int[] partitions = new int[0];
   private BatchContext context = new BatchContext(0, 0, 0);
+  private BatchHeader batchHeader = BatchHeader.getDefaultInstance();
   private int nextExclusion;
 
   MapTask(Program program) {
@@ -60,6 +61,11 @@ final class MapTask implements OperatorContext {
   }
 
   @Override
+  public BatchHeader getHeader() {
+    return batchHeader;
+  }
+
+  @Override
   public BatchContext getBatchContext() {
     return context;
   }
@@ -71,6 +77,7 @@ final class MapTask implements OperatorContext {
 
   ByteSlice[] mapRange(
       BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet requestedPartitions) {
+    batchHeader = header;
     context = Program.createBatchContext(header);
     int homePartition = getHomePartition(header, range);
     boolean complete = requestedPartitions.get(homePartition);
@@ -79,7 +86,7 @@ final class MapTask implements OperatorContext {
     }
     BatchSummary summary = new BatchSummary(program.rejectSchema);
     nextExclusion = 0;
-    sectionWriter.clear();
+    sectionWriter.startRange(getPlanRules());
     reader.openRange(blocks);
     while (reader.readRecords(input.getColumns())) {
       input.resetOrigins();

@@ -9,10 +9,10 @@ import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Transform;
 import io.tallystream.engine.operator.OperatorChain;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.proto.BatchHeader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** One version of a job, split at the shuffle: before the first join, or else at the key. */
 final class Program {
@@ -31,9 +31,6 @@ final class Program {
   /** Whether one record can become several shuffled rows. */
   final boolean expandsRecords;
 
-  /** Whether reducers filter whole records, which they count by site. */
-  final boolean shufflesSiteIds;
-
   /** Whether the partition of a record is known before any function has run. */
   final boolean partitionsByInputFields;
 
@@ -42,6 +39,7 @@ final class Program {
 
   private final List<Transform> mapTransforms;
   private final List<Transform> reduceTransforms;
+  private final boolean filtersAfterShuffle;
 
   Program(Pipeline pipeline, long versionNumber, int partitionCount) {
     if (partitionCount < 1) {
@@ -62,8 +60,7 @@ final class Program {
     reduceTransforms = transforms.subList(mapTransforms.size(), transforms.size());
     shuffleSchema = selectShuffleFields();
     expandsRecords = mapTransforms.stream().anyMatch(Transform.FlatMap.class::isInstance);
-    shufflesSiteIds =
-        !expandsRecords && reduceTransforms.stream().anyMatch(Transform.Filter.class::isInstance);
+    filtersAfterShuffle = reduceTransforms.stream().anyMatch(Transform.Filter.class::isInstance);
     partitionsByInputFields =
         !expandsRecords
             && mapTransforms.stream().noneMatch(Transform.MapRow.class::isInstance)
@@ -76,13 +73,22 @@ final class Program {
     reduceTasks.callWithInstance(task -> task);
   }
 
+  /** Returns whether a section says, for each row, to how many partitions its record went. */
+  boolean shufflesSplits(PlanRules rules) {
+    return expandsRecords && rules != PlanRules.VERSION_1;
+  }
+
+  /** Returns whether a section has site ids, by which reducers count what they filter or split. */
+  boolean shufflesSiteIds(PlanRules rules) {
+    return expandsRecords ? shufflesSplits(rules) : filtersAfterShuffle;
+  }
+
   OperatorChain createMapChain() {
-    return new OperatorChain(schemas.inputSchema(), mapTransforms, 1, Optional.empty());
+    return OperatorChain.createMapChain(pipeline, mapTransforms);
   }
 
   OperatorChain createReduceChain() {
-    return new OperatorChain(
-        shuffleSchema, reduceTransforms, mapTransforms.size() + 1, pipeline.window());
+    return OperatorChain.createReduceChain(pipeline, shuffleSchema, reduceTransforms);
   }
 
   static BatchContext createBatchContext(BatchHeader header) {

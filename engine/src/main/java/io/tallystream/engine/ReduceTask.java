@@ -3,8 +3,11 @@ package io.tallystream.engine;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.job.BatchContext;
+import io.tallystream.api.job.Window;
 import io.tallystream.engine.operator.OperatorChain;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.Rejections;
@@ -12,6 +15,7 @@ import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.table.KeyedTable;
@@ -28,20 +32,29 @@ final class ReduceTask {
   /** Sections are decoded until a chunk has this many rows, whose state fits the L2 cache. */
   private static final int TARGET_CHUNK_ROWS = 1024;
 
+  /** Sliding windows multiply rows, so a chunk is applied in slices that yield about this many. */
+  private static final int TARGET_WINDOW_ROWS = 16_384;
+
   private final Program program;
   private final OperatorChain chain;
+
+  /** The decoded chunk. Unless the job has sliding windows, it is the chain's input. */
   private final RowBatch input;
+
+  private final int windowsPerRow;
   private final BatchChanges changes;
   private final StateUpdater updater;
   private final Rejections rejections = new Rejections();
   private int[] rangeIndexes = new int[0];
   private long[] recordIndexes = new long[0];
   private long[] siteIds = new long[0];
+  private long[] splits = new long[0];
 
   ReduceTask(Program program) {
     this.program = program;
     chain = program.createReduceChain();
-    input = chain.getInput();
+    windowsPerRow = program.pipeline.window().map(Window::getMaxWindowsPerRow).orElse(1);
+    input = windowsPerRow == 1 ? chain.getInput() : new RowBatch(program.shuffleSchema);
     changes = new BatchChanges(program);
     updater = new StateUpdater(program, chain.getOutput(), changes);
   }
@@ -49,7 +62,7 @@ final class ReduceTask {
   /** Applies a batch. Unless {@code encodeRows} is set, the result lacks the output rows. */
   PendingOutput reduceBatch(
       StateTables state, BatchHeader header, List<ByteSlice> sections, boolean encodeRows) {
-    Reduction reduction = new Reduction(state, Program.createBatchContext(header));
+    Reduction reduction = new Reduction(state, header);
     int firstNewRow = state.table.getRowCount();
     for (int rangeIndex = 0; rangeIndex < sections.size(); rangeIndex++) {
       ByteSlice section = sections.get(rangeIndex);
@@ -61,13 +74,16 @@ final class ReduceTask {
       }
     }
     reduction.reduceChunk();
-    changes.finishBatch(state, firstNewRow, reduction.context);
+    changes.finishBatch(state, firstNewRow, reduction, reduction.expiry);
     long hash = KeyHash.combineHash(state.outputHash, header.getBatch());
     hash = KeyHash.combineHash(hash, RowDigest.computeDigest(changes.getChangedOutput()));
     hash = KeyHash.combineHash(hash, RowDigest.computeDigest(changes.getFinalOutput()));
     hash = KeyHash.combineHash(hash, reduction.inputHash);
     hash = KeyHash.combineHash(hash, reduction.summary.processedCount);
     hash = KeyHash.combineHash(hash, reduction.summary.shuffleChecksum);
+    if (reduction.splitRecords.getRowCount() > 0) {
+      hash = KeyHash.combineHash(hash, RowDigest.computeDigest(reduction.splitRecords));
+    }
     PartitionOutput.Builder output =
         PartitionOutput.newBuilder()
             .setBatch(header.getBatch())
@@ -80,6 +96,9 @@ final class ReduceTask {
     if (encodeRows && changes.getFinalOutput().getRowCount() > 0) {
       output.setFinalRows(RowCodec.encodeRows(changes.getFinalOutput()));
     }
+    if (encodeRows && reduction.splitRecords.getRowCount() > 0) {
+      output.setSplitRecords(RowCodec.encodeRows(reduction.splitRecords));
+    }
     state.batch = header.getBatch();
     state.outputHash = hash;
     return new PendingOutput(output.build(), reduction.summary, reduction.reasonsByRange);
@@ -88,16 +107,30 @@ final class ReduceTask {
   /** The progress of one call. */
   private final class Reduction implements OperatorContext {
     final StateTables state;
+    final BatchHeader header;
     final BatchContext context;
+    final Expiry expiry;
+    final boolean hasSiteIds;
+    final boolean hasSplits;
+    final Columns splitRecords = new Columns(SplitRecords.SCHEMA, 0);
     final BatchSummary summary = new BatchSummary(program.rejectSchema);
     final SortedMap<Integer, SortedMap<Integer, String>> reasonsByRange = new TreeMap<>();
 
     /** Covers the summaries of ranges and the records that this reducer rejects. */
     long inputHash;
 
-    Reduction(StateTables state, BatchContext context) {
+    Reduction(StateTables state, BatchHeader header) {
       this.state = state;
-      this.context = context;
+      this.header = header;
+      context = Program.createBatchContext(header);
+      expiry = Expiry.advanceExpiry(state, program, this);
+      hasSiteIds = program.shufflesSiteIds(getPlanRules());
+      hasSplits = program.shufflesSplits(getPlanRules());
+    }
+
+    @Override
+    public BatchHeader getHeader() {
+      return header;
     }
 
     @Override
@@ -119,15 +152,17 @@ final class ReduceTask {
       if (count > 0) {
         int firstRow = input.getRowCount();
         input.getColumns().readRows(reader, count);
-        if (rangeIndexes.length < firstRow + count) {
-          rangeIndexes = RowBatch.ensureLength(rangeIndexes, firstRow + count);
-          recordIndexes = Arrays.copyOf(recordIndexes, rangeIndexes.length);
-          siteIds = Arrays.copyOf(siteIds, program.shufflesSiteIds ? rangeIndexes.length : 0);
-        }
+        rangeIndexes = RowBatch.ensureLength(rangeIndexes, firstRow + count);
+        recordIndexes = RowBatch.ensureLength(recordIndexes, firstRow + count);
         Arrays.fill(rangeIndexes, firstRow, firstRow + count, rangeIndex);
         BitPacking.readColumn(reader, recordIndexes, firstRow, count);
-        if (program.shufflesSiteIds) {
+        if (hasSiteIds) {
+          siteIds = RowBatch.ensureLength(siteIds, firstRow + count);
           BitPacking.readColumn(reader, siteIds, firstRow, count);
+        }
+        if (hasSplits) {
+          splits = RowBatch.ensureLength(splits, firstRow + count);
+          BitPacking.readColumn(reader, splits, firstRow, count);
         }
       }
       ByteSlice encodedRows = section.slice(0, section.length() - reader.getRemaining());
@@ -145,11 +180,27 @@ final class ReduceTask {
         return;
       }
       assignOrigins();
+      if (windowsPerRow == 1) {
+        reduceChainInput();
+      } else {
+        int rowCount = input.getRowCount();
+        for (int start = 0, end; start < rowCount; start = end) {
+          end =
+              input.findOriginEnd(
+                  Math.min(start + TARGET_WINDOW_ROWS / windowsPerRow, rowCount - 1));
+          chain.getInput().copySlice(input, start, end);
+          reduceChainInput();
+        }
+      }
+      input.getColumns().clear();
+    }
+
+    private void reduceChainInput() {
       rejections.clear();
       chain.run(this, rejections, this::countFiltered);
-      updater.updateState(state.table, context, rejections);
+      updater.updateState(state.table, this, expiry, rejections);
+      rejections.addPartialReasons();
       rejections.getReasons().forEach(this::rejectRecord);
-      input.getColumns().clear();
     }
 
     /** Gives the rows of one record, which are adjacent, the index of the first one. */
@@ -165,20 +216,49 @@ final class ReduceTask {
     }
 
     private void countFiltered(int origin) {
-      if (program.shufflesSiteIds) {
+      if (isSplit(origin)) {
+        appendSplitRecord(origin, false);
+      } else if (hasSiteIds) {
         summary.countFiltered(siteIds[origin]);
       }
     }
 
-    private void rejectRecord(int origin, String reason) {
-      summary.countRejected(1);
+    private boolean isSplit(int origin) {
+      return hasSplits && splits[origin] != 0;
+    }
+
+    private int getPartCount(int origin) {
+      return (int) (splits[origin] / program.partitionCount);
+    }
+
+    private long getRecordKey(int origin) {
+      return (long) rangeIndexes[origin] << 32 | recordIndexes[origin];
+    }
+
+    private void appendSplitRecord(int origin, boolean rejected) {
+      SplitRecords.appendPart(
+          splitRecords,
+          getRecordKey(origin),
+          siteIds[origin],
+          (int) (splits[origin] % program.partitionCount),
+          getPartCount(origin),
+          rejected);
+    }
+
+    private void rejectRecord(int origin, String cause) {
+      String reason = cause;
+      if (isSplit(origin)) {
+        appendSplitRecord(origin, true);
+        reason = PartialRejects.formatPartReason(getPartCount(origin), cause);
+      } else {
+        summary.countRejected(1);
+      }
       reasonsByRange
           .computeIfAbsent(rangeIndexes[origin], key -> new TreeMap<>())
           .put((int) recordIndexes[origin], reason);
       inputHash =
           KeyHash.combineBytes(
-              KeyHash.combineHash(
-                  inputHash, (long) rangeIndexes[origin] << 32 | recordIndexes[origin]),
+              KeyHash.combineHash(inputHash, getRecordKey(origin)),
               ByteSlice.wrap(reason.getBytes(StandardCharsets.UTF_8)));
     }
   }

@@ -4,6 +4,7 @@ import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.runtime.Checksums;
 import java.util.Arrays;
@@ -13,8 +14,10 @@ import java.util.BitSet;
  * Groups a range's rows by partition, in their order, and encodes one section per partition.
  *
  * <p>Section layout: row count (varint); if it is not 0, the shuffle fields, the record indexes
- * and, for a job that filters after a join, the site ids, each as a packed column; in the home
- * partition, the range's {@link BatchSummary} up to the end.
+ * and, if the {@link Program} needs them, the site ids and the splits, each as a packed column; in
+ * the home partition, the range's {@link BatchSummary} up to the end. A row's split is 0 if all
+ * rows of its record have one partition, and otherwise the number of their partitions times the
+ * job's partition count, plus the partition of the first row.
  */
 final class SectionWriter {
   private final Program program;
@@ -26,10 +29,14 @@ final class SectionWriter {
   private final int[] boundaries;
 
   private final ByteWriter output = new ByteWriter(0);
+  private final RowSet recordPartitions = new RowSet();
   private int[] targets = new int[0];
   private long[] recordIndexes = new long[0];
   private long[] siteIds = new long[0];
+  private long[] splits = new long[0];
   private long[] sorted = new long[0];
+  private boolean writesSiteIds;
+  private boolean writesSplits;
 
   SectionWriter(Program program, RowBatch source) {
     this.program = program;
@@ -40,7 +47,9 @@ final class SectionWriter {
     boundaries = new int[program.partitionCount + 1];
   }
 
-  void clear() {
+  void startRange(PlanRules rules) {
+    writesSiteIds = program.shufflesSiteIds(rules);
+    writesSplits = program.shufflesSplits(rules);
     rows.clear();
     output.clear();
     Arrays.fill(boundaries, 0);
@@ -60,7 +69,10 @@ final class SectionWriter {
       boundaries[partitions[index] + 1]++;
       recordIndexes[firstRow + index] = (long) firstRecordIndex + origins[index];
     }
-    if (program.shufflesSiteIds) {
+    if (writesSplits) {
+      appendSplits(partitions, firstRow);
+    }
+    if (writesSiteIds) {
       siteIds = RowBatch.ensureLength(siteIds, firstRow + count);
       for (int index = 0; index < count; index++) {
         siteIds[firstRow + index] = reader.getSiteId(origins[index]);
@@ -113,13 +125,32 @@ final class SectionWriter {
     return Integer.toUnsignedLong(Checksums.computeCrc32c(encodedRows) * (2 * partition + 1));
   }
 
+  private void appendSplits(int[] partitions, int firstRow) {
+    int count = source.getRowCount();
+    splits = RowBatch.ensureLength(splits, firstRow + count);
+    recordPartitions.reserveRows(program.partitionCount, program.partitionCount);
+    for (int start = 0, end; start < count; start = end) {
+      end = source.findOriginEnd(start);
+      for (int index = start; index < end; index++) {
+        recordPartitions.addRow(partitions[index]);
+      }
+      long partCount = recordPartitions.getSize();
+      long split = partCount == 1 ? 0 : partCount * program.partitionCount + partitions[start];
+      Arrays.fill(splits, firstRow + start, firstRow + end, split);
+      recordPartitions.clear();
+    }
+  }
+
   private void writeRows(int firstRow, int count) {
     output.writeVarLong(count);
     if (count > 0) {
       rows.writeRows(firstRow, count, output);
       BitPacking.writeColumn(recordIndexes, firstRow, count, output);
-      if (program.shufflesSiteIds) {
+      if (writesSiteIds) {
         BitPacking.writeColumn(siteIds, firstRow, count, output);
+      }
+      if (writesSplits) {
+        BitPacking.writeColumn(splits, firstRow, count, output);
       }
     }
   }
@@ -138,8 +169,11 @@ final class SectionWriter {
       permuteColumn(rows.getColumn(fieldIndex), rowCount);
     }
     permuteColumn(recordIndexes, rowCount);
-    if (program.shufflesSiteIds) {
+    if (writesSiteIds) {
       permuteColumn(siteIds, rowCount);
+    }
+    if (writesSplits) {
+      permuteColumn(splits, rowCount);
     }
   }
 

@@ -30,7 +30,9 @@ import java.util.List;
  * the key. The appended rows follow.
  */
 final class StateImages {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 has no expiry in the header, and no lookup table that the job does not join. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int TARGET_CHUNK_BYTES = 4 << 20;
   private static final int MAX_GROUP_ROWS = 512;
 
@@ -132,7 +134,11 @@ final class StateImages {
   }
 
   private static StateImageHeader.Builder createHeader(StateTables state, int partitionCount) {
-    return StateImageHeader.newBuilder()
+    StateImageHeader.Builder header = StateImageHeader.newBuilder();
+    if (state.expiry != null) {
+      header.setExpiry(state.expiry);
+    }
+    return header
         .setPartition(state.partition)
         .setPartitionCount(partitionCount)
         .setBatch(state.batch)
@@ -145,6 +151,7 @@ final class StateImages {
   private static void applyHeader(StateImageHeader header, StateTables state) {
     state.batch = header.getBatch();
     state.outputHash = header.getOutputHash();
+    state.expiry = header.hasExpiry() ? header.getExpiry() : null;
     state.sweepTrigger = header.getSweepTrigger();
     state.sweepRemainingRows = header.getSweepRemainingRows();
   }
@@ -337,9 +344,9 @@ final class StateImages {
       input = new ByteReader(content);
       int version = input.readByte();
       long chunkIndex = input.readVarLong();
-      if (version != FORMAT_VERSION || chunkIndex != nextChunk - imageFirstChunk) {
+      if (version < 1 || version > FORMAT_VERSION || chunkIndex != nextChunk - imageFirstChunk) {
         throw new MalformedDataException(
-            "checkpoint chunk has version=%d and index=%d, expected %d and %d"
+            "checkpoint chunk has version=%d and index=%d, expected 1 to %d and %d"
                 .formatted(version, chunkIndex, FORMAT_VERSION, nextChunk - imageFirstChunk));
       }
       nextChunk++;

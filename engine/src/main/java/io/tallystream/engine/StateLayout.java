@@ -3,7 +3,6 @@ package io.tallystream.engine;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
-import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.protocol.table.RowStore;
 import java.util.List;
@@ -44,9 +43,10 @@ final class StateLayout {
     return !hasStatus || (rows.getLong(statusField, rowIndex) & HAS_OUTPUT) != 0;
   }
 
-  static boolean isExpired(long status, long timeToLiveMillis, BatchContext context) {
-    return (status & HAS_STATE) != 0
-        && (status >> FLAG_BIT_COUNT) + timeToLiveMillis <= context.planTimeMillis();
+  /** Leaves a row with its output and without state. */
+  void clearPrivateFields(RowStore rows, int rowIndex) {
+    rows.clearFields(rowIndex, outputSchema.getFieldCount());
+    rows.setLong(statusField, rowIndex, HAS_OUTPUT);
   }
 
   static boolean needsStatusField(Pipeline pipeline) {

@@ -7,10 +7,12 @@ import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.proto.StateImageHeader;
 import io.tallystream.protocol.table.KeyedTable;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that a partition carries from one batch to the next. */
 final class StateTables {
@@ -25,6 +27,7 @@ final class StateTables {
   long outputHash;
   long sweepTrigger;
   int sweepRemainingRows;
+  StateImageHeader.@Nullable Expiry expiry;
 
   StateTables(int partition, KeyedTable table) {
     this.partition = partition;
@@ -41,13 +44,18 @@ final class StateTables {
     return Objects.requireNonNull(lookups.get(name)).current();
   }
 
-  /** Keeps exactly the lookup tables that {@code program} joins, and applies the batch's chunks. */
+  /** Keeps the lookup tables that are loaded or joined, and applies the batch's chunks. */
   void updateLookups(Program program, BatchHeader header) {
     boolean tableRemoved =
         lookups
             .keySet()
-            .removeIf(name -> program.lookupTables.stream().noneMatch(t -> t.name().equals(name)));
-    if (tableRemoved || lookups.size() < program.lookupTables.size()) {
+            .removeIf(
+                name ->
+                    !header.getLoadedTableNamesList().contains(name)
+                        && program.lookupTables.stream()
+                            .noneMatch(table -> table.name().equals(name)));
+    if (tableRemoved
+        || !program.lookupTables.stream().allMatch(table -> lookups.containsKey(table.name()))) {
       imageChanges.requireFullImage();
     }
     for (LookupTable definition : program.lookupTables) {

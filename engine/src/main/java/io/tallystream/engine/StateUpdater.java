@@ -3,11 +3,11 @@ package io.tallystream.engine;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
-import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.KeyedState;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Row;
 import io.tallystream.engine.operator.ColumnsRow;
+import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
@@ -62,7 +62,8 @@ final class StateUpdater {
     rowWidth = layout.tableSchema.getFieldCount();
   }
 
-  void updateState(KeyedTable table, BatchContext context, Rejections rejections) {
+  void updateState(
+      KeyedTable table, OperatorContext context, Expiry expiry, Rejections rejections) {
     int rowCount = input.getRowCount();
     int firstNewRow = table.getRowCount();
     rows = table.getRows();
@@ -80,27 +81,27 @@ final class StateUpdater {
         touchedRows.addRow(rowIndexes[index]);
       }
     } else if (rowCount > 0) {
-      updateRowByRow(context, rejections);
+      updateRowByRow(context, expiry, rejections);
     }
   }
 
-  private void updateRowByRow(BatchContext context, Rejections rejections) {
-    inputRow.setBatchContext(context);
-    stateRow.setBatchContext(context);
+  private void updateRowByRow(OperatorContext context, Expiry expiry, Rejections rejections) {
+    inputRow.setContext(context);
+    stateRow.setContext(context);
     stateRow.setRows(rows);
-    updatedStatus = context.planTimeMillis() << StateLayout.FLAG_BIT_COUNT | StateLayout.HAS_STATE;
-    if (pipeline.timeToLive().isPresent()) {
-      resetExpiredRows(context);
+    updatedStatus = expiry.nowMillis() << StateLayout.FLAG_BIT_COUNT | StateLayout.HAS_STATE;
+    if (expiry.isActive()) {
+      resetExpiredRows(expiry);
     }
     int rowCount = input.getRowCount();
     int[] origins = input.getOrigins();
     int end = 0;
     if (!functions.isEmpty() && !isFirstRowReproducible()) {
       rejections.rejectNondeterministic(origins[0], STEP_NAME);
-      end = findGroupEnd(origins, 0, rowCount);
+      end = input.findOriginEnd(0);
     }
     for (int start = end; start < rowCount; start = end) {
-      end = findGroupEnd(origins, start, rowCount);
+      end = input.findOriginEnd(start);
       int resetCount = changes.getResetCount();
       saveRows(start, end);
       try {
@@ -164,12 +165,15 @@ final class StateUpdater {
     }
   }
 
-  private void resetExpiredRows(BatchContext context) {
-    long timeToLiveMillis = pipeline.timeToLive().orElseThrow().toMillis();
+  private void resetExpiredRows(Expiry expiry) {
     for (int index = 0; index < input.getRowCount(); index++) {
       long status = rows.getLong(layout.statusField, rowIndexes[index]);
-      if (StateLayout.isExpired(status, timeToLiveMillis, context)) {
-        resetRow(rowIndexes[index]);
+      if (expiry.isExpired(status)) {
+        if (expiry.keepsRow(status)) {
+          layout.clearPrivateFields(rows, rowIndexes[index]);
+        } else {
+          resetRow(rowIndexes[index]);
+        }
         changes.getTouchedRows().addRow(rowIndexes[index]);
       }
     }
@@ -208,13 +212,5 @@ final class StateUpdater {
           rows.getOffset(rowIndex),
           rowWidth);
     }
-  }
-
-  private static int findGroupEnd(int[] origins, int start, int rowCount) {
-    int end = start + 1;
-    while (end < rowCount && origins[end] == origins[start]) {
-      end++;
-    }
-    return end;
   }
 }

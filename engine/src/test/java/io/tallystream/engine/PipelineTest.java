@@ -249,8 +249,8 @@ class PipelineTest {
   }
 
   @Test
-  void expiresIdleKeysByPlanTime() {
-    JobTester tester = createTester(sumByName(INPUT).expireAfter(MINUTE));
+  void restartsIdleKeysByPlanTime() {
+    JobTester tester = createTester(sumByName(INPUT).restartAfter(MINUTE));
     tester
         .addRecord("idle", START, 1)
         .addRecord("back", START, 1)
@@ -272,7 +272,7 @@ class PipelineTest {
 
   @Test
   void evictsALargeTableOverSeveralBatchesAndReportsEachKeyOnce() {
-    JobTester tester = createTester(sumByName(INPUT).expireAfter(MINUTE));
+    JobTester tester = createTester(sumByName(INPUT).restartAfter(MINUTE));
     for (int index = 0; index < 7_500; index++) {
       tester.addRecord("key " + index, START, index);
     }
@@ -328,7 +328,7 @@ class PipelineTest {
 
   @Test
   void joinsTheLookupTableVersionOfEachBatch() {
-    LookupTable plans = LookupTable.of("plans", NAME, TEXT);
+    LookupTable plans = LookupTable.of("plans", NAME, TEXT).withDefault(TEXT, "");
     JobTester tester =
         createTester(
             INPUT

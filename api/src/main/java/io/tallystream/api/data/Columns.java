@@ -86,8 +86,9 @@ public final class Columns {
     return new String(text.array(), text.offset(), text.length(), StandardCharsets.UTF_8);
   }
 
+  /** Throws {@link MalformedDataException} if UTF-8 cannot encode {@code text}. */
   public void setString(int fieldIndex, int rowIndex, String text) {
-    setUtf8(fieldIndex, rowIndex, ByteSlice.wrap(text.getBytes(StandardCharsets.UTF_8)));
+    setUtf8(fieldIndex, rowIndex, Utf8.encodeText(text));
   }
 
   /** Copies one cell of {@code source} into a field of the same type. */

@@ -5,7 +5,8 @@ package io.tallystream.api.data;
  * count its other parts twice.
  *
  * <p>A record whose rows went to N partitions is listed once for each that rejected them, with
- * {@code partial_record 1/N: REASON}. If one batch lists it N times, none of it was counted.
+ * {@code partial_record 1/N: REASON}. If one batch lists it N times with a {@link #parsePartCount}
+ * of N, none of it was counted.
  */
 public final class PartialRejects {
   /** Starts every such reason; a job cannot use it. */
@@ -14,6 +15,11 @@ public final class PartialRejects {
   private static final String PART_PREFIX = REASON_PREFIX + " 1/";
 
   private PartialRejects() {}
+
+  /** Returns whether this is one partition's reject of a record that went to several. */
+  public static boolean isPart(String reason) {
+    return reason.startsWith(PART_PREFIX);
+  }
 
   public static boolean isPartial(String reason) {
     return reason.startsWith(REASON_PREFIX);
@@ -25,7 +31,7 @@ public final class PartialRejects {
    */
   public static int parsePartCount(String reason) {
     int end = reason.indexOf(':');
-    if (!reason.startsWith(PART_PREFIX) || end < 0) {
+    if (!isPart(reason) || end < 0 || reason.startsWith(REASON_PREFIX, end + 2)) {
       return 0;
     }
     try {
@@ -35,7 +41,7 @@ public final class PartialRejects {
     }
   }
 
-  /** Returns the reason of a partition that rejects all of its rows of a record. */
+  /** Returns the reason under which one of {@code partCount} partitions lists a record. */
   public static String formatPartReason(int partCount, String reason) {
     return PART_PREFIX + partCount + ": " + reason;
   }

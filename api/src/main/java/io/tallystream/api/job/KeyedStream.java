@@ -68,6 +68,7 @@ public final class KeyedStream {
         window,
         explicitOutput,
         Optional.empty(),
+        false,
         Optional.empty());
   }
 

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
  * #readFrom}; the components are for the engine.
  *
  * @param explicitOutput whether a key's row is written only when a function sets an output field
+ * @param restartsOutput whether expiry also drops output fields
  */
 public record Pipeline(
     RecordStream source,
@@ -22,6 +23,7 @@ public record Pipeline(
     Optional<Window> window,
     boolean explicitOutput,
     Optional<Duration> timeToLive,
+    boolean restartsOutput,
     Optional<Predicate<Row>> finalPredicate) {
   private static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_500);
 
@@ -31,15 +33,21 @@ public record Pipeline(
   }
 
   /**
-   * Drops the state of a key that received no row for {@code duration} of plan time. Its output row
-   * stays in the ledger; a later record starts from empty state and replaces that row.
+   * Drops the private fields of a {@link KeyedStream#process} key that received no row for {@code
+   * duration}, and the key itself if it has no output. Output fields and aggregates stay, so a
+   * later record continues the key's totals.
    */
   public Pipeline expireAfter(Duration duration) {
-    if (duration.toMillis() < 1 || duration.compareTo(MAX_TIME_TO_LIVE) > 0) {
-      throw new IllegalArgumentException(
-          "duration=%s must be between 1 ms and 36,500 days".formatted(duration));
-    }
-    return withRetention(Optional.of(duration), finalPredicate);
+    return withRetention(Optional.of(checkTimeToLive(duration)), false, finalPredicate);
+  }
+
+  /**
+   * Drops all state of a key that received no row for {@code duration}. Its output row stays in the
+   * ledger until a later record, which starts from empty state, replaces it. That suits the latest
+   * session or alert, but not a total.
+   */
+  public Pipeline restartAfter(Duration duration) {
+    return withRetention(Optional.of(checkTimeToLive(duration)), true, finalPredicate);
   }
 
   /**
@@ -48,7 +56,7 @@ public record Pipeline(
    * code or parameters change. The job must send no later rows to a key that matched.
    */
   public Pipeline finalizeWhen(Predicate<Row> predicate) {
-    return withRetention(timeToLive, Optional.of(predicate));
+    return withRetention(timeToLive, restartsOutput, Optional.of(predicate));
   }
 
   public JobSchemas getSchemas() {
@@ -79,7 +87,16 @@ public record Pipeline(
         .toList();
   }
 
-  private Pipeline withRetention(Optional<Duration> duration, Optional<Predicate<Row>> predicate) {
+  private static Duration checkTimeToLive(Duration duration) {
+    if (duration.toMillis() < 1 || duration.compareTo(MAX_TIME_TO_LIVE) > 0) {
+      throw new IllegalArgumentException(
+          "duration=%s must be between 1 ms and 36,500 days".formatted(duration));
+    }
+    return duration;
+  }
+
+  private Pipeline withRetention(
+      Optional<Duration> duration, boolean restarts, Optional<Predicate<Row>> predicate) {
     return new Pipeline(
         source,
         keyFields,
@@ -88,6 +105,7 @@ public record Pipeline(
         window,
         explicitOutput,
         duration,
+        restarts,
         predicate);
   }
 }

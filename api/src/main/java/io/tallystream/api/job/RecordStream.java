@@ -72,10 +72,11 @@ public final class RecordStream {
   }
 
   /**
-   * Appends the value fields of {@code table} as of the batch's plan; they are 0 or empty for a key
-   * that the table lacks, and if one of them cannot be 0, that record is rejected. The table is
-   * partitioned with the state, so all joins of a pipeline have the same key fields, and {@link
-   * #keyBy} starts with them.
+   * Appends the value fields of {@code table} as of the batch's plan. A record is rejected if the
+   * table lacks its key and states no {@link LookupTable#withDefault defaults}, or if the table was
+   * never loaded and is not {@link LookupTable#asOptional optional}. The table is partitioned with
+   * the state, so all joins of a pipeline have the same key fields, and {@link #keyBy} starts with
+   * them.
    */
   public RecordStream join(LookupTable table) {
     List<Field> keyFields = table.keyFields().stream().map(this::resolveField).toList();

@@ -7,8 +7,8 @@ import java.time.Duration;
  * Event-time windows {@code [start, start + size)} whose starts are multiples of the slide.
  *
  * <p>A window closes when the {@link BatchContext#watermarkMillis watermark} reaches its end plus
- * the allowed lateness. A record counts in each of its windows that is open; if none is, it is
- * rejected with the reason {@code late}.
+ * the allowed lateness. A record counts in each of its windows that is open. If none is, it is
+ * rejected with the reason {@code late}; if only some are, it is listed as {@code partial_record}.
  */
 public record Window(Field timeField, long sizeMillis, long slideMillis, long latenessMillis) {
   /** The key field that a windowed aggregation appends to its output key. */
@@ -46,5 +46,14 @@ public record Window(Field timeField, long sizeMillis, long slideMillis, long la
   /** Returns whether the window that starts at {@code startMillis} has closed. */
   public boolean isClosed(long startMillis, long watermarkMillis) {
     return startMillis + sizeMillis + latenessMillis <= watermarkMillis;
+  }
+
+  /** Returns the start of the last window that contains {@code timeMillis}. */
+  public long getLastStart(long timeMillis) {
+    return timeMillis - Math.floorMod(timeMillis, slideMillis);
+  }
+
+  public int getMaxWindowsPerRow() {
+    return (int) ((sizeMillis + slideMillis - 1) / slideMillis);
   }
 }

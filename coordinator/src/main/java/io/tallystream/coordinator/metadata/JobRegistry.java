@@ -11,6 +11,7 @@ import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.LookupTableState;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -45,11 +46,16 @@ public final class JobRegistry {
         tableName, LookupTableState.newBuilder().setTableName(tableName).build());
   }
 
+  /** Returns the tables that have content, whether or not the current version joins them. */
+  public List<LookupTableState> listLoadedTables() {
+    return tablesByName.values().stream().filter(table -> table.getVersionBatch() > 0).toList();
+  }
+
   /** Applies {@code command} to the batch of {@code header}, or returns false to refuse it. */
   boolean planCommand(ControlCommand command, BatchHeader.Builder header) {
     if (command.getType().equals(JobCommands.UPGRADE)) {
       // The header gets the version without the JAR, which a worker fetches once.
-      return planUpgrade(JobCommands.parseUpgrade(command), header.getBatch());
+      return planUpgrade(JobCommands.parseUpgrade(command), header);
     }
     if (command.getType().equals(JobCommands.LOOKUP_TABLE)
         && !planChunk(JobCommands.parseLookupChunk(command), header.getBatch())) {
@@ -57,6 +63,16 @@ public final class JobRegistry {
     }
     header.addCommands(command);
     return true;
+  }
+
+  /** Names the job version and the loaded tables in {@code header}, after its commands. */
+  void completeHeader(BatchHeader.Builder header) {
+    if (version.getNumber() > 0) {
+      header.setJobVersion(version);
+    }
+    if (header.getPlanVersion() > 0) {
+      listLoadedTables().forEach(table -> header.addLoadedTableNames(table.getTableName()));
+    }
   }
 
   /** Drops the JAR files that none of {@code retainedHashes} names. */
@@ -84,7 +100,8 @@ public final class JobRegistry {
   }
 
   /** A batch takes one upgrade, so that workers see every version and drop tables as it does. */
-  private boolean planUpgrade(JobUpgrade upgrade, long batch) {
+  private boolean planUpgrade(JobUpgrade upgrade, BatchHeader.Builder header) {
+    long batch = header.getBatch();
     JobVersion next = upgrade.getVersion();
     boolean jarAvailable =
         !upgrade.getJar().isEmpty()
@@ -92,18 +109,35 @@ public final class JobRegistry {
             || next.getJarHash().equals(version.getJarHash());
     if (next.getNumber() != version.getNumber() + 1
         || (version.getNumber() > 0 && firstBatch == batch)
-        || !jarAvailable) {
+        || !jarAvailable
+        // Workers apply a batch's chunks with its job version, which must join their table.
+        || (header.getPlanVersion() > 0 && hasChunkOfUnjoinedTable(header, upgrade))) {
       return false;
     }
     if (!upgrade.getJar().isEmpty()) {
       jarsByHash.put(next.getJarHash(), upgrade.getJar());
     }
-    tablesByName.keySet().retainAll(upgrade.getLookupTableNamesList());
+    if (header.getPlanVersion() == 0) {
+      tablesByName.keySet().retainAll(upgrade.getLookupTableNamesList());
+    }
+    upgrade.getDroppedTableNamesList().forEach(tablesByName::remove);
+    for (LookupTableState previous : upgrade.getPreviousTablesList()) {
+      tablesByName.computeIfPresent(
+          previous.getTableName(),
+          (name, table) -> table.toBuilder().setDefinition(previous.getDefinition()).build());
+    }
     tablesByName.replaceAll(
         (name, table) -> table.toBuilder().clearLoadId().clearNextChunkIndex().build());
     version = next;
     firstBatch = batch;
     return true;
+  }
+
+  private static boolean hasChunkOfUnjoinedTable(BatchHeader.Builder header, JobUpgrade upgrade) {
+    return header.getCommandsList().stream()
+        .filter(command -> command.getType().equals(JobCommands.LOOKUP_TABLE))
+        .map(command -> JobCommands.parseLookupChunk(command).getTableName())
+        .anyMatch(name -> !upgrade.getLookupTableNamesList().contains(name));
   }
 
   private boolean planChunk(LookupChunk chunk, long batch) {

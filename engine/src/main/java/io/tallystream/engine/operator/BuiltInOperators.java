@@ -1,6 +1,7 @@
 package io.tallystream.engine.operator;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.LookupTable;
@@ -11,7 +12,25 @@ import java.util.List;
 
 /** The operators that call no function of the job. */
 final class BuiltInOperators {
+  static final String LATE_REASON = "late";
+
   private BuiltInOperators() {}
+
+  /** Rejects every origin if {@code table} is required and has no content in this batch. */
+  static void rejectIfNotLoaded(
+      LookupTable table,
+      int rowCount,
+      int[] origins,
+      OperatorContext context,
+      Rejections rejections) {
+    if (!table.optional()
+        && !context.getHeader().getLoadedTableNamesList().contains(table.name())) {
+      String reason = "lookup_table_not_loaded: " + table.name();
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        rejections.rejectOrigin(origins[rowIndex], reason);
+      }
+    }
+  }
 
   static final class WithRecordId extends Operator {
     WithRecordId(String stepName, RowBatch input, Schema outputSchema) {
@@ -31,31 +50,61 @@ final class BuiltInOperators {
   /** Joins rows that start with the table's key fields. */
   static final class Join extends Operator {
     private final LookupTable definition;
+    private final String absentReason;
+
+    /** One row of the value fields, with 0 or the empty string where no default is stated. */
+    private final Columns defaults;
+
     private int[] matches = new int[0];
 
     Join(String stepName, RowBatch input, Schema outputSchema, LookupTable definition) {
       super(stepName, input, new RowBatch(outputSchema));
       this.definition = definition;
+      absentReason = "lookup_key_absent: " + definition.name();
+      defaults = new Columns(new Schema(definition.valueFields()), 1);
+      defaults.addRows(1);
+      definition
+          .defaultValues()
+          .forEach(
+              (name, value) -> {
+                int fieldIndex = defaults.getSchema().getFieldIndex(name);
+                if (value instanceof String text) {
+                  defaults.setString(fieldIndex, 0, text);
+                } else {
+                  defaults.setLong(fieldIndex, 0, (Long) value);
+                }
+              });
     }
 
     @Override
     void processRows(int rowCount, int[] origins, OperatorContext context, Rejections rejections) {
       output.copyFrom(input, rowCount);
+      boolean version1 = context.getPlanRules() == PlanRules.VERSION_1;
+      if (!version1) {
+        rejectIfNotLoaded(definition, rowCount, origins, context, rejections);
+      }
       KeyedTable table = context.getLookupTable(definition.name());
       matches = RowBatch.ensureLength(matches, rowCount);
       table.findRows(input.getColumns(), matches);
       RowStore rows = table.getRows();
       Columns target = output.getColumns();
       for (int index = 0; index < definition.valueFields().size(); index++) {
-        boolean isString = definition.valueFields().get(index).type() == FieldType.STRING;
+        Field field = definition.valueFields().get(index);
+        boolean isString = field.type() == FieldType.STRING;
+        boolean hasDefault =
+            version1 ? field.accepts(0) : definition.defaultValues().containsKey(field.name());
         int sourceField = definition.keyFields().size() + index;
         int targetField = input.getColumns().getSchema().getFieldCount() + index;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
           int match = matches[rowIndex];
           if (match == KeyedTable.ABSENT) {
-            target.setLong(targetField, rowIndex, 0);
-            if (!target.getSchema().getField(targetField).accepts(0)) {
-              rejections.rejectOrigin(origins[rowIndex], "lookup_key_absent: " + definition.name());
+            if (version1) {
+              target.setLong(targetField, rowIndex, 0);
+            } else {
+              target.copyCell(targetField, rowIndex, defaults, index, 0);
+            }
+            if (!hasDefault) {
+              rejections.rejectOrigin(origins[rowIndex], absentReason);
             }
           } else if (isString) {
             target.setUtf8(targetField, rowIndex, rows.getUtf8(sourceField, match));
@@ -90,9 +139,10 @@ final class BuiltInOperators {
       target.clear();
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         long time = source.getLong(timeField, rowIndex);
-        long start = time - Math.floorMod(time, window.slideMillis());
+        long start = window.getLastStart(time);
         if (window.isClosed(start, watermarkMillis)) {
-          rejections.rejectOrigin(origins[rowIndex], "late");
+          rejections.rejectOrigin(origins[rowIndex], LATE_REASON);
+          continue;
         }
         while (start + window.sizeMillis() > time && !window.isClosed(start, watermarkMillis)) {
           int targetRow = target.addRows(1);
@@ -105,6 +155,11 @@ final class BuiltInOperators {
           target.setLong(startField, targetRow, start);
           output.getOrigins()[targetRow] = origins[rowIndex];
           start -= window.slideMillis();
+        }
+        long missedMillis = start + window.sizeMillis() - time;
+        if (missedMillis > 0 && context.getPlanRules() != PlanRules.VERSION_1) {
+          rejections.reportMissedWindows(
+              origins[rowIndex], (int) ((missedMillis - 1) / window.slideMillis() + 1));
         }
       }
     }

@@ -146,7 +146,7 @@ final class FunctionOperators {
     private static final int MAX_ROWS_PER_CALL = 65_536;
 
     private final BiConsumer<Row, RowEmitter> function;
-    private int firstRowOfCall;
+    private int endRowOfCall;
 
     FlatMap(
         String stepName,
@@ -159,17 +159,30 @@ final class FunctionOperators {
 
     @Override
     public MutableRow addRow() {
-      if (output.getRowCount() - firstRowOfCall == MAX_ROWS_PER_CALL) {
+      if (output.getRowCount() == endRowOfCall) {
         throw new RecordRejectedException("too_many_rows: " + stepName);
       }
-      return outputRow.appendEmptyRow();
+      try {
+        return outputRow.appendEmptyRow();
+      } catch (RuntimeException failure) {
+        throw new EngineError(failure);
+      }
     }
 
     @Override
     void processRows(int rowCount, int[] origins, OperatorContext context, Rejections rejections) {
       output.getColumns().clear();
+      boolean limitsRecords = context.getPlanRules() != PlanRules.VERSION_1;
+      int firstRowOfRecord = 0;
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        firstRowOfCall = output.getRowCount();
+        int firstRowOfCall = output.getRowCount();
+        if (!limitsRecords || rowIndex == 0 || origins[rowIndex] != origins[rowIndex - 1]) {
+          firstRowOfRecord = firstRowOfCall;
+        }
+        endRowOfCall =
+            Math.min(
+                firstRowOfCall + MAX_ROWS_PER_CALL,
+                firstRowOfRecord + ShuffleGuard.MAX_ROWS_PER_RECORD);
         try {
           function.accept(inputRow.moveTo(rowIndex), this);
           int[] outputOrigins = output.getOrigins();

@@ -18,8 +18,8 @@ abstract class Operator {
 
   /** Fills the output. It may keep rows of origins that it rejects; the caller removes them. */
   final void run(OperatorContext context, Rejections rejections) {
-    inputRow.setBatchContext(context.getBatchContext());
-    outputRow.setBatchContext(context.getBatchContext());
+    inputRow.setContext(context);
+    outputRow.setContext(context);
     processRows(input.getRowCount(), input.getOrigins(), context, rejections);
   }
 

@@ -1,12 +1,13 @@
 package io.tallystream.engine.operator;
 
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Transform;
-import io.tallystream.api.job.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /**
@@ -27,17 +28,30 @@ public final class OperatorChain {
   private final boolean dropsRows;
   private int[] inputOrigins = new int[0];
 
-  /**
-   * Creates the chain.
-   *
-   * @param firstStepNumber the 1-based position of the first transform in the pipeline
-   * @param window if present, rows are assigned to windows after the transforms
-   */
-  public OperatorChain(
+  /** Returns the chain of {@code transforms}, which are the first ones of {@code pipeline}. */
+  public static OperatorChain createMapChain(Pipeline pipeline, List<Transform> transforms) {
+    return new OperatorChain(
+        pipeline.source().getInputSchema(),
+        transforms,
+        1,
+        rows -> Optional.of(new ShuffleGuard(rows, pipeline)));
+  }
+
+  /** Returns the chain of {@code transforms}, the last ones of {@code pipeline}, and its window. */
+  public static OperatorChain createReduceChain(
+      Pipeline pipeline, Schema inputSchema, List<Transform> transforms) {
+    return new OperatorChain(
+        inputSchema,
+        transforms,
+        pipeline.source().getTransforms().size() - transforms.size() + 1,
+        rows -> pipeline.window().map(window -> new BuiltInOperators.AssignWindows(rows, window)));
+  }
+
+  private OperatorChain(
       Schema inputSchema,
       List<Transform> transforms,
       int firstStepNumber,
-      Optional<Window> window) {
+      Function<RowBatch, Optional<Operator>> createLastOperator) {
     input = new RowBatch(inputSchema);
     RowBatch current = input;
     for (Transform transform : transforms) {
@@ -54,12 +68,9 @@ public final class OperatorChain {
                   : Optional.of(createOperator(transform, stepNumber, probeInput))));
       current = operator.output;
     }
-    if (window.isPresent()) {
-      Operator operator = new BuiltInOperators.AssignWindows(current, window.get());
-      steps.add(new Step(operator, Optional.empty()));
-      current = operator.output;
-    }
-    output = current;
+    Optional<Operator> last = createLastOperator.apply(current);
+    last.ifPresent(operator -> steps.add(new Step(operator, Optional.empty())));
+    output = last.isPresent() ? last.get().output : current;
     dropsRows =
         transforms.stream()
             .anyMatch(

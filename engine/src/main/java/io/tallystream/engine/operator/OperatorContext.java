@@ -2,11 +2,18 @@ package io.tallystream.engine.operator;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.job.BatchContext;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.table.KeyedTable;
 
 /** What operators read besides their input rows. */
 public interface OperatorContext {
+  BatchHeader getHeader();
+
   BatchContext getBatchContext();
+
+  default PlanRules getPlanRules() {
+    return PlanRules.forHeader(getHeader());
+  }
 
   /** Writes the three id fields of the record at {@code origin}. Available before the shuffle. */
   default void writeRecordId(int origin, Columns target, int firstField, int rowIndex) {

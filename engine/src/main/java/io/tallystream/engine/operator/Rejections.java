@@ -1,15 +1,24 @@
 package io.tallystream.engine.operator;
 
+import io.tallystream.api.data.PartialRejects;
+import io.tallystream.api.data.Utf8;
 import io.tallystream.api.job.RecordRejectedException;
+import java.nio.charset.StandardCharsets;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The first reason for which each origin of a batch of rows was rejected. */
 public final class Rejections {
   private final SortedMap<Integer, String> reasons = new TreeMap<>();
+  private final SortedMap<Integer, String> partialReasons = new TreeMap<>();
 
   public void rejectOrigin(int origin, String reason) {
-    reasons.putIfAbsent(origin, reason);
+    // A job's reason can hold an unpaired surrogate, for example where it was truncated.
+    reasons.putIfAbsent(
+        origin,
+        Utf8.findUnpairedSurrogate(reason) < 0
+            ? reason
+            : new String(reason.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8));
   }
 
   /** Rejects an origin because the function of {@code stepName} threw {@code exception}. */
@@ -31,7 +40,18 @@ public final class Rejections {
     return reasons;
   }
 
+  /** Records that an origin, whose rows are kept, counts in only some of its windows. */
+  void reportMissedWindows(int origin, int missedCount) {
+    partialReasons.putIfAbsent(origin, PartialRejects.formatMissedWindowsReason(missedCount));
+  }
+
+  /** Adds the partly counted origins to the reasons. Call it once the rows have been applied. */
+  public void addPartialReasons() {
+    partialReasons.forEach(reasons::putIfAbsent);
+  }
+
   public void clear() {
     reasons.clear();
+    partialReasons.clear();
   }
 }

@@ -30,6 +30,15 @@ public final class RowBatch {
     return origins;
   }
 
+  /** Returns the index after the last row that has the origin of {@code rowIndex}. */
+  public int findOriginEnd(int rowIndex) {
+    int end = rowIndex + 1;
+    while (end < getRowCount() && origins[end] == origins[rowIndex]) {
+      end++;
+    }
+    return end;
+  }
+
   /** Makes each row its own origin. */
   public void resetOrigins() {
     int[] target = getOrigins();
@@ -46,6 +55,15 @@ public final class RowBatch {
       copyColumn(source.columns, index, columns, index, 0, rowCount);
     }
     System.arraycopy(source.getOrigins(), 0, getOrigins(), 0, rowCount);
+  }
+
+  /** Replaces the rows by those of {@code source} from {@code start} to before {@code end}. */
+  public void copySlice(RowBatch source, int start, int end) {
+    columns.clear();
+    for (int rowIndex = start; rowIndex < end; rowIndex++) {
+      columns.appendRow(source.columns, rowIndex);
+    }
+    System.arraycopy(source.getOrigins(), start, getOrigins(), 0, end - start);
   }
 
   /** Keeps the rows whose index matches. */

@@ -5,6 +5,7 @@ import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.data.Utf8;
 import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.MutableRow;
 import io.tallystream.api.job.RecordRejectedException;
@@ -18,6 +19,7 @@ public abstract class RowView implements MutableRow {
   private final FieldIndex stringFields;
   private final int[] requiredFields;
   private BatchContext context = new BatchContext(0, 0, Long.MIN_VALUE);
+  private PlanRules rules = PlanRules.VERSION_2;
 
   protected RowView(Schema schema) {
     fields = schema.fields().toArray(new Field[0]);
@@ -35,8 +37,9 @@ public abstract class RowView implements MutableRow {
 
   protected abstract void setUtf8(int fieldIndex, ByteSlice text);
 
-  public final void setBatchContext(BatchContext context) {
-    this.context = context;
+  public final void setContext(OperatorContext operatorContext) {
+    context = operatorContext.getBatchContext();
+    rules = operatorContext.getPlanRules();
   }
 
   @Override
@@ -70,8 +73,18 @@ public abstract class RowView implements MutableRow {
       return setLong(field, Digits.encodeDigits(value));
     }
     int fieldIndex = stringFields.resolveField(field);
+    if (rules != PlanRules.VERSION_1 && Utf8.findUnpairedSurrogate(value) >= 0) {
+      throw createInvalidValue(fieldIndex);
+    }
     byte[] text = value.getBytes(StandardCharsets.UTF_8);
-    setUtf8(checkValue(fieldIndex, text.length), ByteSlice.wrap(text));
+    checkValue(fieldIndex, text.length);
+    try {
+      setUtf8(fieldIndex, ByteSlice.wrap(text));
+    } catch (RecordRejectedException rejection) {
+      throw rejection;
+    } catch (RuntimeException failure) {
+      throw new EngineError(failure);
+    }
     return this;
   }
 
@@ -79,7 +92,10 @@ public abstract class RowView implements MutableRow {
   public final void checkRequiredFields(int firstField, int endField) {
     for (int fieldIndex : requiredFields) {
       if (fieldIndex >= firstField && fieldIndex < endField) {
-        checkValue(fieldIndex, getCell(fieldIndex));
+        // Version 1 took a string's whole cell, with its heap offset, for the length.
+        boolean checksLength =
+            fields[fieldIndex].type() == FieldType.STRING && rules != PlanRules.VERSION_1;
+        checkValue(fieldIndex, checksLength ? getUtf8(fieldIndex).length() : getCell(fieldIndex));
       }
     }
   }
@@ -91,8 +107,12 @@ public abstract class RowView implements MutableRow {
   /** Returns {@code fieldIndex} if that field accepts {@code value}, else rejects the record. */
   protected final int checkValue(int fieldIndex, long value) {
     if (!fields[fieldIndex].accepts(value)) {
-      throw new RecordRejectedException("invalid_value: " + fields[fieldIndex].name());
+      throw createInvalidValue(fieldIndex);
     }
     return fieldIndex;
+  }
+
+  private RecordRejectedException createInvalidValue(int fieldIndex) {
+    return new RecordRejectedException("invalid_value: " + fields[fieldIndex].name());
   }
 }

@@ -11,7 +11,9 @@ import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.PartitionOutput;
@@ -22,6 +24,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Runs a job on the production engine in the calling thread. Every batch is also recomputed from a
@@ -58,7 +61,8 @@ public final class JobTester {
   private final Columns pendingRecords;
   private final List<Pipeline> versions = new ArrayList<>();
   private final Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
-  private final BatchHeader.Builder nextHeader = BatchHeader.newBuilder().setBatch(1);
+  private final BatchHeader.Builder nextHeader =
+      BatchHeader.newBuilder().setBatch(1).setPlanVersion(2);
   private JobParameters parameters;
   private long nextSequence;
 
@@ -111,6 +115,9 @@ public final class JobTester {
     LookupChunk chunk =
         LookupChunks.encodeChunk(table, columns, PARTITION_COUNT).setLast(true).build();
     nextHeader.addCommands(JobCommands.createLookupChunk(chunk));
+    if (!nextHeader.getLoadedTableNamesList().contains(table.name())) {
+      nextHeader.addLoadedTableNames(table.name());
+    }
     return this;
   }
 
@@ -142,7 +149,13 @@ public final class JobTester {
     List<List<Object>> changedRows = new ArrayList<>();
     List<List<Object>> finalRows = new ArrayList<>();
     List<List<Object>> rejects = new ArrayList<>();
+    Map<Integer, EncodedRows> splitRecords = new TreeMap<>();
+    long processedCount = 0;
+    long filteredCount = 0;
     for (PartitionOutput output : outputs) {
+      splitRecords.put(output.getPartition(), output.getSplitRecords());
+      processedCount += output.getTotals().getProcessed();
+      filteredCount += output.getTotals().getFiltered();
       changedRows.addAll(RowValues.decodeRows(schemas.outputSchema(), output.getRows()));
       finalRows.addAll(RowValues.decodeRows(schemas.outputSchema(), output.getFinalRows()));
       rejects.addAll(RowValues.decodeRows(schemas.getRejectSchema(), output.getRejects()));
@@ -150,12 +163,11 @@ public final class JobTester {
     for (List<List<Object>> rows : List.of(changedRows, finalRows)) {
       rows.forEach(row -> rowsByKey.put(row.subList(0, schemas.keyFieldCount()), row));
     }
-    return new BatchResult(
-        changedRows,
-        finalRows,
-        rejects,
-        outputs.stream().mapToLong(output -> output.getTotals().getProcessed()).sum(),
-        outputs.stream().mapToLong(output -> output.getTotals().getFiltered()).sum());
+    for (SplitRecords.Outcomes outcomes : SplitRecords.settleRecords(splitRecords).values()) {
+      processedCount -= outcomes.rejectedCount() + outcomes.filteredCount();
+      filteredCount += outcomes.filteredCount();
+    }
+    return new BatchResult(changedRows, finalRows, rejects, processedCount, filteredCount);
   }
 
   /** Returns the latest row of every key, as the ledger would, in no particular order. */
