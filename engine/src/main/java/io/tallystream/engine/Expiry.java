@@ -20,7 +20,7 @@ record Expiry(long nowMillis, long horizonMillis, boolean keepsOutput) {
    */
   static Expiry advanceExpiry(StateTables state, Program program, OperatorContext context) {
     Pipeline pipeline = program.pipeline;
-    long nowMillis = context.getBatchContext().planTimeMillis();
+    long nowMillis = context.getBatchContext().expiryTimeMillis();
     long timeToLiveMillis = pipeline.timeToLive().map(Duration::toMillis).orElse(0L);
     long horizonMillis = computeHorizon(nowMillis, timeToLiveMillis);
     if (context.getPlanRules() == PlanRules.VERSION_1) {

@@ -42,7 +42,7 @@ public final class PeriodTotalsJob implements Job {
 
   /** The day of the month on which a subscriber's periods start; 0, or no row, means 1. */
   public static final LookupTable CYCLE_DAYS =
-      LookupTable.of("cycle_days", SUBSCRIBER_ID, CYCLE_DAY);
+      LookupTable.of("cycle_days", SUBSCRIBER_ID, CYCLE_DAY).withDefault(CYCLE_DAY, 1).asOptional();
 
   @Override
   public Pipeline definePipeline(JobParameters parameters) {

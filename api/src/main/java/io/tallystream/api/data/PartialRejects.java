@@ -9,10 +9,11 @@ package io.tallystream.api.data;
  * of N, none of it was counted.
  */
 public final class PartialRejects {
-  /** Starts every such reason; a job cannot use it. */
+  /** Starts every such reason. */
   public static final String REASON_PREFIX = "partial_record";
 
   private static final String PART_PREFIX = REASON_PREFIX + " 1/";
+  private static final String WINDOWS_PREFIX = REASON_PREFIX + ": late for ";
 
   private PartialRejects() {}
 
@@ -22,7 +23,7 @@ public final class PartialRejects {
   }
 
   public static boolean isPartial(String reason) {
-    return reason.startsWith(REASON_PREFIX);
+    return isPart(reason) || reason.startsWith(WINDOWS_PREFIX);
   }
 
   /**
@@ -31,7 +32,7 @@ public final class PartialRejects {
    */
   public static int parsePartCount(String reason) {
     int end = reason.indexOf(':');
-    if (!isPart(reason) || end < 0 || reason.startsWith(REASON_PREFIX, end + 2)) {
+    if (!isPart(reason) || end < 0 || reason.startsWith(WINDOWS_PREFIX, end + 2)) {
       return 0;
     }
     try {
@@ -48,6 +49,6 @@ public final class PartialRejects {
 
   /** Returns the reason of a record that counts only in those of its windows that are open. */
   public static String formatMissedWindowsReason(int missedCount) {
-    return REASON_PREFIX + ": late for " + missedCount + " of its windows, counted in the others";
+    return WINDOWS_PREFIX + missedCount + " of its windows, counted in the others";
   }
 }
