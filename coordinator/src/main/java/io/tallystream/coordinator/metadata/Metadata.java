@@ -217,9 +217,7 @@ public final class Metadata {
     }
     watermarkMillis.ifPresent(header::setWatermarkMillis);
     cut.getCommandsList().forEach(command -> planCommand(command, header));
-    if (jobRegistry.getVersion().getNumber() > 0) {
-      header.setJobVersion(jobRegistry.getVersion());
-    }
+    jobRegistry.completeHeader(header);
     PlanBuilder builder = new PlanBuilder(sequenceIndex);
     retainPlan(ByteSlice.wrap(builder.buildPlan(cut, header.build()).toByteArray()));
     cut.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
