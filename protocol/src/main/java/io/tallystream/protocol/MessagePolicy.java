@@ -22,7 +22,7 @@ final class MessagePolicy {
           sender == Role.WORKER;
       case SHARD_STATUS, COMMIT_RESPONSE -> sender == Role.LEDGER;
       case LEDGER -> sender != Role.WORKER;
-      case METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
+      case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
       case METRICS_RESPONSE -> sender == Role.LEDGER;
       case MEMBERSHIP_REQUEST -> true;
       case MEMBERSHIP_RESPONSE -> sender != Role.LEDGER;

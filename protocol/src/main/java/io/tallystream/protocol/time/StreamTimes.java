@@ -1,0 +1,174 @@
+package io.tallystream.protocol.time;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
+import io.tallystream.protocol.proto.StreamTimesSnapshot;
+import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.protocol.table.RowStore;
+import java.util.Optional;
+
+/**
+ * The event time that each active stream has reached, and the rule that derives a watermark from
+ * them: that of the slowest stream, but at most a limit behind the latest event time.
+ */
+public final class StreamTimes {
+  /** An active stream, and the latest event time of its accepted records. */
+  public record Stream(long siteId, long streamId, long eventTimeMillis) {}
+
+  /**
+   * The watermark that the planned records allow.
+   *
+   * @param slowestStream present if an active stream is behind the latest event time
+   */
+  public record Watermark(long timeMillis, Optional<Stream> slowestStream) {}
+
+  private static final int SITE_ID = 0;
+  private static final int STREAM_ID = 1;
+  private static final int EVENT_TIME = 2;
+  private static final int LAST_ACTIVE = 3;
+  private static final Schema SCHEMA =
+      Schema.of(
+          Field.ofInteger("site_id"),
+          Field.ofInteger("stream_id"),
+          Field.ofInteger("event_time"),
+          Field.ofInteger("last_active"));
+
+  private final KeyedTable streams = new KeyedTable(SCHEMA, 2);
+  private final Columns updates = new Columns(SCHEMA, 0);
+  private int[] rowIndexes = new int[0];
+  private long latestEventTimeMillis = Long.MIN_VALUE;
+
+  /** Adds the accepted runs of the batch of {@code header}, and drops the idle streams. */
+  public void addBatch(BatchHeader header, RunList acceptedRuns) {
+    BatchTimes times = header.getTimes();
+    removeStreams(header);
+    updates.clear();
+    for (int runIndex = 0; runIndex < acceptedRuns.getRunCount(); runIndex++) {
+      long timeMillis = acceptedRuns.getMaxEventTime(runIndex);
+      // A run without event times has the time 0.
+      if (timeMillis != 0 && EventTimeLimits.isValid(timeMillis, times)) {
+        // The cap keeps a site whose clock is ahead from closing windows early.
+        addUpdate(
+            acceptedRuns.getSiteId(runIndex),
+            acceptedRuns.getStreamId(runIndex),
+            Math.min(timeMillis, header.getCutTimeMillis()),
+            times.getExpiryTimeMillis());
+      }
+    }
+    applyUpdates();
+  }
+
+  /** Returns the watermark at {@code expiryTimeMillis}, or nothing before the first event time. */
+  public Optional<Watermark> computeWatermark(
+      long expiryTimeMillis, long idleTimeoutMillis, long maxLagMillis) {
+    if (latestEventTimeMillis == Long.MIN_VALUE) {
+      return Optional.empty();
+    }
+    RowStore rows = streams.getRows();
+    long slowestMillis = latestEventTimeMillis;
+    int slowestRow = KeyedTable.ABSENT;
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (rows.getLong(EVENT_TIME, row) < slowestMillis
+          && !isIdle(row, expiryTimeMillis, idleTimeoutMillis)) {
+        slowestMillis = rows.getLong(EVENT_TIME, row);
+        slowestRow = row;
+      }
+    }
+    return Optional.of(
+        new Watermark(
+            Math.max(slowestMillis, latestEventTimeMillis - maxLagMillis),
+            slowestRow == KeyedTable.ABSENT
+                ? Optional.empty()
+                : Optional.of(
+                    new Stream(
+                        rows.getLong(SITE_ID, slowestRow),
+                        rows.getLong(STREAM_ID, slowestRow),
+                        slowestMillis))));
+  }
+
+  public StreamTimesSnapshot writeSnapshot() {
+    StreamTimesSnapshot.Builder snapshot =
+        StreamTimesSnapshot.newBuilder().setLatestEventTimeMillis(latestEventTimeMillis);
+    RowStore rows = streams.getRows();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      snapshot
+          .addSiteIds(rows.getLong(SITE_ID, row))
+          .addStreamIds(rows.getLong(STREAM_ID, row))
+          .addEventTimeMillis(rows.getLong(EVENT_TIME, row))
+          .addLastActiveMillis(rows.getLong(LAST_ACTIVE, row));
+    }
+    return snapshot.build();
+  }
+
+  /** Fills this empty table from {@code snapshot}. */
+  public void readSnapshot(StreamTimesSnapshot snapshot) {
+    int streamCount = snapshot.getSiteIdsCount();
+    if (snapshot.getStreamIdsCount() != streamCount
+        || snapshot.getEventTimeMillisCount() != streamCount
+        || snapshot.getLastActiveMillisCount() != streamCount) {
+      throw new MalformedDataException(
+          "every list of stream_times must have streamCount=%d elements".formatted(streamCount));
+    }
+    for (int index = 0; index < streamCount; index++) {
+      addUpdate(
+          snapshot.getSiteIds(index),
+          snapshot.getStreamIds(index),
+          snapshot.getEventTimeMillis(index),
+          snapshot.getLastActiveMillis(index));
+    }
+    applyUpdates();
+    if (snapshot.hasLatestEventTimeMillis()) {
+      latestEventTimeMillis = snapshot.getLatestEventTimeMillis();
+    }
+  }
+
+  /** Removes the idle streams, and the times after a plan time that was reset. */
+  private void removeStreams(BatchHeader header) {
+    BatchTimes times = header.getTimes();
+    if (latestEventTimeMillis > header.getCutTimeMillis()) {
+      latestEventTimeMillis = Long.MIN_VALUE;
+    }
+    for (int row = streams.getRowCount() - 1; row >= 0; row--) {
+      if (isIdle(row, times.getExpiryTimeMillis(), times.getIdleTimeoutMillis())
+          || streams.getRows().getLong(EVENT_TIME, row) > header.getCutTimeMillis()) {
+        streams.removeRow(row);
+      }
+    }
+  }
+
+  private boolean isIdle(int row, long expiryTimeMillis, long idleTimeoutMillis) {
+    return expiryTimeMillis - streams.getRows().getLong(LAST_ACTIVE, row) >= idleTimeoutMillis;
+  }
+
+  private void addUpdate(long siteId, long streamId, long eventTimeMillis, long activeMillis) {
+    int index = updates.addRows(1);
+    updates.setLong(SITE_ID, index, siteId);
+    updates.setLong(STREAM_ID, index, streamId);
+    updates.setLong(EVENT_TIME, index, eventTimeMillis);
+    updates.setLong(LAST_ACTIVE, index, activeMillis);
+  }
+
+  private void applyUpdates() {
+    if (rowIndexes.length < updates.getRowCount()) {
+      rowIndexes = new int[2 * updates.getRowCount()];
+    }
+    streams.findOrAddRows(updates, rowIndexes);
+    RowStore rows = streams.getRows();
+    for (int index = 0; index < updates.getRowCount(); index++) {
+      int row = rowIndexes[index];
+      long timeMillis = updates.getLong(EVENT_TIME, index);
+      long previousMillis = rows.getLong(EVENT_TIME, row);
+      // A new row has the time 0.
+      if (previousMillis == 0 || timeMillis > previousMillis) {
+        rows.setLong(EVENT_TIME, row, timeMillis);
+      }
+      rows.setLong(LAST_ACTIVE, row, updates.getLong(LAST_ACTIVE, index));
+      latestEventTimeMillis = Math.max(latestEventTimeMillis, timeMillis);
+    }
+  }
+}
