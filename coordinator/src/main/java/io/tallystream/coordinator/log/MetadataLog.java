@@ -56,5 +56,13 @@ public interface MetadataLog {
   /** Makes a follower that knows a leader depose it. Any member may win the election. */
   void startElection();
 
+  /**
+   * Lets this start of the member join the group without the answers of {@code peerNames}. Neither
+   * the membership nor the quorum changes.
+   *
+   * @return why this is refused, or empty
+   */
+  Optional<String> resumeWithout(List<String> peerNames);
+
   Status getStatus();
 }

@@ -124,6 +124,15 @@ public final class RaftMetadataLog implements MetadataLog {
   }
 
   @Override
+  public Optional<String> resumeWithout(List<String> peerNames) {
+    Optional<String> refusal = gate.resumeWithout(peerNames);
+    if (refusal.isEmpty()) {
+      LOGGER.warn("Resuming without {}, as the operator asked", peerNames);
+    }
+    return refusal;
+  }
+
+  @Override
   public Status getStatus() {
     boolean leading = driver != null && driver.getLeadingEpoch() > 0;
     return new Status(

@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.RaftProbeResponse;
 import io.tallystream.protocol.proto.RaftTermState;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,7 @@ final class RestartGate {
   private final RaftGroup group;
   private final RandomGenerator random;
   private final Set<String> awaitedPeers = new LinkedHashSet<>();
+  private final Set<String> absentPeers = new LinkedHashSet<>();
   private long nonce;
   private int probeCount;
   private RaftPosition roundMaximum = Positions.ZERO;
@@ -76,6 +78,34 @@ final class RestartGate {
     }
   }
 
+  /**
+   * Stops waiting for {@code peerNames} until the next start. The operator asserts by this that no
+   * other member's disk is stale, so that plain Raft is safe among them.
+   *
+   * @return why this is refused, or empty
+   */
+  Optional<String> resumeWithout(List<String> peerNames) {
+    for (String name : peerNames) {
+      if (!group.isPeer(name)) {
+        return Optional.of(
+            "name=%s is not another coordinator than %s".formatted(name, group.localName()));
+      }
+    }
+    int memberCount = group.memberNames().size();
+    int remainingCount = memberCount - Set.copyOf(peerNames).size();
+    if (2 * remainingCount <= memberCount) {
+      return Optional.of(
+          "without %s, only %d of %d coordinators remain, which is no majority"
+              .formatted(peerNames, remainingCount, memberCount));
+    }
+    absentPeers.clear();
+    absentPeers.addAll(peerNames);
+    if (!caughtUp) {
+      startRound();
+    }
+    return Optional.empty();
+  }
+
   /** Returns the term state with which an open gate lets Raft start. It always holds a vote. */
   RaftTermState raiseTermState(RaftTermState stored, RaftPosition lastEntry) {
     int term = Math.max(highestTerm, Math.max(stored.getTerm(), lastEntry.getTerm()));
@@ -122,7 +152,9 @@ final class RestartGate {
 
   private void startRound() {
     nonce = random.nextLong();
+    awaitedPeers.clear();
     roundMaximum = Positions.ZERO;
     awaitedPeers.addAll(group.listPeerNames());
+    awaitedPeers.removeAll(absentPeers);
   }
 }

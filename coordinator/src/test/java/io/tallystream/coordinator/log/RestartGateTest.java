@@ -57,6 +57,23 @@ class RestartGateTest {
     assertThat(gate.isCaughtUp()).isTrue();
   }
 
+  @Test
+  void opensWithoutAbsentPeerOnceTheOthersRespond() {
+    assertThat(gate.resumeWithout(List.of("c"))).isEmpty();
+    assertThat(gate.isOpen()).isFalse();
+    deliverResponse("b", 2, createPosition(2, 5));
+    assertThat(allowsCandidate(createPosition(2, 4))).isFalse();
+    assertThat(allowsCandidate(createPosition(2, 5))).isTrue();
+  }
+
+  @Test
+  void refusesToResumeWithoutMajorityOrWithUnknownName() {
+    assertThat(gate.resumeWithout(List.of("b", "c"))).get().asString().contains("no majority");
+    assertThat(gate.resumeWithout(List.of("a"))).get().asString().contains("name=a");
+    assertThat(gate.resumeWithout(List.of("d"))).get().asString().contains("name=d");
+    assertThat(gate.listAwaitedPeers()).containsExactly("b", "c");
+  }
+
   private void deliverResponse(String sender, int term, RaftPosition lastEntry) {
     long nonce = gate.createProbe().getNonce();
     gate.handleResponse(

@@ -7,6 +7,9 @@ import io.tallystream.runtime.Principal.Kind;
 public enum Access {
   /** No credential: health checks and static assets. */
   PUBLIC,
+  /** Any credential: the identity of the history, which senders and readers store. */
+  AUTHENTICATED,
+
   /** Status, metrics and dashboard data, none of which names a subscriber. */
   MONITOR,
   /** The ledger's content. */
@@ -22,6 +25,7 @@ public enum Access {
     return kind == Kind.LOCAL
         || switch (this) {
           case PUBLIC -> true;
+          case AUTHENTICATED -> kind != Kind.ANONYMOUS;
           case MONITOR -> kind == Kind.MONITOR || kind == Kind.READER || kind == Kind.ADMIN;
           case READ -> kind == Kind.READER;
           case INGEST -> kind == Kind.SITE || kind == Kind.GATEWAY;

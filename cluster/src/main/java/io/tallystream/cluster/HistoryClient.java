@@ -1,0 +1,48 @@
+package io.tallystream.cluster;
+
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Principal;
+import java.util.List;
+import java.util.Optional;
+
+/** Asks the coordinators about the cluster's history. */
+public final class HistoryClient {
+  private final List<NodeSpec> coordinators;
+  private final NodeHttpClient client;
+
+  /** Any kind of credential may read; {@link #requestResolution} needs the administrator's. */
+  public HistoryClient(ClusterConfig config, Principal.Kind credentialKind) {
+    coordinators = config.spec().getNodes(Role.COORDINATOR);
+    client = new NodeHttpClient(config, credentialKind);
+  }
+
+  /** Returns the leader's answer, or empty if no leader can confirm its quorum now. */
+  public Optional<HistoryStatus> readHistory() {
+    return client.startQueries(coordinators, "/v1/history").stream()
+        .flatMap(query -> query.join().stream())
+        .findFirst()
+        .map(answer -> Json.convertJson(answer, HistoryStatus.class));
+  }
+
+  /**
+   * Asks the leader to resolve the fork of {@code historyNumber}; a later status shows the result.
+   */
+  public void requestResolution(int historyNumber) {
+    for (var upload :
+        client.startUploads(
+            coordinators, "/v1/history/%d/resolution".formatted(historyNumber), "{}")) {
+      upload
+          .join()
+          .filter(answer -> !answer.isOk())
+          .ifPresent(
+              answer -> {
+                throw new ClusterException(
+                    "a coordinator answered with status=%d: %s"
+                        .formatted(answer.statusCode(), answer.body()));
+              });
+    }
+  }
+}

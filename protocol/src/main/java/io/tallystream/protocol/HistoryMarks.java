@@ -1,0 +1,53 @@
+package io.tallystream.protocol;
+
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.HistoryBranch;
+import io.tallystream.protocol.proto.HistoryMark;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Creates and compares the marks by which copies of history are identified. */
+public final class HistoryMarks {
+  private HistoryMarks() {}
+
+  public static HistoryMark createMark(BatchHeader header) {
+    return HistoryMark.newBuilder()
+        .setHistoryNumber(header.getHistoryNumber())
+        .setBranchId(header.getBranchId())
+        .setBatch(header.getBatch())
+        .setPlanHash(header.getPlanHash())
+        .build();
+  }
+
+  /** Returns the branch that planned {@code batch}, or empty if none of {@code branches} has. */
+  public static OptionalInt findBranchId(List<HistoryBranch> branches, long batch) {
+    OptionalInt branchId = OptionalInt.empty();
+    for (int index = branches.size() - 1;
+        index >= 0 && branches.get(index).getLastBatch() >= batch;
+        index--) {
+      branchId = OptionalInt.of(branches.get(index).getId());
+    }
+    return branchId;
+  }
+
+  /** Returns whether the branch {@code branchId} of {@code branches} planned {@code batch}. */
+  public static boolean containsBatch(List<HistoryBranch> branches, long batch, int branchId) {
+    return batch == 0 || findBranchId(branches, batch).equals(OptionalInt.of(branchId));
+  }
+
+  /** Returns whether two plan hashes differ. A hash of 0 is unknown, and differs from none. */
+  public static boolean isOtherPlan(long planHash, long otherPlanHash) {
+    return planHash != 0 && otherPlanHash != 0 && planHash != otherPlanHash;
+  }
+
+  /** Returns the id of a checkpoint image, whose upper half is the branch of the image's batch. */
+  public static long createImageId(int branchId, int randomBits) {
+    return (long) branchId << Integer.SIZE | Integer.toUnsignedLong(randomBits);
+  }
+
+  /** Returns the branch of a checkpoint's batch. It is arbitrary if release 0.1 planned that. */
+  public static int getBranchId(CheckpointRef checkpoint) {
+    return (int) (checkpoint.getImageId() >>> Integer.SIZE);
+  }
+}
