@@ -20,6 +20,8 @@ final class MessagePolicy {
           COMMIT_REQUEST,
           SEED_REQUEST ->
           sender == Role.WORKER;
+      case COPY_QUERY, COMPARISON_ORDER -> sender == Role.COORDINATOR;
+      case FORWARDED_COMPARISONS, RESEND_REPORT -> sender == Role.WORKER;
       case SHARD_STATUS, COMMIT_RESPONSE -> sender == Role.LEDGER;
       case LEDGER -> sender != Role.WORKER;
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
