@@ -17,6 +17,7 @@ import io.tallystream.benchmarks.feed.RunClock;
 import io.tallystream.benchmarks.measure.MetricsSampler;
 import io.tallystream.benchmarks.measure.ProcessSampler;
 import io.tallystream.benchmarks.measure.Profiler;
+import io.tallystream.benchmarks.measure.StageSampler;
 import io.tallystream.benchmarks.system.BackgroundTasks;
 import io.tallystream.benchmarks.system.ClusterUnderTest;
 import io.tallystream.benchmarks.traffic.RecordRange;
@@ -41,6 +42,7 @@ final class LoadRun {
       Map<String, Long> rejectedWrites,
       ProcessSampler processes,
       MetricsSampler metrics,
+      StageSampler stages,
       LedgerReadLoad reads,
       List<FaultOutcome> faults,
       List<String> unexpectedExits) {
@@ -134,8 +136,9 @@ final class LoadRun {
       tasks.startTask("process sampling", () -> processes.runSampling(model, clock));
       MetricsSampler metrics =
           new MetricsSampler(cluster, processes, options.timelineMetrics(), options.timelineFile());
-      tasks.startTask(
-          "metric sampling", () -> metrics.runSampling(clock, model.getLastEventMillis()));
+      tasks.startTask("metric sampling", () -> metrics.runSampling(model, clock));
+      StageSampler stages = new StageSampler(cluster, clock);
+      tasks.startTask("stage sampling", stages::runSampling);
       LedgerReadLoad reads = new LedgerReadLoad(ledger, ledgerReads, model, clock, violations);
       startReads(reads, tasks);
       Optional<LocalNodes> nodes =
@@ -149,6 +152,7 @@ final class LoadRun {
       waitUntilVisible(clock, feed, observer, tasks);
       logCounts(clock, feed, observer);
       metrics.sampleNodes(clock.getMillis(), true);
+      stages.sampleLeader();
       return new Observations(
           model,
           feed.listLogs(),
@@ -158,6 +162,7 @@ final class LoadRun {
           observer.getRejectedWrites(),
           processes,
           metrics,
+          stages,
           reads,
           nodes.map(local -> local.injector.listOutcomes()).orElse(List.of()),
           nodes.map(local -> local.control.listUnexpectedExits()).orElse(List.of()));

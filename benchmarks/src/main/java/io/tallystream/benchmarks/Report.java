@@ -36,6 +36,8 @@ public record Report(JsonNode figures) {
           "feed_lag_p99_ms",
           "peak_rss_bytes",
           "disk_bytes_per_record",
+          "network_bytes_per_record",
+          "remote_bytes_per_record",
           "rejected_writes");
 
   /** Returns whether every check held and no figure exceeded its limit. */

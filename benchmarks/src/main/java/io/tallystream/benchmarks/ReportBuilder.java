@@ -17,12 +17,15 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.Role;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,14 @@ final class ReportBuilder {
   private static final long MAX_FEED_LAG_MILLIS = 250;
 
   private static final int LISTED_STALL_COUNT = 10;
+
+  private static final String CPU_SECONDS = "process_cpu_seconds_total";
+  private static final Map<String, String> BYTE_COUNTERS =
+      new TreeMap<>(
+          Map.of(
+              "disk_bytes_per_record", "storage_written_bytes_total",
+              "network_bytes_per_record", "messenger_sent_bytes_total",
+              "remote_bytes_per_record", "messenger_remote_bytes_total"));
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -111,26 +122,58 @@ final class ReportBuilder {
     figures.put("records_per_s", Math.round(recordCount * 1000.0 / Math.max(1, measuredMillis)));
     ObjectNode coresByRole = figures.putObject("cpu_cores");
     long cpuMillis = 0;
+    // Nodes on other machines report their own use.
+    boolean sampled = processes.getPeakRssBytes() > 0;
     for (Role role : Role.values()) {
       String name = ClusterConfig.formatRole(role);
-      coresByRole.put(name, computeRatio(processes.getCpuMillis(name), measuredMillis));
-      cpuMillis += processes.getCpuMillis(name);
+      long roleMillis =
+          sampled
+              ? processes.getCpuMillis(name)
+              : Math.round(1000 * sumIncreases(this::isMeasured, CPU_SECONDS, role));
+      coresByRole.put(name, computeRatio((double) roleMillis, measuredMillis));
+      cpuMillis += roleMillis;
     }
-    // The nodes of a cluster on other machines cannot be sampled.
-    boolean sampled = cpuMillis > 0;
-    figures.put("total_cpu_cores", sampled ? computeRatio(cpuMillis, measuredMillis) : null);
-    figures.put("records_per_cpu_s", sampled ? Long.valueOf(recordCount * 1000 / cpuMillis) : null);
+    figures.put(
+        "total_cpu_cores", cpuMillis > 0 ? computeRatio((double) cpuMillis, measuredMillis) : null);
+    figures.put(
+        "records_per_cpu_s", cpuMillis > 0 ? Long.valueOf(recordCount * 1000 / cpuMillis) : null);
     figures.put(
         "feed_cpu_cores",
-        computeRatio(processes.getCpuMillis(ProcessSampler.FEED_GROUP), measuredMillis));
+        computeRatio((double) processes.getCpuMillis(ProcessSampler.FEED_GROUP), measuredMillis));
     figures.put(
         "checker_cpu_cores",
-        computeRatio(processes.getCpuMillis(ProcessSampler.CHECKER_GROUP), measuredMillis));
+        computeRatio(
+            (double) processes.getCpuMillis(ProcessSampler.CHECKER_GROUP), measuredMillis));
     figures.put("peak_rss_bytes", sampled ? Long.valueOf(processes.getPeakRssBytes()) : null);
     putValue("peak_rss_bytes_by_role", processes.getPeakRssByRole());
-    figures.put(
-        "disk_bytes_per_record",
-        sampled ? computeRatio(processes.getWrittenBytes(), recordCount) : null);
+    addByteFigures(figures, this::isMeasured, recordCount);
+    if (sampled) {
+      figures.put(
+          "disk_bytes_per_record", computeRatio((double) processes.getWrittenBytes(), recordCount));
+    }
+  }
+
+  private void addByteFigures(ObjectNode target, IntPredicate includesPhase, long recordCount) {
+    BYTE_COUNTERS.forEach(
+        (figure, counter) ->
+            target.put(
+                figure,
+                computeRatio(sumIncreases(includesPhase, counter, Role.values()), recordCount)));
+  }
+
+  private boolean isMeasured(int phaseIndex) {
+    return !workload.traffic().phases().get(phaseIndex).warmup();
+  }
+
+  private double sumIncreases(IntPredicate includesPhase, String counter, Role... roles) {
+    return IntStream.range(0, workload.traffic().phases().size())
+        .filter(includesPhase)
+        .mapToDouble(
+            phase ->
+                Arrays.stream(roles)
+                    .mapToDouble(role -> run.metrics().getIncrease(phase, role, counter))
+                    .sum())
+        .sum();
   }
 
   private void addLatencyFigures() {
@@ -155,18 +198,31 @@ final class ReportBuilder {
     SendSchedule schedule = run.model().getSchedule();
     ArrayNode phases = figures.putArray("phases");
     for (int index = 0; index < schedule.getPhaseCount(); index++) {
+      int phaseIndex = index;
+      IntPredicate isThisPhase = other -> other == phaseIndex;
+      long startMillis = schedule.getPhaseStartMillis(index);
+      long endMillis = schedule.getPhaseStartMillis(index + 1);
       Histogram latencies = run.audit().getPhaseLatencies(index);
-      phases
-          .addObject()
-          .put(
-              "offered_records_per_s",
-              Math.round(workload.traffic().phases().get(index).getRecordsPerSecond()))
-          .put(
-              "visible_records_per_s",
-              analysis.computeVisibleRate(
-                  schedule.getPhaseStartMillis(index), schedule.getPhaseStartMillis(index + 1)))
-          .put("visible_p50_ms", findPercentile(latencies, 50))
-          .put("visible_p99_ms", findPercentile(latencies, 99));
+      ObjectNode phase =
+          phases
+              .addObject()
+              .put(
+                  "offered_records_per_s",
+                  Math.round(workload.traffic().phases().get(index).getRecordsPerSecond()))
+              .put("visible_records_per_s", analysis.computeVisibleRate(startMillis, endMillis))
+              .put("visible_p50_ms", findPercentile(latencies, 50))
+              .put("visible_p99_ms", findPercentile(latencies, 99))
+              .put(
+                  "total_cpu_cores",
+                  computeRatio(
+                      1000 * sumIncreases(isThisPhase, CPU_SECONDS, Role.values()),
+                      endMillis - startMillis));
+      addByteFigures(
+          phase,
+          isThisPhase,
+          analysis.countAcknowledged(time -> time >= startMillis && time < endMillis));
+      phase.set(
+          "stage_p50_ms", MAPPER.valueToTree(run.stages().computeMedians(startMillis, endMillis)));
     }
   }
 
@@ -306,8 +362,8 @@ final class ReportBuilder {
     return values.stream().mapToLong(getter).max().orElse(0);
   }
 
-  private static @Nullable Double computeRatio(long dividend, long divisor) {
-    return divisor == 0 ? null : Double.valueOf(roundFigure((double) dividend / divisor));
+  private static @Nullable Double computeRatio(double dividend, long divisor) {
+    return divisor == 0 ? null : Double.valueOf(roundFigure(dividend / divisor));
   }
 
   private static double roundFigure(double value) {

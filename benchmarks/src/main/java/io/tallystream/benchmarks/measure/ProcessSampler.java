@@ -4,11 +4,9 @@ import io.tallystream.benchmarks.feed.RunClock;
 import io.tallystream.benchmarks.system.ClusterUnderTest;
 import io.tallystream.benchmarks.traffic.SendSchedule;
 import io.tallystream.benchmarks.traffic.TrafficModel;
+import io.tallystream.cluster.ProcessFiles;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.NodeSpec;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -86,8 +84,8 @@ public final class ProcessSampler {
         .ifPresent(
             process -> {
               resources.put("rss_bytes", readRssBytes(process));
-              resources.put("threads", readProcValue(process, "status", "Threads:"));
-              String[] descriptors = getProcFile(process, "fd").toFile().list();
+              resources.put("threads", ProcessFiles.readValue(process, "status", "Threads:"));
+              String[] descriptors = ProcessFiles.getFile(process, "fd").toFile().list();
               resources.put("descriptors", descriptors == null ? 0L : descriptors.length);
             });
     return resources;
@@ -122,7 +120,7 @@ public final class ProcessSampler {
     Counters current =
         new Counters(
             Math.max(last.cpuMillis(), cpuMillis),
-            Math.max(last.writtenBytes(), readProcValue(process, "io", "write_bytes:")));
+            Math.max(last.writtenBytes(), ProcessFiles.readValue(process, "io", "write_bytes:")));
     lastCountersByPid.put(process.pid(), current);
     if (measuring) {
       cpuMillisByGroup.merge(group, current.cpuMillis() - last.cpuMillis(), Long::sum);
@@ -138,21 +136,6 @@ public final class ProcessSampler {
   }
 
   private static long readRssBytes(ProcessHandle process) {
-    return 1024 * readProcValue(process, "status", "VmRSS:");
-  }
-
-  private static Path getProcFile(ProcessHandle process, String fileName) {
-    return Path.of("/proc", Long.toString(process.pid()), fileName);
-  }
-
-  private static long readProcValue(ProcessHandle process, String fileName, String label) {
-    try {
-      return Files.readAllLines(getProcFile(process, fileName)).stream()
-          .filter(line -> line.startsWith(label))
-          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-          .sum();
-    } catch (IOException exited) {
-      return 0;
-    }
+    return 1024 * ProcessFiles.readValue(process, "status", "VmRSS:");
   }
 }

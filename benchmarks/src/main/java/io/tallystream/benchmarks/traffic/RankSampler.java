@@ -15,6 +15,7 @@ final class RankSampler {
   private final int[] bucketStarts;
   private final long[] thresholds;
   private final int[] aliases;
+  private final double[] bucketShares;
 
   RankSampler(Subscribers subscribers) {
     IntArrayList starts = new IntArrayList();
@@ -27,7 +28,8 @@ final class RankSampler {
     aliases = new int[starts.size()];
     starts.add(subscribers.count());
     bucketStarts = starts.toIntArray();
-    fillAliasTable(computeShares(subscribers));
+    bucketShares = computeShares(subscribers);
+    fillAliasTable(bucketShares);
   }
 
   /** Returns a rank for two independent, uniformly distributed words. */
@@ -37,6 +39,13 @@ final class RankSampler {
       bucket = aliases[bucket];
     }
     return bucketStarts[bucket] + (int) (((offsetBits >>> 32) * getWidth(bucket)) >>> 32);
+  }
+
+  /** Returns the share of all records that belongs to {@code rank}. */
+  double getShare(int rank) {
+    int index = Arrays.binarySearch(bucketStarts, rank);
+    int bucket = index >= 0 ? index : -index - 2;
+    return bucketShares[bucket] / getWidth(bucket);
   }
 
   private int getWidth(int bucket) {

@@ -4,6 +4,7 @@ import io.tallystream.benchmarks.workload.Traffic;
 import io.tallystream.benchmarks.workload.Traffic.Phase;
 import io.tallystream.benchmarks.workload.Traffic.SubscriberOrder;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.TimeUnit;
 
 /** Computes each record from the seed, its site and its record index. Thread-safe. */
 public final class RecordGenerator {
@@ -14,7 +15,6 @@ public final class RecordGenerator {
   }
 
   private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
-  private static final int UPLINK_PERCENT = 15;
 
   private final Traffic traffic;
   private final SendSchedule schedule;
@@ -27,7 +27,7 @@ public final class RecordGenerator {
     this.schedule = schedule;
     this.eventTimeStartMillis = eventTimeStartMillis;
     ranks = new RankSampler(traffic.subscribers());
-    volumes = new VolumeSampler(traffic.seed());
+    volumes = new VolumeSampler(traffic.seed(), traffic.values().uplinkShareSigma());
   }
 
   /** Visits the records of {@code site} from record index {@code start} up to {@code end}. */
@@ -47,6 +47,14 @@ public final class RecordGenerator {
     }
   }
 
+  /** Returns the records of all subscribers that a sweep stands for, at the last phase's rate. */
+  private double countSummedRecords() {
+    Phase lastPhase = traffic.phases().get(traffic.phases().size() - 1);
+    return traffic.values().sweepUsageDays()
+        * TimeUnit.DAYS.toSeconds(1)
+        * lastPhase.getRecordsPerSecond();
+  }
+
   private void generateInPhase(
       int site,
       int phaseIndex,
@@ -62,6 +70,8 @@ public final class RecordGenerator {
     long phaseKey = HashCommon.murmurHash3(traffic.seed() * GOLDEN_GAMMA + phaseIndex);
     long phaseEventTime = eventTimeStartMillis + schedule.getPhaseStartMillis(phaseIndex);
     double millisPerRecord = (double) phase.durationMillis() / schedule.getQuota(site, phaseIndex);
+    double summedRecordCount = sweep ? countSummedRecords() / groupCount : 0;
+    long jitterMillis = traffic.values().randomEventTimes() ? traffic.frameIntervalMillis() : 0;
     for (long offset = startOffset; offset < endOffset; offset++) {
       long firstBits = HashCommon.murmurHash3(phaseKey + (quotaStart + offset) * GOLDEN_GAMMA);
       long secondBits = HashCommon.murmurHash3(firstBits + GOLDEN_GAMMA);
@@ -75,9 +85,20 @@ public final class RecordGenerator {
         rank = ranks.sampleRank(firstBits, secondBits);
         ratingGroup = (int) ((((secondBits * GOLDEN_GAMMA) >>> 32) * groupCount) >>> 32);
       }
-      long totalBytes = volumes.sampleBytes((int) secondBits);
-      long uplinkBytes = totalBytes * UPLINK_PERCENT / 100;
-      long eventTime = phaseEventTime + (long) (offset * millisPerRecord);
+      long thirdBits = HashCommon.murmurHash3(secondBits + GOLDEN_GAMMA);
+      long totalBytes =
+          summedRecordCount > 0
+              ? VolumeSampler.sampleSummedBytes(
+                  summedRecordCount * ranks.getShare(rank), (int) secondBits)
+              : volumes.sampleBytes((int) secondBits);
+      long uplinkBytes = volumes.sampleUplinkBytes(totalBytes, (int) thirdBits);
+      long elapsedMillis = (long) (offset * millisPerRecord);
+      if (jitterMillis > 0) {
+        long intervalStart = elapsedMillis - elapsedMillis % jitterMillis;
+        long intervalMillis = Math.min(jitterMillis, phase.durationMillis() - intervalStart);
+        elapsedMillis = intervalStart + (((thirdBits >>> 32) * intervalMillis) >>> 32);
+      }
+      long eventTime = phaseEventTime + elapsedMillis;
       visitor.visitRecord(rank, eventTime, ratingGroup, uplinkBytes, totalBytes - uplinkBytes);
     }
   }

@@ -16,6 +16,7 @@ public record Traffic(
     double retransmitShare,
     Transport transport,
     long eventTimeStartMillis,
+    Values values,
     List<Phase> phases) {
 
   /** The key space, and the popularity of its keys. */
@@ -26,6 +27,15 @@ public record Traffic(
       double hotShare,
       IdPattern idPattern,
       int ratingGroupCount) {}
+
+  /**
+   * How much the values of the records vary, which decides how well they compress.
+   *
+   * @param uplinkShareSigma of the logit-normal share of the uplink, whose median is 15%
+   * @param randomEventTimes whether event times are spread at random over the frame interval
+   * @param sweepUsageDays the days of usage that each record of a sweep stands for, or 0
+   */
+  public record Values(double uplinkShareSigma, boolean randomEventTimes, double sweepUsageDays) {}
 
   /** A period of constant rate. */
   public record Phase(
@@ -81,6 +91,7 @@ public record Traffic(
         0,
         transport,
         eventTimeStartMillis,
+        new Values(values.uplinkShareSigma(), values.randomEventTimes(), 0),
         List.of(sweep));
   }
 }

@@ -40,6 +40,8 @@ public final class WorkloadParser {
           "cpu_cores",
           "peak_rss_bytes",
           "disk_bytes_per_record",
+          "network_bytes_per_record",
+          "remote_bytes_per_record",
           "lookup_p99_ms");
 
   private static final ObjectMapper MAPPER =
@@ -151,6 +153,10 @@ public final class WorkloadParser {
         root.getDouble("retransmit_share", 0, 0, 1),
         root.getEnum("transport", Transport.BINARY),
         parseEventTimeStart(root),
+        new Traffic.Values(
+            root.getDouble("uplink_share_sigma", 0, 0, 10),
+            root.getBoolean("random_event_times"),
+            root.getDouble("sweep_usage_days", 0, 0, 366)),
         phases);
   }
 

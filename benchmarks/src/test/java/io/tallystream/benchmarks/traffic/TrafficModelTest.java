@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TrafficModelTest {
-  private record Usage(int rank, long eventTime, long totalBytes) {}
+  private record Usage(int rank, long eventTime, long totalBytes, long uplinkBytes) {}
 
   @Test
   void sweepsEachSubscriberOnce() {
@@ -67,6 +67,34 @@ class TrafficModelTest {
       totalCount += start;
     }
     assertThat(totalCount).isEqualTo(9000);
+  }
+
+  @Test
+  void variesAndAgesValues() {
+    TrafficModel model =
+        createModel(
+            """
+            {"sites": 1, "uplink_share_sigma": 1, "random_event_times": true, "sweep_usage_days": 15,
+             "phases": [{"duration_s": 1, "records_per_s": 1000, "subscriber_order": "sweep"},
+                        {"duration_s": 1, "records_per_s": 100000}]}
+            """);
+    List<Usage> sweep = generateRecords(model, 0, 0, 1000);
+    List<Usage> records = generateRecords(model, 0, 1000, 101_000);
+
+    assertThat(sweep.stream().mapToDouble(Usage::totalBytes).sum())
+        .isCloseTo(
+            15 * 86_400 * records.stream().mapToDouble(Usage::totalBytes).sum(),
+            withinPercentage(25));
+    double[] shares =
+        records.stream()
+            .mapToDouble(usage -> usage.uplinkBytes() / (1.0 + usage.totalBytes()))
+            .sorted()
+            .toArray();
+    assertThat(shares[50_000]).isCloseTo(0.15, withinPercentage(15));
+    assertThat(shares[84_000]).isCloseTo(0.32, withinPercentage(15));
+    long[] times = records.stream().mapToLong(Usage::eventTime).toArray();
+    assertThat(times).isNotEqualTo(Arrays.stream(times).sorted().toArray());
+    assertThat(Arrays.stream(times).distinct().count()).isEqualTo(1000);
   }
 
   @Test
@@ -125,7 +153,7 @@ class TrafficModelTest {
             start,
             end,
             (rank, eventTime, group, uplink, downlink) ->
-                records.add(new Usage(rank, eventTime, uplink + downlink)));
+                records.add(new Usage(rank, eventTime, uplink + downlink, uplink)));
     return records;
   }
 }

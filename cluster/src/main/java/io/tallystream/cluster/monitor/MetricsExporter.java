@@ -1,5 +1,6 @@
 package io.tallystream.cluster.monitor;
 
+import io.tallystream.cluster.ProcessFiles;
 import io.tallystream.cluster.node.NodeContext;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.MetricsResponse;
@@ -74,6 +75,11 @@ public final class MetricsExporter {
                     "process_start_time_millis",
                     "Start time since the Unix epoch.",
                     time.toEpochMilli()));
+    appendMetric(
+        text,
+        "tallystream_storage_written_bytes_total",
+        "Bytes that this process sent to storage.",
+        ProcessFiles.readValue(ProcessHandle.current(), "io", "write_bytes:"));
     Runtime runtime = Runtime.getRuntime();
     appendMetric(
         text,
