@@ -74,8 +74,15 @@ class KeyedStageTest {
 
   @Test
   void outputHashCoversStrings() {
+    Field text = Field.ofString("text");
     assertThat(List.of("a", "b"))
-        .map(name -> runBatch(createRunner(COUNT, 1), createRows(1, index -> name)).get(0))
+        .map(
+            value ->
+                INPUT
+                    .keyBy(NAME)
+                    .process(
+                        List.of(text), List.of(), (row, state) -> state.setString(text, value)))
+        .map(pipeline -> runBatch(createRunner(pipeline, 1), createRows(1, index -> "key")).get(0))
         .map(PartitionOutput::getOutputHash)
         .doesNotHaveDuplicates();
   }

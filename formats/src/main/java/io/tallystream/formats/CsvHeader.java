@@ -104,6 +104,7 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
         namedColumnCount = columnIndex + 1;
         if (fieldIndex == UNKNOWN_FIELD) {
           unknownName = header.getField(columnIndex);
+          names.markUnknown(unknownName);
         } else {
           names.markPresent(presentFields, fieldIndex);
         }

@@ -134,6 +134,10 @@ final class CsvRowReader implements RowReader {
             "%s=%s is not valid UTF-8; save the file as UTF-8"
                 .formatted(schema.getField(fieldIndex).name(), FieldValues.quoteText(value)));
       }
+      if (names.isRejectExport()) {
+        FieldValues.parseCell(target, fieldIndex, rowIndex, FormulaEscape.unescapeValue(value));
+        return;
+      }
     }
     FieldValues.parseCell(target, fieldIndex, rowIndex, row.text, start, end);
   }

@@ -17,9 +17,12 @@ final class FieldNames {
   /** The cell of an omissible field that the input does not have. */
   static final long OMITTED = -1;
 
+  private static final String REJECT_EXPORT_FIELD = "rejected_batch";
+
   private final Schema schema;
   private final int firstOmissibleField;
   private final Map<String, Integer> indexesByName = new HashMap<>();
+  private boolean rejectExport;
 
   /** The fields from {@code firstOmissibleField} on may be absent, but not empty. */
   FieldNames(Schema schema, int firstOmissibleField) {
@@ -52,6 +55,15 @@ final class FieldNames {
     String normalized =
         name.replace('\u00a0', ' ').strip().toLowerCase(Locale.ROOT).replace(' ', '_');
     return indexesByName.getOrDefault(normalized, UNKNOWN_FIELD);
+  }
+
+  void markUnknown(String name) {
+    rejectExport |= name.strip().equalsIgnoreCase(REJECT_EXPORT_FIELD);
+  }
+
+  /** Returns whether the names so far show that the input is an export of rejected records. */
+  boolean isRejectExport() {
+    return rejectExport;
   }
 
   void markPresent(boolean[] presentFields, int fieldIndex) {

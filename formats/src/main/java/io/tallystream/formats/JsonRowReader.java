@@ -126,6 +126,7 @@ final class JsonRowReader implements RowReader {
       parser.nextToken();
       if (fieldIndex == UNKNOWN_FIELD) {
         unknownName = parser.currentName();
+        names.markUnknown(unknownName);
         parser.skipChildren();
       } else {
         successorFields[previousField] = fieldIndex;

@@ -33,10 +33,15 @@ public final class RecordReader {
   /** Records in the input schema, grouped by stream, and runs that cover each row once. */
   public record Chunk(Columns records, List<Run> runs) {}
 
-  /** Rows with their id fields in input order, and the line on which each starts. */
-  public record Lines(Columns rows, LongList lineNumbers) {}
+  /**
+   * Rows with their id fields in input order, and the line on which each starts.
+   *
+   * @param mayReuseIds true for an export of rejects, which lists conflicts under their own ids
+   */
+  public record Lines(Columns rows, LongList lineNumbers, boolean mayReuseIds) {}
 
   private final Schema inputSchema;
+  private final FieldNames names;
   private final RowReader reader;
   private final Schema schema;
   private final int siteField;
@@ -51,7 +56,8 @@ public final class RecordReader {
   public RecordReader(TextFormat format, InputStream input, Schema inputSchema) throws IOException {
     this.inputSchema = inputSchema;
     schema = appendIdFields(inputSchema);
-    reader = format.openReader(input, new FieldNames(schema, inputSchema.getFieldCount()));
+    names = new FieldNames(schema, inputSchema.getFieldCount());
+    reader = format.openReader(input, names);
     siteField = inputSchema.getFieldCount();
     streamField = siteField + 1;
     sequenceField = siteField + 2;
@@ -108,7 +114,7 @@ public final class RecordReader {
       }
     }
     previousRowCount = rows.getRowCount();
-    return new Lines(rows, lineNumbers);
+    return new Lines(rows, lineNumbers, names.isRejectExport());
   }
 
   private void handleMissingId(Columns rows, int rowIndex) {

@@ -61,6 +61,19 @@ class RecordReaderTest {
   }
 
   @Test
+  void readsExportOfRejectsAsItWasWritten() throws IOException {
+    String file = "site_id,stream_id,sequence,key,rejected_batch\n1,1,0,'+999,4\n1,1,0,''=1,5";
+    RecordReader reader =
+        new RecordReader(
+            TextFormat.CSV,
+            new ByteArrayInputStream(file.getBytes(UTF_8)),
+            Schema.of(Field.ofString("key")));
+    Chunk chunk = reader.readChunk(10, 10);
+    assertThat(chunk.records().getString(0, 0)).isEqualTo("+999");
+    assertThat(chunk.records().getString(0, 1)).isEqualTo("'=1");
+  }
+
+  @Test
   void groupsInterleavedRecordsIntoBoundedRuns() throws IOException {
     String file =
         """

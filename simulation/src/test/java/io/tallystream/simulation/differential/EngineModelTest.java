@@ -368,7 +368,7 @@ class EngineModelTest {
 
     List<Object> createKey(Input input) {
       return keyFields.stream()
-          .map(field -> field == KEY ? (Object) input.key : input.name)
+          .map(field -> field.equals(KEY) ? (Object) input.key : input.name)
           .toList();
     }
 
