@@ -156,17 +156,19 @@ class RepairTest extends ScenarioTestBase {
   }
 
   @SeededTest
-  void remembersMembershipAcrossRestartWithoutLeader(long seed) {
+  void confirmsMembershipAfterRestartWithoutLeader(long seed) {
     shape.setWorkerCount(2);
     startCluster(seed);
     faults.getResizer().addWorker("added");
     waitForResize();
     faults.getResizer().removeWorker(getWorker(1));
     waitForResize();
-    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
-    faults.cutPower(cluster.listNodes(Role.WORKER)).endFault();
+    // The restart gate keeps the other two coordinators from electing a leader.
+    ActiveFault outage = faults.killNodes(List.of(getLeader()));
+    faults.cutPower(cluster.listNodes()).endFault();
     int acknowledgedCount = getAcknowledgedCount();
     run.waitUntil("input without a leader", () -> getAcknowledgedCount() > acknowledgedCount + 200);
+    assertThat(cluster.findLeader()).isEmpty();
     outage.endFault();
     run.finishRun();
   }

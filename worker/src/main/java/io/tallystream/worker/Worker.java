@@ -3,6 +3,7 @@ package io.tallystream.worker;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.http.HttpRoutes;
 import io.tallystream.worker.execution.Executor;
@@ -14,14 +15,17 @@ import io.tallystream.worker.ingest.TextIngest;
 import io.tallystream.worker.storage.StorageService;
 import io.tallystream.worker.storage.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage;
+import java.util.Optional;
 
 /** A running worker: storage, the receiver in front of it, and the executor that reads it. */
 public final class Worker {
   private final WorkerStorage storage;
+  private final Receiver receiver;
   private final TextIngest ingest;
 
-  private Worker(WorkerStorage storage, TextIngest ingest) {
+  private Worker(WorkerStorage storage, Receiver receiver, TextIngest ingest) {
     this.storage = storage;
+    this.receiver = receiver;
     this.ingest = ingest;
   }
 
@@ -34,15 +38,23 @@ public final class Worker {
       CompiledJob job) {
     WorkerContext context = WorkerContext.createContext(environment, cluster, nodeName, messenger);
     StorageService storage = StorageService.start(context);
+    context
+        .roster()
+        .start(() -> storage.applyOrders(StorageOrders.getDefaultInstance()).getBlocksList());
     Receiver receiver = new Receiver(context, storage.getBlockLog());
     SiteSteering steering = new SiteSteering(context);
     SiteServer.start(context, receiver, steering, job.getInputSchema());
     Executor.start(context, job, storage, steering);
-    return new Worker(storage, new TextIngest(context, receiver, job.getInputSchema()));
+    return new Worker(storage, receiver, new TextIngest(context, receiver, job.getInputSchema()));
   }
 
   public WorkerStorage getStorage() {
     return storage;
+  }
+
+  /** Returns why this worker refuses all input now, if it does. */
+  public Optional<String> findInputObstacle() {
+    return receiver.findObstacle();
   }
 
   /** Adds {@code POST /v1/records} to {@code routes}. */

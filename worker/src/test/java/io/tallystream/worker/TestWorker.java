@@ -3,8 +3,11 @@ package io.tallystream.worker;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Members;
+import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.runtime.http.HttpRoutes;
@@ -45,6 +48,9 @@ public final class TestWorker {
               WorkerContext.createContext(
                   environment, cluster, node.name(), faults.wrapMessenger(host, messenger));
           StorageService service = StorageService.start(context);
+          MembershipTracker tracker = context.roster().getTracker();
+          tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));
+          tracker.confirmMembership();
           Receiver receiver = new Receiver(context, service.getBlockLog());
           SiteServer.start(context, receiver, new SiteSteering(context), TestRecords.SCHEMA);
           routes = new HttpRoutes();

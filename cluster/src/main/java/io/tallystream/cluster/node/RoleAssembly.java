@@ -14,6 +14,7 @@ import io.tallystream.postgresql.Database;
 import io.tallystream.postgresql.PostgresOptions;
 import io.tallystream.postgresql.PostgresSink;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.worker.Worker;
 import java.util.Optional;
@@ -55,23 +56,24 @@ final class RoleAssembly {
     return log.leader().isEmpty() ? Optional.of("no leader is known") : Optional.empty();
   }
 
-  /** A worker accepts records as soon as it has recovered its disk; it needs no leader. */
   private static Readiness startWorker(NodeContext context) {
     ClusterSpec spec = context.config().spec();
-    Worker.start(
+    Worker worker =
+        Worker.start(
             context.environment(),
             spec,
             context.node().name(),
             context.messenger(),
-            new JobLoader(context.config().job()).compileJob(spec.partitionCount()))
-        .addRoutes(context.routes());
-    return Optional::empty;
+            new JobLoader(context.config().job()).compileJob(spec.partitionCount()));
+    worker.addRoutes(context.routes());
+    return worker::findInputObstacle;
   }
 
   private static Readiness startLedgerShard(NodeContext context) {
     NodeEnvironment environment = context.environment();
     ClusterSpec spec = context.config().spec();
     String name = context.node().name();
+    new MembershipTracker(environment, spec, name, context.messenger()).start();
     JobSchemas schemas = JobLoader.loadJob(context.config().job()).getSchemas();
     Database database = context.config().ledgerDatabase();
     LedgerShard shard =

@@ -1,6 +1,5 @@
 package io.tallystream.protocol.config;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
@@ -113,11 +112,6 @@ public final class Members {
         "node_port", Integer.toString(member.getNodePort()),
         "http_port", Integer.toString(member.getHttpPort()),
         "site_port", Integer.toString(member.getSitePort()));
-  }
-
-  /** Gives {@code messenger} the addresses of the workers. */
-  public static void addPeers(Membership membership, Messenger messenger) {
-    membership.getWorkersList().forEach(member -> messenger.addPeer(toNode(member)));
   }
 
   public static WorkerMember toMember(NodeSpec node, State state) {

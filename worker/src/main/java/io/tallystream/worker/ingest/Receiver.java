@@ -5,9 +5,11 @@ import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.storage.BlockLog;
 import io.tallystream.worker.storage.BlockLog.AppendListener;
 import io.tallystream.worker.storage.HostIntervals;
+import io.tallystream.worker.storage.Roster;
 import io.tallystream.worker.storage.WorkerContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,25 +98,41 @@ public final class Receiver {
     return maxPendingBytes;
   }
 
+  /** Returns why a sender should use another worker now, if it should. */
+  public Optional<String> findObstacle() {
+    return Optional.ofNullable(findDeferral())
+        .filter(Deferral::switchReceiver)
+        .map(Deferral::reason);
+  }
+
   /** Returns why no input is admitted now, or null. */
-  private @Nullable Deferral checkAvailability() {
-    if (context.roster().isDraining()) {
-      return Deferral.DRAINING;
+  private @Nullable Deferral findDeferral() {
+    String membershipObstacle = context.roster().findObstacle();
+    if (membershipObstacle != null) {
+      int delayMillis = membershipObstacle.equals(Roster.UNCONFIRMED) ? 100 : 1_000;
+      return new Deferral(delayMillis, true, membershipObstacle);
     }
     BlockLog.Status status = log.getStatus();
     if (status == BlockLog.Status.FULL) {
-      fullDeferralCount.increment();
       return Deferral.LOG_FULL;
     }
     if (status == BlockLog.Status.STALLED) {
-      stallDeferralCount.increment();
       return Deferral.LOG_STALLED;
     }
-    if (pendingBytes >= maxPendingBytes) {
+    return pendingBytes >= maxPendingBytes ? Deferral.OUT_OF_MEMORY : null;
+  }
+
+  /** Like {@link #findDeferral}, for input that has arrived, whose deferral it counts. */
+  private @Nullable Deferral checkAvailability() {
+    Deferral deferral = findDeferral();
+    if (Deferral.LOG_FULL.equals(deferral)) {
+      fullDeferralCount.increment();
+    } else if (Deferral.LOG_STALLED.equals(deferral)) {
+      stallDeferralCount.increment();
+    } else if (Deferral.OUT_OF_MEMORY.equals(deferral)) {
       memoryDeferralCount.increment();
-      return Deferral.OUT_OF_MEMORY;
     }
-    return null;
+    return deferral;
   }
 
   /** Returns null and later calls {@code listener}, or keeps nothing and returns the reason. */

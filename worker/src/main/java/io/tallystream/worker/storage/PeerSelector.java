@@ -20,7 +20,7 @@ final class PeerSelector {
   private static final int PEER_COUNT = ClusterSpec.TARGET_COPY_COUNT - 1;
 
   private final NodeSpec ownNode;
-  private final int durableDomainCount;
+  private int durableDomainCount;
 
   private final Map<String, Long> lastProbeMillisBySuspect = new TreeMap<>();
   private int ringIndex;
@@ -47,6 +47,10 @@ final class PeerSelector {
     successors = new ArrayList<>(ring.subList(ringIndex + 1, ring.size()));
     successors.addAll(ring.subList(0, ringIndex));
     selectPeers();
+  }
+
+  void setDurableDomainCount(int count) {
+    durableDomainCount = count;
   }
 
   int getRingIndex() {

@@ -13,7 +13,6 @@ import io.tallystream.protocol.proto.ReplicateBlock;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,10 +40,10 @@ final class Replicator implements BlockLog {
     final Map<String, Long> sendTickByAwaitedPeer = new TreeMap<>();
 
     /** Every peer that was sent this block, since a late answer still counts. */
-    final Map<String, NodeSpec> recipientsByName = new HashMap<>();
+    final Set<String> recipients = new HashSet<>();
 
     final Set<String> syncedPeers = new HashSet<>();
-    final Set<String> syncedDomains = new HashSet<>();
+    boolean syncedLocally;
     boolean durable;
 
     PendingBlock(long index, ByteSlice content, AppendListener listener, long appendTick) {
@@ -91,7 +90,7 @@ final class Replicator implements BlockLog {
     this.blocks = blocks;
     this.diskSpace = diskSpace;
     selector = new PeerSelector(context.cluster(), context.node());
-    selector.setWorkers(context.roster().getActiveWorkers());
+    updateSelector();
     tickMillis = context.getSetting(StorageSettings.PEER_TIMEOUT_MILLIS) / MIN_PEER_TIMEOUT_TICKS;
     maxUnsyncedBytes = context.getScaledSetting(StorageSettings.MAX_UNSYNCED_BYTES);
     replacementCount =
@@ -103,7 +102,7 @@ final class Replicator implements BlockLog {
         .roster()
         .addListener(
             () -> {
-              selector.setWorkers(context.roster().getActiveWorkers());
+              updateSelector();
               resendPendingBlocks();
             });
     context.messenger().addDisconnectListener(peer -> replacePeer(peer, "disconnected"));
@@ -131,7 +130,14 @@ final class Replicator implements BlockLog {
     pendingBlocks.put(block.index, block);
     pendingBytes += content.length();
     sendBlock(block);
-    blocks.storeBlock(segment, block.index, content, () -> addSyncedCopy(block, context.node()));
+    blocks.storeBlock(
+        segment,
+        block.index,
+        content,
+        () -> {
+          block.syncedLocally = true;
+          handleSyncedCopy(block);
+        });
     scheduleTick();
   }
 
@@ -140,11 +146,10 @@ final class Replicator implements BlockLog {
       BlockInterval synced = status.getSyncedBlocks();
       PendingBlock block = pendingBlocks.get(synced.getStart());
       if (block != null && SegmentId.fromProto(synced.getSegment()).equals(segment)) {
-        NodeSpec peer = block.recipientsByName.get(sender);
-        if (peer != null) {
+        if (block.recipients.contains(sender)) {
           block.sendTickByAwaitedPeer.remove(sender);
           block.syncedPeers.add(sender);
-          addSyncedCopy(block, peer);
+          handleSyncedCopy(block);
         }
       }
     }
@@ -156,12 +161,16 @@ final class Replicator implements BlockLog {
     }
   }
 
-  private void addSyncedCopy(PendingBlock block, NodeSpec holder) {
+  private void updateSelector() {
+    selector.setDurableDomainCount(context.roster().getDurableDomainCount());
+    selector.setWorkers(context.roster().getActiveWorkers());
+  }
+
+  private void handleSyncedCopy(PendingBlock block) {
     if (!pendingBlocks.containsKey(block.index)) {
       return;
     }
-    block.syncedDomains.add(holder.domain());
-    if (!block.durable && block.syncedDomains.size() >= context.cluster().getDurableDomainCount()) {
+    if (!block.durable && context.roster().isDurable(block.syncedLocally, block.syncedPeers)) {
       block.durable = true;
       ticksWithoutProgress = 0;
       averageLatencyTicks += (currentTick - block.appendTick - averageLatencyTicks) / 8;
@@ -183,7 +192,7 @@ final class Replicator implements BlockLog {
       if ((!block.durable || copyCount < ClusterSpec.TARGET_COPY_COUNT)
           && !block.syncedPeers.contains(peer.name())
           && block.sendTickByAwaitedPeer.putIfAbsent(peer.name(), currentTick) == null) {
-        block.recipientsByName.put(peer.name(), peer);
+        block.recipients.add(peer.name());
         ReplicateBlock.Builder message =
             ReplicateBlock.newBuilder()
                 .setSegment(segment.toProto())

@@ -1,81 +1,65 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
+import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.WorkerMember;
-import io.tallystream.runtime.NodeEnvironment;
-import io.tallystream.runtime.log.AtomicFiles;
-import io.tallystream.runtime.log.CorruptDataException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import io.tallystream.protocol.proto.WorkerMember.State;
+import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The active workers, as configured and then as the leader announces them. A membership takes
- * effect once it is on disk, so that a restarted worker never counts a copy on a worker that the
- * leader has since declared removable.
- */
+/** The workers as the metadata log has them, and whether this one may acknowledge input. */
 public final class Roster {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Roster.class);
-  private static final String FILE_NAME = "membership";
+  /** The obstacle of every worker between its start and the confirmation of its membership. */
+  public static final String UNCONFIRMED =
+      "this worker's membership is not confirmed yet; that needs a majority of the coordinators or another running worker";
 
-  private final NodeEnvironment environment;
   private final ClusterSpec cluster;
-  private final String ownName;
-  private final Messenger messenger;
-  private final List<Runnable> listeners = new ArrayList<>();
-  private List<NodeSpec> activeWorkers;
-  private List<String> leavingWorkerNames = List.of();
-  private long version;
-  private boolean draining;
-  private boolean writing;
+  private final NodeSpec ownNode;
+  private final MembershipTracker tracker;
+  private Map<String, WorkerMember> workersByName = Map.of();
+  private List<NodeSpec> activeWorkers = List.of();
+  private @Nullable String obstacle;
 
-  Roster(NodeEnvironment environment, ClusterSpec cluster, String ownName, Messenger messenger) {
-    this.environment = environment;
+  Roster(ClusterSpec cluster, NodeSpec ownNode, MembershipTracker tracker) {
     this.cluster = cluster;
-    this.ownName = ownName;
-    this.messenger = messenger;
-    activeWorkers = Members.listActiveWorkers(cluster, Membership.getDefaultInstance());
-    readMembership().ifPresent(this::activateMembership);
+    this.ownNode = ownNode;
+    this.tracker = tracker;
+    updateWorkers();
+    tracker.addListener(this::updateWorkers);
+  }
+
+  /** Asks for the confirmation. A removed worker also tells the leader of {@code heldBlocks}. */
+  public void start(Supplier<List<BlockInterval>> heldBlocks) {
+    tracker.setHeldBlocks(() -> isDraining() ? heldBlocks.get() : List.of());
+    tracker.start();
+  }
+
+  public MembershipTracker getTracker() {
+    return tracker;
   }
 
   public long getVersion() {
-    return version;
+    return tracker.getMembership().getVersion();
   }
 
-  /** Returns whether this worker is leaving or has left the cluster. */
-  public boolean isDraining() {
-    return draining;
+  /** Returns why this worker may not accept input, or null if it is a confirmed, active member. */
+  public @Nullable String findObstacle() {
+    return obstacle;
   }
 
+  /** Applies the membership of a leader's poll, which is empty unless this worker's differs. */
   public void applyMembership(Membership membership) {
-    // The leader repeats a membership until a report confirms its version.
-    if (membership.getVersion() > version && !writing) {
-      writing = true;
-      environment
-          .getComputeExecutor()
-          .submitTask(
-              () -> {
-                AtomicFiles.writeFile(
-                    environment.getDisk(), FILE_NAME, ByteSlice.wrap(membership.toByteArray()));
-                return membership;
-              },
-              this::activateMembership);
+    tracker.applyMembership(membership);
+    if (obstacle == null) {
+      tracker.skipRefresh();
     }
-  }
-
-  /** Returns whether {@code workerName} is draining or removed. */
-  boolean isLeaving(String workerName) {
-    return leavingWorkerNames.contains(workerName);
   }
 
   public List<NodeSpec> getActiveWorkers() {
@@ -83,32 +67,71 @@ public final class Roster {
   }
 
   public void addListener(Runnable listener) {
-    listeners.add(listener);
+    tracker.addListener(listener);
   }
 
-  private void activateMembership(Membership membership) {
-    writing = false;
-    version = membership.getVersion();
-    activeWorkers = Members.listActiveWorkers(cluster, membership);
-    draining = activeWorkers.stream().noneMatch(worker -> worker.name().equals(ownName));
-    leavingWorkerNames =
-        membership.getWorkersList().stream()
-            .filter(member -> member.getState() != WorkerMember.State.ACTIVE)
-            .map(WorkerMember::getName)
-            .toList();
-    Members.addPeers(membership, messenger);
-    listeners.forEach(Runnable::run);
+  /** Returns whether this worker is leaving or has left the cluster, or never joined it. */
+  boolean isDraining() {
+    return getState(ownNode.name()) != State.ACTIVE;
   }
 
-  private Optional<Membership> readMembership() {
-    try {
-      return AtomicFiles.readFile(environment.getDisk(), FILE_NAME)
-          .map(content -> ByteStrings.parseMessage(Membership.parser(), content));
-    } catch (CorruptDataException damage) {
-      LOGGER.warn("Using the configured workers until a leader answers: {}", damage.getMessage());
-      return Optional.empty();
-    } catch (IOException failure) {
-      throw new UncheckedIOException("Cannot read the file " + FILE_NAME, failure);
+  /** Returns whether {@code workerName} is known to be draining or removed. */
+  boolean isLeaving(String workerName) {
+    return workersByName.containsKey(workerName) && getState(workerName) != State.ACTIVE;
+  }
+
+  /** One copy suffices only if this worker's file and the log both allow it. */
+  int getDurableDomainCount() {
+    return tracker.getMembership().getSingleCopy() ? cluster.getDurableDomainCount() : 2;
+  }
+
+  /**
+   * Returns whether a block's copies are on current members in enough logged domains. The own copy
+   * counts during a drain, which ends only after the leader has replaced it.
+   */
+  boolean isDurable(boolean syncedLocally, Collection<String> syncedPeers) {
+    WorkerMember own = workersByName.get(ownNode.name());
+    String firstDomain =
+        syncedLocally && own != null && own.getState() != State.REMOVED ? own.getDomain() : null;
+    for (String name : syncedPeers) {
+      WorkerMember peer = workersByName.get(name);
+      if (peer != null && peer.getState() == State.ACTIVE) {
+        if (firstDomain != null && !firstDomain.equals(peer.getDomain())) {
+          return true;
+        }
+        firstDomain = peer.getDomain();
+      }
     }
+    return firstDomain != null && getDurableDomainCount() == 1;
+  }
+
+  private State getState(String workerName) {
+    WorkerMember member = workersByName.get(workerName);
+    return member == null ? State.REMOVED : member.getState();
+  }
+
+  private void updateWorkers() {
+    workersByName = Members.mergeWorkers(cluster, tracker.getMembership());
+    activeWorkers = Members.listActiveWorkers(cluster, tracker.getMembership());
+    obstacle = describeObstacle();
+  }
+
+  private @Nullable String describeObstacle() {
+    if (!tracker.isConfirmed()) {
+      return UNCONFIRMED;
+    }
+    WorkerMember own = workersByName.get(ownNode.name());
+    if (own == null) {
+      return "this worker is not a member; run 'tally cluster add-worker %s'"
+          .formatted(ownNode.name());
+    }
+    if (own.getState() != State.ACTIVE) {
+      return own.getState() == State.DRAINING
+          ? "this worker is leaving the cluster"
+          : "this worker was removed from the cluster";
+    }
+    return Members.describeDifferences(Members.toMember(ownNode, State.ACTIVE), own)
+        .map(differences -> "this worker's configuration file has " + differences)
+        .orElse(null);
   }
 }

@@ -2,6 +2,7 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Setting;
@@ -47,7 +48,7 @@ public record WorkerContext(
         cluster,
         node,
         messenger,
-        new Roster(environment, cluster, nodeName, messenger),
+        new Roster(cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger)),
         (int) hostWorkerCount);
   }
 
