@@ -24,6 +24,7 @@ final class MessagePolicy {
       case FORWARDED_COMPARISONS, RESEND_REPORT -> sender == Role.WORKER;
       case SHARD_STATUS, COMMIT_RESPONSE -> sender == Role.LEDGER;
       case LEDGER -> sender != Role.WORKER;
+      case HISTORY_REPORT -> sender != Role.LEDGER;
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
       case METRICS_RESPONSE -> sender == Role.LEDGER;
       case MEMBERSHIP_REQUEST -> true;
