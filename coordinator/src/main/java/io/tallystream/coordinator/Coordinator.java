@@ -6,10 +6,12 @@ import io.tallystream.coordinator.leader.LeaderContext;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.log.RaftMetadataLog;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.time.SteadyTime;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobJar;
@@ -35,18 +37,22 @@ public final class Coordinator implements MetadataLog.StateMachine {
   private final Messenger messenger;
   private final MetadataLog log;
   private final MembershipTracker membership;
+  private final String nodeName;
+  private final SteadyTime steadyTime = new SteadyTime();
   private Metadata metadata = new Metadata();
   private @Nullable Leader leader;
 
   private Coordinator(
       NodeEnvironment environment,
       ClusterSpec cluster,
+      String nodeName,
       Messenger messenger,
       MetadataLog log,
       MembershipTracker membership) {
     this.membership = membership;
     this.environment = environment;
     this.cluster = cluster;
+    this.nodeName = nodeName;
     this.messenger = messenger;
     this.log = log;
   }
@@ -56,7 +62,8 @@ public final class Coordinator implements MetadataLog.StateMachine {
     MembershipTracker membership = new MembershipTracker(environment, cluster, nodeName, messenger);
     MetadataLog log = new RaftMetadataLog(environment, cluster, nodeName, messenger);
     LeaderWatchdog watchdog = new LeaderWatchdog(environment, log);
-    Coordinator coordinator = new Coordinator(environment, cluster, messenger, log, membership);
+    Coordinator coordinator =
+        new Coordinator(environment, cluster, nodeName, messenger, log, membership);
     messenger.setHandler(
         Envelope.BodyCase.WORKER_REPORT,
         (sender, envelope) ->
@@ -82,6 +89,9 @@ public final class Coordinator implements MetadataLog.StateMachine {
         request ->
             coordinator.getLeader().ifPresent(leader -> leader.handleMembershipRequest(request)));
     membership.start();
+    messenger.setHandler(
+        Envelope.BodyCase.CLOCK,
+        (sender, envelope) -> coordinator.handleClockMessage(sender, envelope.getClock()));
     log.start(coordinator);
     return coordinator;
   }
@@ -106,6 +116,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
   /** Describes why the job keeps the next batch from being published, if so and this node leads. */
   public Optional<String> findJobStall() {
     return getLeader().flatMap(Leader::findJobStall);
+  }
+
+  /** Returns the cluster's time, if this node leads. */
+  public Optional<TimeStatus> findTimeStatus() {
+    return getLeader().map(Leader::getTimeStatus);
   }
 
   /** Returns the applied metadata, which the caller must not modify. */
@@ -158,7 +173,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
   @Override
   public void startLeading(long epoch) {
     LOGGER.info("Leading epoch={} from plannedBatch={}", epoch, metadata.getPlannedBatch());
-    leader = Leader.start(new LeaderContext(environment, cluster, messenger, log, metadata, epoch));
+    leader =
+        Leader.start(
+            new LeaderContext(environment, cluster, messenger, log, metadata, epoch),
+            nodeName,
+            steadyTime);
   }
 
   @Override
@@ -182,6 +201,19 @@ public final class Coordinator implements MetadataLog.StateMachine {
     } else {
       log.confirmLeadership(
           leading -> onResult.accept(leading ? result : MembershipResult.PENDING));
+    }
+  }
+
+  private void handleClockMessage(String sender, ClockMessage message) {
+    if (message.getAnswer()) {
+      getLeader().ifPresent(current -> current.handleClockAnswer(sender, message));
+    } else {
+      ClockMessage answer =
+          steadyTime.answerRequest(
+              message,
+              environment.getWallClockMillis(),
+              environment.getEventLoop().getMonotonicMillis());
+      messenger.sendMessage(sender, Envelope.newBuilder().setClock(answer));
     }
   }
 

@@ -11,10 +11,13 @@ import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.time.EventTimeLimits;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The map stage, with buffers that are reused from range to range. Not thread-safe.
@@ -24,6 +27,7 @@ import java.util.List;
  */
 final class MapTask implements OperatorContext {
   private final Program program;
+  private final BatchContexts contexts;
   private final OperatorChain chain;
   private final RowBatch input;
   private final RangeReader reader = new RangeReader();
@@ -43,8 +47,12 @@ final class MapTask implements OperatorContext {
   private BatchHeader batchHeader = BatchHeader.getDefaultInstance();
   private int nextExclusion;
 
+  /** The limits on the current batch's event times, if it has any. */
+  private @Nullable BatchTimes times;
+
   MapTask(Program program) {
     this.program = program;
+    contexts = new BatchContexts(program.pipeline.window());
     chain = program.createMapChain();
     input = chain.getInput();
     original = new RowBatch(program.schemas.inputSchema());
@@ -78,7 +86,8 @@ final class MapTask implements OperatorContext {
   ByteSlice[] mapRange(
       BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet requestedPartitions) {
     batchHeader = header;
-    context = Program.createBatchContext(header);
+    context = contexts.createContext(header);
+    times = header.hasTimes() && eventTimeField >= 0 ? header.getTimes() : null;
     int homePartition = getHomePartition(header, range);
     boolean complete = requestedPartitions.get(homePartition);
     for (int partition = 0; !complete && partition < requested.length; partition++) {
@@ -123,6 +132,7 @@ final class MapTask implements OperatorContext {
     removeExcludedRecords(range, summary);
     summary.processedCount += input.getRowCount();
     removePlaceholders(summary);
+    rejectInvalidTimes();
     chain.run(this, rejections, origin -> summary.countFiltered(reader.getSiteId(origin)));
     summary.countRejected(rejections.getReasons().size());
     rejections
@@ -135,6 +145,7 @@ final class MapTask implements OperatorContext {
   private void mapRequestedRecords(PlanRange range, BatchSummary unusedSummary) {
     removeExcludedRecords(range, unusedSummary);
     removePlaceholders(unusedSummary);
+    rejectInvalidTimes();
     if (program.partitionsByInputFields) {
       computePartitions(input, inputPartitionFields);
       int[] selection = input.getSelection();
@@ -198,6 +209,31 @@ final class MapTask implements OperatorContext {
       }
     }
     input.retainRows(rowIndex -> !placeholderRows.get(origins[rowIndex]));
+  }
+
+  /** An optional event time that the sender omitted is 0, and is valid. */
+  private void rejectInvalidTimes() {
+    BatchTimes limits = times;
+    if (limits == null) {
+      return;
+    }
+    long[] eventTimes = input.getColumns().getColumn(eventTimeField);
+    if (EventTimeLimits.areValid(eventTimes, input.getRowCount(), limits)) {
+      return;
+    }
+    boolean optional = program.schemas.inputSchema().getField(eventTimeField).optional();
+    int[] selection = input.getSelection();
+    int selectedCount = 0;
+    for (int rowIndex = 0; rowIndex < input.getRowCount(); rowIndex++) {
+      long timeMillis = eventTimes[rowIndex];
+      if (EventTimeLimits.isValid(timeMillis, limits) || (optional && timeMillis == 0)) {
+        selection[selectedCount++] = rowIndex;
+      } else {
+        rejections.rejectOrigin(
+            input.getOrigins()[rowIndex], EventTimeLimits.getRejectReason(timeMillis, limits));
+      }
+    }
+    input.retainSelection(selectedCount);
   }
 
   private void rejectIfConflict(Exclusion exclusion, int chunkIndex, BatchSummary summary) {

@@ -4,13 +4,11 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
-import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Transform;
 import io.tallystream.engine.operator.OperatorChain;
 import io.tallystream.engine.operator.PlanRules;
-import io.tallystream.protocol.proto.BatchHeader;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -89,13 +87,6 @@ final class Program {
 
   OperatorChain createReduceChain() {
     return OperatorChain.createReduceChain(pipeline, shuffleSchema, reduceTransforms);
-  }
-
-  static BatchContext createBatchContext(BatchHeader header) {
-    return new BatchContext(
-        header.getBatch(),
-        header.getCutTimeMillis(),
-        header.hasWatermarkMillis() ? header.getWatermarkMillis() : Long.MIN_VALUE);
   }
 
   /** Returns the index in {@code schema} of each of {@code fields}, by name. */

@@ -36,6 +36,7 @@ final class ReduceTask {
   private static final int TARGET_WINDOW_ROWS = 16_384;
 
   private final Program program;
+  private final BatchContexts contexts;
   private final OperatorChain chain;
 
   /** The decoded chunk. Unless the job has sliding windows, it is the chain's input. */
@@ -52,6 +53,7 @@ final class ReduceTask {
 
   ReduceTask(Program program) {
     this.program = program;
+    contexts = new BatchContexts(program.pipeline.window());
     chain = program.createReduceChain();
     windowsPerRow = program.pipeline.window().map(Window::getMaxWindowsPerRow).orElse(1);
     input = windowsPerRow == 1 ? chain.getInput() : new RowBatch(program.shuffleSchema);
@@ -122,7 +124,7 @@ final class ReduceTask {
     Reduction(StateTables state, BatchHeader header) {
       this.state = state;
       this.header = header;
-      context = Program.createBatchContext(header);
+      context = contexts.createContext(header);
       expiry = Expiry.advanceExpiry(state, program, this);
       hasSiteIds = program.shufflesSiteIds(getPlanRules());
       hasSplits = program.shufflesSplits(getPlanRules());

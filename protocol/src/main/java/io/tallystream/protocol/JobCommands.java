@@ -15,6 +15,9 @@ public final class JobCommands {
   /** The type of a command whose payload is a {@link JobUpgrade}. */
   public static final String UPGRADE = "job_upgrade";
 
+  /** The type of a command, without payload, that sets plan time to the coordinators' clocks. */
+  public static final String ACCEPT_CLOCKS = "accept_clocks";
+
   /** The batch that a coordinator reports for a command that a concurrent one invalidated. */
   public static final long REFUSED_BATCH = 0;
 

@@ -12,6 +12,7 @@ final class BatchCutter {
   private final CutBuilder cutBuilder;
   private final CommandQueue commands;
   private final Timelines timelines;
+  private final TimePlanner timePlanner;
   private boolean cutDue = true;
   private boolean cutting;
 
@@ -21,13 +22,15 @@ final class BatchCutter {
       Publisher publisher,
       CutBuilder cutBuilder,
       CommandQueue commands,
-      Timelines timelines) {
+      Timelines timelines,
+      TimePlanner timePlanner) {
     this.context = context;
     this.poller = poller;
     this.publisher = publisher;
     this.cutBuilder = cutBuilder;
     this.commands = commands;
     this.timelines = timelines;
+    this.timePlanner = timePlanner;
   }
 
   /** Makes a cut due every batch interval after {@code previousMillis}, and runs {@code onDue}. */
@@ -51,6 +54,7 @@ final class BatchCutter {
     cutting = true;
     cutDue = false;
     long startMillis = context.getMonotonicMillis();
+    timePlanner.startPolls();
     poller.collectReports(
         () ->
             commitCut(
@@ -73,13 +77,14 @@ final class BatchCutter {
   private void commitCut(long startMillis, Runnable onFinished) {
     CutBuilder.Selection selection = cutBuilder.selectBlocks();
     BatchCut cut =
-        BatchCut.newBuilder()
+        timePlanner
+            .startCut(commands.listNextCommands())
             .setPreviousPlanHash(context.metadata.getLastHeader().getPlanHash())
-            .setCutTimeMillis(context.environment.getWallClockMillis())
             .addAllRanges(selection.ranges())
-            .addAllCommands(commands.listNextCommands())
             .build();
-    if (cut.getRangesCount() == 0 && cut.getCommandsCount() == 0) {
+    if (cut.getRangesCount() == 0
+        && cut.getCommandsCount() == 0
+        && !timePlanner.changesHeldJump(cut)) {
       onFinished.run();
       return;
     }

@@ -3,7 +3,10 @@ package io.tallystream.coordinator.leader;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.coordinator.PendingRecords;
+import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.time.SteadyTime;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -30,6 +33,7 @@ public final class Leader {
   private final RunCollector runs;
   private final WorkerPoller poller;
   private final CommandQueue commands;
+  private final TimePlanner timePlanner;
   private final BatchCutter cutter;
   private final AttemptTable attempts;
   private final AttemptScheduler attemptScheduler;
@@ -45,7 +49,7 @@ public final class Leader {
   private boolean reconcileScheduled;
   private boolean reportsChanged;
 
-  private Leader(LeaderContext context) {
+  private Leader(LeaderContext context, String nodeName, SteadyTime steadyTime) {
     this.context = context;
     timelines = new Timelines(context);
     workers = new WorkerRegistry(context);
@@ -55,9 +59,16 @@ public final class Leader {
     runs = new RunCollector(context, blocks);
     poller = new WorkerPoller(context, workers, runs, publisher);
     commands = new CommandQueue(context.metadata);
+    timePlanner = new TimePlanner(context, workers, blocks, nodeName, steadyTime);
     cutter =
         new BatchCutter(
-            context, poller, publisher, new CutBuilder(context, blocks, runs), commands, timelines);
+            context,
+            poller,
+            publisher,
+            new CutBuilder(context, blocks, runs),
+            commands,
+            timelines,
+            timePlanner);
     attempts = new AttemptTable(context, shards);
     AttemptPlacer placer =
         new AttemptPlacer(context.metadata, workers, checkpoints, shards, attempts);
@@ -83,12 +94,14 @@ public final class Leader {
             runs,
             repairer,
             checkpointScheduler,
-            timelines);
+            timelines,
+            timePlanner);
   }
 
-  public static Leader start(LeaderContext context) {
-    Leader leader = new Leader(context);
+  public static Leader start(LeaderContext context, String nodeName, SteadyTime steadyTime) {
+    Leader leader = new Leader(context, nodeName, steadyTime);
     context.getMetric("epochs_led_total", "Times that this node became the leader.").increment();
+    leader.timePlanner.requestClocks();
     leader.cutter.scheduleCuts(context.getMonotonicMillis(), leader::reconcile);
     leader.runTick();
     return leader;
@@ -105,6 +118,14 @@ public final class Leader {
 
   public LeaderStatus getStatus() {
     return statusReporter.getStatus();
+  }
+
+  public TimeStatus getTimeStatus() {
+    return timePlanner.getStatus();
+  }
+
+  public void handleClockAnswer(String sender, ClockMessage answer) {
+    timePlanner.handleClockAnswer(sender, answer);
   }
 
   public Optional<String> findJobStall() {

@@ -21,7 +21,8 @@ record StatusReporter(
     RunCollector runs,
     Repairer repairer,
     CheckpointScheduler checkpoints,
-    Timelines timelines) {
+    Timelines timelines,
+    TimePlanner timePlanner) {
   LeaderStatus getStatus() {
     Metadata metadata = context.metadata;
     long publishedBatch = publisher.getPublishedBatch();
@@ -31,7 +32,7 @@ record StatusReporter(
         metadata.hasPlan(checkpointBatch + 1)
             ? Math.max(
                 0,
-                context.environment.getWallClockMillis()
+                timePlanner.getStatus().planTimeMillis()
                     - metadata
                         .getPlan(checkpointBatch + 1)
                         .getManifest()

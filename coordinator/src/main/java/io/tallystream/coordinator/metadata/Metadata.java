@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.Release;
+import io.tallystream.protocol.time.StreamTimes;
 import io.tallystream.runtime.Checksums;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class Metadata {
 
   private final SequenceIndex sequenceIndex = new SequenceIndex();
   private final JobRegistry jobRegistry = new JobRegistry();
+  private final StreamTimes streamTimes = new StreamTimes();
   private final SegmentBlocks plannedBlocks = new SegmentBlocks();
   private final SegmentBlocks releasedBlocks = new SegmentBlocks();
   private final Map<String, Long> batchesByCommandId = new LinkedHashMap<>();
@@ -50,6 +52,8 @@ public final class Metadata {
   private Membership membership = Membership.getDefaultInstance();
   private long releasedBatch;
   private long intentBatch;
+
+  /** The watermark for a cut of release 0.1, which has no times. */
   private OptionalLong watermarkMillis = OptionalLong.empty();
 
   public static ByteSlice encodeEntry(MetadataEntry.Builder entry) {
@@ -132,6 +136,10 @@ public final class Metadata {
     return jobRegistry;
   }
 
+  public StreamTimes getStreamTimes() {
+    return streamTimes;
+  }
+
   public SegmentBlocks getPlannedBlocks() {
     return plannedBlocks;
   }
@@ -156,6 +164,7 @@ public final class Metadata {
             .addAllPlannedBlocks(plannedBlocks.listBlocks())
             .addAllReleasedBlocks(releasedBlocks.listBlocks())
             .setJobRegistry(jobRegistry.writeSnapshot())
+            .setStreamTimes(streamTimes.writeSnapshot())
             .setPlanCount(plans.size());
     watermarkMillis.ifPresent(snapshot::setWatermarkMillis);
     batchesByCommandId.forEach(
@@ -186,6 +195,7 @@ public final class Metadata {
         snapshot.hasWatermarkMillis()
             ? OptionalLong.of(snapshot.getWatermarkMillis())
             : OptionalLong.empty();
+    metadata.streamTimes.readSnapshot(snapshot.getStreamTimes());
     metadata.release = snapshot.getRelease();
     metadata.membership = snapshot.getMembership();
     metadata.releasedBatch = getLeastBatch(snapshot.getRelease());
@@ -215,15 +225,23 @@ public final class Metadata {
     if (formatVersion > 1) {
       header.setPlanVersion(formatVersion);
     }
+    if (cut.hasTimes()) {
+      header.setCutTimeMillis(cut.getCutTimeMillis()).setTimes(cut.getTimes());
+      watermarkMillis =
+          cut.hasWatermarkMillis()
+              ? OptionalLong.of(cut.getWatermarkMillis())
+              : OptionalLong.empty();
+    }
     watermarkMillis.ifPresent(header::setWatermarkMillis);
     cut.getCommandsList().forEach(command -> planCommand(command, header));
     jobRegistry.completeHeader(header);
     PlanBuilder builder = new PlanBuilder(sequenceIndex);
     retainPlan(ByteSlice.wrap(builder.buildPlan(cut, header.build()).toByteArray()));
     cut.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
-    // The cap keeps a site with a wrong clock from closing every window.
     long eventTimeMillis = Math.min(builder.getMaxAcceptedEventTime(), header.getCutTimeMillis());
-    if (eventTimeMillis > watermarkMillis.orElse(Long.MIN_VALUE)) {
+    if (cut.hasTimes()) {
+      streamTimes.addBatch(header.build(), builder.getAcceptedRuns());
+    } else if (eventTimeMillis > watermarkMillis.orElse(Long.MIN_VALUE)) {
       watermarkMillis = OptionalLong.of(eventTimeMillis);
     }
   }

@@ -34,6 +34,10 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     return maxAcceptedEventTime;
   }
 
+  RunList getAcceptedRuns() {
+    return acceptedRuns;
+  }
+
   BatchPlan buildPlan(BatchCut cut, BatchHeader header) {
     BatchPlan.Builder plan = BatchPlan.newBuilder();
     for (CutRange cutRange : cut.getRangesList()) {

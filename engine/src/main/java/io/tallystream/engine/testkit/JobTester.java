@@ -6,17 +6,23 @@ import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.TimeOptions;
+import io.tallystream.api.job.Window;
 import io.tallystream.engine.JobCompiler;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.time.EventTimeLimits;
+import io.tallystream.protocol.time.StreamTimes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -63,6 +69,7 @@ public final class JobTester {
   private final Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
   private final BatchHeader.Builder nextHeader =
       BatchHeader.newBuilder().setBatch(1).setPlanVersion(2);
+  private final StreamTimes streamTimes = new StreamTimes();
   private JobParameters parameters;
   private long nextSequence;
 
@@ -140,9 +147,9 @@ public final class JobTester {
   /** Runs one batch of the records that were added since the last one. */
   public BatchResult runBatch() {
     TestRange range = TestRange.encodeRange(0, 0, nextSequence, pendingRecords, FRAME_RECORD_COUNT);
-    List<PartitionOutput> outputs =
-        runner.runBatch(nextHeader.setRangeCount(1).build(), List.of(range));
-    advanceWatermark();
+    BatchHeader header = createHeader();
+    List<PartitionOutput> outputs = runner.runBatch(header, List.of(range));
+    streamTimes.addBatch(header, listRuns());
     nextHeader.setBatch(nextHeader.getBatch() + 1).clearCommands();
     nextSequence += pendingRecords.getRowCount();
     pendingRecords.clear();
@@ -180,13 +187,35 @@ public final class JobTester {
     return runner.getStates().stream().mapToLong(PartitionState::getKeyCount).sum();
   }
 
-  private void advanceWatermark() {
+  /** A test whose plan time is before the least event time has no lower limit. */
+  private BatchHeader createHeader() {
+    long timeMillis = nextHeader.getCutTimeMillis();
+    TimeOptions options = TimeOptions.parseOptions(parameters);
+    BatchTimes.Builder times =
+        BatchTimes.newBuilder()
+            .setExpiryTimeMillis(timeMillis)
+            .setEarliestArrivalMillis(timeMillis)
+            .setLatestArrivalMillis(timeMillis);
+    EventTimeLimits.applyOptions(times, options);
+    if (timeMillis < options.minEventTimeMillis()) {
+      times.setMinEventTimeMillis(Window.START.minimum());
+    }
+    streamTimes
+        .computeWatermark(
+            timeMillis, options.watermarkIdleTimeoutMillis(), options.watermarkMaxLagMillis())
+        .map(StreamTimes.Watermark::timeMillis)
+        .filter(next -> !nextHeader.hasWatermarkMillis() || next > nextHeader.getWatermarkMillis())
+        .ifPresent(nextHeader::setWatermarkMillis);
+    return nextHeader.setTimes(times).setRangeCount(1).build();
+  }
+
+  /** Returns one run for each pending record. */
+  private RunList listRuns() {
+    RunList runs = new RunList();
     int timeField = schemas.inputSchema().findEventTimeIndex();
     for (int index = 0; timeField >= 0 && index < pendingRecords.getRowCount(); index++) {
-      long time = Math.min(pendingRecords.getLong(timeField, index), nextHeader.getCutTimeMillis());
-      if (!nextHeader.hasWatermarkMillis() || time > nextHeader.getWatermarkMillis()) {
-        nextHeader.setWatermarkMillis(time);
-      }
+      runs.addRun(0, 0, nextSequence + index, 1, pendingRecords.getLong(timeField, index));
     }
+    return runs;
   }
 }

@@ -39,6 +39,18 @@ public final class EventTimeLimits {
         && timeMillis <= times.getMaxEventTimeMillis();
   }
 
+  /** Returns whether the first {@code count} of {@code timesMillis} are all valid. */
+  public static boolean areValid(long[] timesMillis, int count, BatchTimes times) {
+    long minMillis = times.getMinEventTimeMillis();
+    long maxMillis = times.getMaxEventTimeMillis();
+    // A loop without a branch is vectorized. Timestamps are too small to overflow.
+    long signs = 0;
+    for (int index = 0; index < count; index++) {
+      signs |= (timesMillis[index] - minMillis) | (maxMillis - timesMillis[index]);
+    }
+    return signs >= 0;
+  }
+
   /** Returns the reject reason of an invalid time. Reasons are outputs, so they never change. */
   public static String getRejectReason(long timeMillis, BatchTimes times) {
     if (timeMillis < times.getMinEventTimeMillis()) {

@@ -21,6 +21,7 @@ public final class SimulatedHost {
   private Runnable stopListener = () -> {};
   private @Nullable CpuMeter cpuMeter;
   private long clockOffsetMillis;
+  private long maxClockErrorMillis;
   private int slowdownFactor = 1;
   private boolean poweredOn = true;
   private int cpuUtilizationPercent;
@@ -136,6 +137,12 @@ public final class SimulatedHost {
   public void shiftWallClock(long deltaMillis) {
     simulator.recordFault("clock_jump", name);
     clockOffsetMillis += deltaMillis;
+    maxClockErrorMillis = Math.max(maxClockErrorMillis, Math.abs(clockOffsetMillis));
+  }
+
+  /** Returns the most by which the wall clock has ever differed from true time. */
+  public long getMaxClockErrorMillis() {
+    return maxClockErrorMillis;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tallystream.simulation.invariant;
 
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.workload.RecordHistory;
 
@@ -16,6 +17,10 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
   }
 
   private boolean isJustified(String alarm) {
+    if (alarm.contains("clock")) {
+      return cluster.listNodes(Role.COORDINATOR).stream()
+          .anyMatch(node -> node.getHost().getMaxClockErrorMillis() > 0);
+    }
     if (alarm.contains("sequence_conflict")) {
       return !records.getConflicts().isEmpty();
     }

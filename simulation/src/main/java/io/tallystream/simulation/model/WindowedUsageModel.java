@@ -71,8 +71,6 @@ public final class WindowedUsageModel implements JobModel {
     leastWatermarkMillis = watermarkMillis;
     for (SentRecord record : records) {
       SentRecord.Usage usage = record.getUsage();
-      leastWatermarkMillis =
-          Math.max(leastWatermarkMillis, Math.min(usage.eventTime(), header.getCutTimeMillis()));
       if (usage.ratingGroup() == getFilteredGroup(header.getJobVersion().getNumber())
           || UsageSums.rejectIfTooLarge(record, output)) {
         continue;

@@ -1,0 +1,22 @@
+package io.tallystream.coordinator;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's time, as the leader sees it.
+ *
+ * @param planTimeMillis the plan time that a batch would get now
+ * @param clockMillis the time on which a majority of the coordinators' clocks agree, if any
+ * @param watermarkMillis the latest batch's watermark, if it has one
+ * @param watermarkHeldBy the stream or backlog that keeps the watermark back; empty if none does
+ */
+public record TimeStatus(
+    long planTimeMillis,
+    @Nullable Long clockMillis,
+    @Nullable Long watermarkMillis,
+    String watermarkHeldBy) {
+  /** Returns the latest time that both plan time and the agreed clocks have reached. */
+  public long computeReachedMillis() {
+    return clockMillis == null ? planTimeMillis : Math.min(planTimeMillis, clockMillis);
+  }
+}

@@ -1,0 +1,57 @@
+package io.tallystream.coordinator.leader;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** How recent each worker's inventory is, on the leader's monotonic clock. */
+final class ReportTimes {
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /** A report that answers a poll after {@code pollNumber} is from after {@code markMillis}. */
+  private static final class Progress {
+    long pollNumber;
+    long markMillis = NEVER;
+    long reportedMillis = NEVER;
+  }
+
+  private final Map<WorkerView, Progress> progressByWorker = new HashMap<>();
+
+  /** Called before a round of polls. */
+  void startRound(Collection<WorkerView> workers, long nowMillis) {
+    progressByWorker.keySet().retainAll(new HashSet<>(workers));
+    for (WorkerView worker : workers) {
+      Progress progress = updateProgress(worker);
+      if (progress.reportedMillis == progress.markMillis) {
+        progress.pollNumber = worker.sentPollNumber;
+        progress.markMillis = nowMillis;
+      }
+    }
+  }
+
+  /**
+   * Returns the time before which every acknowledged block has been reported. Such a block is in
+   * {@code durableDomainCount} domains, so fewer than that may be silent.
+   */
+  OptionalLong findReportedUntilMillis(Collection<WorkerView> workers, int durableDomainCount) {
+    Map<String, Long> timesByDomain = new HashMap<>();
+    for (WorkerView worker : workers) {
+      timesByDomain.merge(worker.domain, updateProgress(worker).reportedMillis, Math::min);
+    }
+    List<Long> times = timesByDomain.values().stream().sorted().toList();
+    long timeMillis =
+        times.isEmpty() ? NEVER : times.get(Math.min(durableDomainCount, times.size()) - 1);
+    return timeMillis == NEVER ? OptionalLong.empty() : OptionalLong.of(timeMillis);
+  }
+
+  private Progress updateProgress(WorkerView worker) {
+    Progress progress = progressByWorker.computeIfAbsent(worker, absent -> new Progress());
+    if (worker.report.getPollNumber() > progress.pollNumber) {
+      progress.reportedMillis = progress.markMillis;
+    }
+    return progress;
+  }
+}

@@ -1,0 +1,116 @@
+package io.tallystream.coordinator.time;
+
+import io.tallystream.protocol.SegmentId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Finds the time before which every acknowledged record is planned, and lets the watermark and
+ * expiry time advance only with it. Times without another name are on the monotonic clock.
+ */
+public final class InputProgress {
+  /** Records that are acknowledged within this time of each other count as concurrent. */
+  public static final long CONCURRENCY_MILLIS = 200;
+
+  private static final long UNKNOWN_MILLIS = Long.MIN_VALUE / 2;
+  private static final int MAX_QUEUE_LENGTH = 64;
+
+  /** The index of a segment's first unplanned block, and the index after its last. */
+  public record Unplanned(long start, long end) {}
+
+  /** Each block acknowledged before {@code timeMillis} was planned or was among {@code blocks}. */
+  private record Backlog(long timeMillis, Map<SegmentId, Unplanned> blocks) {
+    boolean isPlanned(Map<SegmentId, Unplanned> unplanned) {
+      return blocks.entrySet().stream()
+          .allMatch(
+              awaited -> {
+                Unplanned remaining = unplanned.get(awaited.getKey());
+                return remaining == null || remaining.start >= awaited.getValue().end;
+              });
+    }
+  }
+
+  /** A watermark from records that were all received before {@code cutMillis}. */
+  private record PendingWatermark(long cutMillis, long watermarkMillis) {}
+
+  private final long batchIntervalMillis;
+  private final Deque<Backlog> backlogs = new ArrayDeque<>();
+  private final Deque<PendingWatermark> pendingWatermarks = new ArrayDeque<>();
+  private OptionalLong watermarkMillis = OptionalLong.empty();
+  private long plannedUntilMillis = UNKNOWN_MILLIS;
+  private long previousCutMillis;
+  private long runningMillis;
+
+  public InputProgress(long batchIntervalMillis, long nowMillis) {
+    this.batchIntervalMillis = batchIntervalMillis;
+    previousCutMillis = nowMillis;
+  }
+
+  /**
+   * Starts a cut, which may turn out empty.
+   *
+   * @param unplanned the reported blocks that no earlier cut holds
+   * @param reportedUntilMillis each block acknowledged before this time has been reported
+   */
+  public void startCut(
+      long nowMillis, Map<SegmentId, Unplanned> unplanned, OptionalLong reportedUntilMillis) {
+    reportedUntilMillis.ifPresent(time -> addBounded(backlogs, new Backlog(time, unplanned)));
+    while (!backlogs.isEmpty() && backlogs.getFirst().isPlanned(unplanned)) {
+      plannedUntilMillis = Math.max(plannedUntilMillis, backlogs.removeFirst().timeMillis);
+    }
+    if (isCaughtUp(nowMillis)) {
+      runningMillis += Math.min(nowMillis - previousCutMillis, 2 * batchIntervalMillis);
+    }
+  }
+
+  /** Queues the watermark that the earlier cuts allow, until their concurrent input is planned. */
+  public void proposeWatermark(long proposedMillis) {
+    addBounded(pendingWatermarks, new PendingWatermark(previousCutMillis, proposedMillis));
+    while (!pendingWatermarks.isEmpty()
+        && pendingWatermarks.getFirst().cutMillis - CONCURRENCY_MILLIS <= plannedUntilMillis) {
+      watermarkMillis = OptionalLong.of(pendingWatermarks.removeFirst().watermarkMillis);
+    }
+  }
+
+  public void finishCut(long nowMillis) {
+    previousCutMillis = nowMillis;
+  }
+
+  /** Drops the watermarks from before a reset of plan time. */
+  public void clearWatermarks() {
+    pendingWatermarks.clear();
+    watermarkMillis = OptionalLong.empty();
+  }
+
+  /** Returns the latest proposed watermark that passes no acknowledged, unplanned record. */
+  public OptionalLong findWatermarkMillis() {
+    return watermarkMillis;
+  }
+
+  /** Returns for how long this leader has cut batches without a backlog. */
+  public long getRunningMillis() {
+    return runningMillis;
+  }
+
+  /** Returns the longest time for which an acknowledged record may have awaited its cut. */
+  public OptionalLong findWaitMillis(long nowMillis) {
+    return plannedUntilMillis == UNKNOWN_MILLIS
+        ? OptionalLong.empty()
+        : OptionalLong.of(nowMillis - plannedUntilMillis);
+  }
+
+  /** A block that is being replicated at one cut is in the next, which the one after it sees. */
+  public boolean isCaughtUp(long nowMillis) {
+    return nowMillis - plannedUntilMillis <= 3 * batchIntervalMillis + 5 * CONCURRENCY_MILLIS;
+  }
+
+  /** A later element implies an earlier one, so dropping the last only delays the result. */
+  private static <T> void addBounded(Deque<T> queue, T element) {
+    if (queue.size() == MAX_QUEUE_LENGTH) {
+      queue.removeLast();
+    }
+    queue.addLast(element);
+  }
+}
