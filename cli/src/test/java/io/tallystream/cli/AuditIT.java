@@ -40,12 +40,34 @@ class AuditIT extends SharedClusterTestBase {
 
     for (String name : List.of("first.csv", "second.csv")) {
       Path file = scratchDirectory.resolve(name);
-      runCommand("ledger", "rejects", "--output", file).requireSuccess();
+      runCommand("ledger", "rejects", "--site", 1, "--output", file).requireSuccess();
       Files.writeString(file, Files.readString(file).replace(TOO_LARGE, "2"));
-      cluster.sendFile(file).requireSuccess();
       assertThat(runCommand("ledger", "rejects", "--output", file).errors()).contains("exists");
     }
-    waitUpToTimeout().untilAsserted(() -> assertThat(reconcileSite(1)).isEqualTo("1,12,4,0,5,3,0"));
+    cluster.sendFile(scratchDirectory.resolve("first.csv")).requireSuccess();
+    cluster.sendFile(scratchDirectory.resolve("second.csv")).requireSuccess();
+    // The correction is billed once, and the conflicts are rejected again.
+    waitUpToTimeout().untilAsserted(() -> assertThat(reconcileSite(1)).isEqualTo("1,12,2,0,3,7,0"));
+    assertThat(readRows("ledger", "rejects", "--site", 1).findValuesAsText("uplink_bytes"))
+        .containsExactlyInAnyOrder("10", "100");
+    assertThat(readRows("audit", "record", 1, 5, 1).at("/0/resolution").asText())
+        .isEqualTo("corrected");
+
+    Path chosen = scratchDirectory.resolve("chosen.csv");
+    assertThat(runCommand("ledger", "rejects", "--bill-anyway").errors()).contains("--site");
+    runCommand(
+            "ledger",
+            "rejects",
+            "--bill-anyway",
+            "--site=1",
+            "--reason=sequence_conflict",
+            "-o",
+            chosen)
+        .requireSuccess();
+    cluster.sendFile(chosen).requireSuccess();
+    cluster.sendFile(chosen).requireSuccess();
+    waitUpToTimeout().untilAsserted(() -> assertThat(reconcileSite(1)).isEqualTo("1,16,4,0,5,7,0"));
+    assertThat(readRows("ledger", "rejects", "--site", 1)).isEmpty();
     assertThat(runCommand("ledger", "get", "011", "--format", "csv").requireSuccess().lines())
         .containsExactly("subscriber_id,uplink_bytes,downlink_bytes,record_count", "011,113,113,4");
     assertThat(runCommand("audit", "gaps", "--format", "csv").requireSuccess().lines())

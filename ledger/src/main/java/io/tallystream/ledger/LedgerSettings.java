@@ -21,7 +21,14 @@ public final class LedgerSettings {
           32_000_000_000L,
           0,
           Long.MAX_VALUE / 4,
-          "Size of compacted manifests and rejects, above which the oldest batches are deleted.");
+          "Size of compacted manifests, above which the oldest batches are deleted.");
+  public static final Setting REJECT_BYTES =
+      new Setting(
+          "ledger_reject_bytes",
+          16_000_000_000L,
+          1,
+          1L << 46,
+          "Size of the open rejects, from which the input of the sites with the most is refused.");
   public static final Setting AUDIT_CHECKPOINT_BATCHES =
       new Setting(
           "ledger_audit_checkpoint_batches",
@@ -78,6 +85,7 @@ public final class LedgerSettings {
       List.of(
           HISTORY_BYTES,
           AUDIT_BYTES,
+          REJECT_BYTES,
           AUDIT_CHECKPOINT_BATCHES,
           FILE_BYTES,
           PAGE_BYTES,

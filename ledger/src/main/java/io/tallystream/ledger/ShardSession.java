@@ -16,6 +16,7 @@ import io.tallystream.protocol.proto.ArchiveResponse;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
@@ -50,6 +51,7 @@ final class ShardSession {
   private final WriteQueue writes;
   private final QueryExecutor queries;
   private final SinkAuditRestorer auditRestorer;
+  private final RejectMonitor rejects;
   private boolean compacting;
 
   /** Calls {@code onFailed} once the storage has failed and no task uses it any more. */
@@ -68,6 +70,7 @@ final class ShardSession {
     compactionTasks = tasks.createLane(context.compactionExecutor());
     StorageTasks.Lane auditTasks = tasks.createLane(context.auditExecutor());
     auditRestorer = new SinkAuditRestorer(storage, auditTasks);
+    rejects = new RejectMonitor(storage.auditTrail(), auditTasks, environment.getMetrics());
     floor = new VersionFloor(cluster.getSetting(LedgerSettings.READ_FLOOR_MILLIS));
     floor.recordPublishedBatch(
         storage.initialView().status().getPublishedBatch(), eventLoop.getMonotonicMillis());
@@ -91,7 +94,7 @@ final class ShardSession {
                 storage.enforcer(),
                 storage.initialView(),
                 tasks.createLane(context.writeExecutor())),
-            archive,
+            this::completeStatus,
             this::handlePublished);
     queries =
         new QueryExecutor(
@@ -131,6 +134,14 @@ final class ShardSession {
     return writes.getView().status().getPublishedBatch();
   }
 
+  private void completeStatus(ShardStatus.Builder status) {
+    status
+        .setArchivedBatch(archive.getArchivedBatch())
+        .setFullyArchivedBatch(archive.getFullyArchivedBatch());
+    archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
+    rejects.addToStatus(status);
+  }
+
   private void handlePublished() {
     floor.recordPublishedBatch(getPublishedBatch(), eventLoop.getMonotonicMillis());
     onPublished.accept(getPublishedBatch());
@@ -141,6 +152,9 @@ final class ShardSession {
     if (!hasFailed()) {
       archive.advanceCopies(getPublishedBatch());
       writes.reportMissingLeader();
+      if (isReadable()) {
+        rejects.countRejects();
+      }
       auditRestorer.startStepIfDue(writes.getView());
       if (!compacting) {
         compactSink();

@@ -10,6 +10,7 @@ import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Role;
 import java.io.IOException;
 
 /** The blocking parts of a shard, which are opened and closed together. */
@@ -36,8 +37,11 @@ record ShardStorage(
                   spec,
                   sink,
                   store,
-                  cluster.getSetting(LedgerSettings.AUDIT_CHECKPOINT_BATCHES),
-                  (int) cluster.getSetting(LedgerSettings.PAGE_BYTES));
+                  new AuditTrail.Options(
+                      cluster.getNodes(Role.LEDGER).get(spec.shardIndex()).name(),
+                      cluster.getSetting(LedgerSettings.AUDIT_CHECKPOINT_BATCHES),
+                      (int) cluster.getSetting(LedgerSettings.PAGE_BYTES),
+                      cluster.getSetting(LedgerSettings.REJECT_BYTES)));
           // A Fence that carries no nonce has 0.
           long startNonce = context.randomSeed() | 1;
           ContractEnforcer enforcer =

@@ -6,6 +6,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.ReadFailure;
+import io.tallystream.ledger.read.RowQuery;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -33,7 +34,7 @@ class AuditReportTest {
     }
     List<String> gaps =
         JobModel.formatRows(
-            readReport(ledger, audit -> audit::readGaps).value().orElseThrow().rows());
+            ledger.readTable(0, RowQuery.selectGaps()).value().orElseThrow().rows());
     assertThat(gaps).isNotEmpty();
     for (String gap : gaps) {
       assertThat(readRecord(ledger, parseValues(gap).subList(0, 3)).failure().orElseThrow().kind())
@@ -71,8 +72,17 @@ class AuditReportTest {
     assertThat(sites.getColumn(3)).as("filtered").containsExactly(0, 0, batchCount, 0, 0);
     assertThat(sites.getColumn(4)).as("duplicate").containsExactly(0, batchCount, 0, 0, 0);
     assertThat(sites.getColumn(5)).as("rejected").containsExactly(batchCount, 0, 0, 0, 0);
+    Columns oldReject =
+        readRecord(ledger, parseValues(ledger.job.getRuns(1).get(0)).subList(0, 3))
+            .value()
+            .orElseThrow()
+            .rows();
+    assertThat(JobModel.formatRows(oldReject))
+        .singleElement()
+        .asString()
+        .endsWith(",1,1970-01-01T00:00:01Z,rejected,too_large,open");
     assertThat(
-            readRecord(ledger, parseValues(ledger.job.getRuns(1).get(0)).subList(0, 3))
+            readRecord(ledger, parseValues(ledger.job.getRuns(1).get(1)).subList(0, 3))
                 .failure()
                 .orElseThrow()
                 .kind())

@@ -8,10 +8,10 @@ import io.tallystream.cli.ExitCode;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -22,6 +22,9 @@ import picocli.CommandLine.Option;
         "List the sequences that are missing within a stream, and the sites that have stopped sending.",
     footer = "  tally audit gaps -d my-cluster --silent-after 15m")
 final class AuditGapsCommand extends ReadCommand {
+  /** Findings are sorted by site within pages of this size. */
+  private static final int PAGE_ROW_COUNT = 1 << 16;
+
   private static final Schema FINDINGS =
       Schema.of(
           JobSchemas.SITE_ID,
@@ -43,46 +46,67 @@ final class AuditGapsCommand extends ReadCommand {
 
   @Override
   int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
-    LedgerConnection.Table gaps = ledger.readTable("/v1/audit/gaps");
-    LedgerConnection.Table sites = ledger.readTable("/v1/audit/sites?batch=" + gaps.batch());
-    long silentBeforeMillis = System.currentTimeMillis() - silentAfter.toMillis();
-    Map<Long, List<Integer>> gapRowsBySite = new HashMap<>();
-    for (int row = 0; row < gaps.rows().getRowCount(); row++) {
-      gapRowsBySite
-          .computeIfAbsent(gaps.getLong("site_id", row), key -> new ArrayList<>())
-          .add(row);
+    LedgerConnection.Table sites = ledger.readTable("/v1/audit/sites");
+    Map<Long, Long> lastMillisBySite = new HashMap<>();
+    for (int row = 0; row < sites.rows().getRowCount(); row++) {
+      lastMillisBySite.put(sites.getLong("site_id", row), sites.getLong("last_batch_time", row));
     }
     Columns findings = new Columns(FINDINGS, 0);
-    for (int row = 0; row < sites.rows().getRowCount(); row++) {
-      long siteId = sites.getLong("site_id", row);
-      long timeMillis = sites.getLong("last_batch_time", row);
-      for (int gap : gapRowsBySite.getOrDefault(siteId, List.of())) {
-        addFinding(
-            findings,
-            "missing_sequences",
-            siteId,
-            gaps.getLong("stream_id", gap),
-            gaps.getLong("first_sequence", gap),
-            gaps.getLong("count", gap),
-            timeMillis);
+    RowPrinter printer;
+    try (LedgerConnection.RowSource source =
+        ledger.openRows("/v1/audit/gaps?batch=" + sites.batch())) {
+      printer = new RowPrinter(getFormat(), FINDINGS, sites.batch(), openStandardOutput());
+      LedgerConnection.Table gaps =
+          new LedgerConnection.Table(sites.batch(), new Columns(source.schema(), 0));
+      for (; source.readPage(gaps.rows()); gaps.rows().clear()) {
+        for (int row = 0; row < gaps.rows().getRowCount(); row++) {
+          long siteId = gaps.getLong("site_id", row);
+          addFinding(
+              findings,
+              "missing_sequences",
+              siteId,
+              gaps.getLong("stream_id", row),
+              gaps.getLong("first_sequence", row),
+              gaps.getLong("count", row),
+              lastMillisBySite.getOrDefault(siteId, 0L));
+          if (findings.getRowCount() == PAGE_ROW_COUNT) {
+            printFindings(printer, findings);
+          }
+        }
       }
+    }
+    long gapCount = printer.getRowCount() + findings.getRowCount();
+    long silentBeforeMillis = System.currentTimeMillis() - silentAfter.toMillis();
+    for (int row = 0; row < sites.rows().getRowCount(); row++) {
+      long timeMillis = sites.getLong("last_batch_time", row);
       if (timeMillis < silentBeforeMillis) {
         addFinding(
             findings,
             "silent_site",
-            siteId,
+            sites.getLong("site_id", row),
             sites.getLong("last_stream_id", row),
             sites.getLong("next_sequence", row),
             0,
             timeMillis);
       }
     }
-    printTable(gaps.batch(), findings);
-    int gapCount = gaps.rows().getRowCount();
+    printFindings(printer, findings);
+    printer.finishOutput();
     printNote(
         "%d gaps and %d silent sites as of batch %d."
-            .formatted(gapCount, findings.getRowCount() - gapCount, gaps.batch()));
+            .formatted(gapCount, printer.getRowCount() - gapCount, sites.batch()));
     return ExitCode.SUCCESS;
+  }
+
+  /** Prints {@code findings} by site, and clears them. */
+  private static void printFindings(RowPrinter printer, Columns findings) throws IOException {
+    Columns sorted = new Columns(FINDINGS, findings.getRowCount());
+    IntStream.range(0, findings.getRowCount())
+        .boxed()
+        .sorted(Comparator.comparingLong(row -> findings.getLong(0, row)))
+        .forEachOrdered(row -> sorted.appendRow(findings, row));
+    printer.printRows(sorted);
+    findings.clear();
   }
 
   private static void addFinding(Columns findings, String finding, long... values) {

@@ -1,12 +1,14 @@
 package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.KeyHash;
 import io.tallystream.cli.ExitCode;
-import io.tallystream.cluster.job.JobLoader;
-import io.tallystream.ledger.audit.CorrectionIds;
+import io.tallystream.ledger.audit.RejectExport.AddedField;
+import io.tallystream.protocol.proto.RejectFilter;
 import java.io.IOException;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.io.OutputStream;
+import java.util.HashSet;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,24 +17,37 @@ import picocli.CommandLine.Option;
 @Command(
     name = "rejects",
     description = {
-      "Write the rejected records, as CSV by default, ready to be corrected and sent again.",
-      "Each has an id derived from the rejected record's, so it is billed once however often it is sent."
+      "Write the open rejects, as CSV by default, ready to be corrected and sent again.",
+      "Each has an id derived from the rejected record's, so it is billed once however often it is sent.",
+      "A record that may already be billed, such as a sequence_conflict, keeps its id and is not billed."
     },
     footer = {
       "  tally ledger rejects -d my-cluster --output rejects.csv",
       "  tally send rejects.csv -d my-cluster"
     })
 final class LedgerRejectsCommand extends ReadCommand {
+  /** Beyond this many rows, a repeated record may be listed again, which bills nothing twice. */
+  private static final int MAX_REMEMBERED_ROW_COUNT = 500_000;
+
+  /** The id that a row is sent under, and a hash of its values. */
+  private record RowKey(long siteId, long streamId, long sequence, long valueHash) {}
+
   @Mixin private OutputOption outputOption;
+  @Mixin private RejectFilterOptions filterOptions;
 
   @Option(
-      names = "--from-batch",
-      paramLabel = "N",
-      description = "Default: the first batch in the audit trail.")
-  private @Nullable Long fromBatch;
+      names = "--include-closed",
+      description = "Also write the corrected and dismissed rejects that are still stored.")
+  private boolean includeClosed;
 
-  @Option(names = "--to-batch", paramLabel = "N", description = "Default: the visible batch.")
-  private long toBatch = Long.MAX_VALUE;
+  @Option(
+      names = "--bill-anyway",
+      description =
+          "Give new ids to the records of --site and --reason that may already be billed, so that sending them bills them.")
+  private boolean billAnyway;
+
+  private final Set<RowKey> writtenRows = new HashSet<>();
+  private long ownIdCount;
 
   LedgerRejectsCommand() {
     super(RowPrinter.Format.CSV);
@@ -40,44 +55,58 @@ final class LedgerRejectsCommand extends ReadCommand {
 
   @Override
   int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
-    LedgerConnection.Table totals = ledger.readTable("/v1/audit/totals");
-    long firstBatch =
-        Objects.requireNonNullElse(fromBatch, totals.getLong("first_retained_batch", 0));
-    long lastBatch = Math.min(toBatch, totals.batch());
-    Columns noRejects =
-        new Columns(JobLoader.loadJob(ledger.getConfig().job()).getSchemas().getRejectSchema(), 0);
+    RejectFilter filter = filterOptions.createFilter();
+    if (billAnyway && !(filter.hasSiteId() && filter.hasReason())) {
+      throw createUsageError("--bill-anyway can bill usage twice, so it needs --site and --reason");
+    }
+    String path =
+        filterOptions.formatPath()
+            + (includeClosed ? "&include_closed=1" : "")
+            + (billAnyway ? "&bill_anyway=1" : "");
     outputOption.writeOutput(
         output -> {
-          RowPrinter printer =
-              new RowPrinter(
-                  getFormat(), deriveCorrections(noRejects, 0).getSchema(), lastBatch, output);
-          for (long batch = firstBatch; batch <= lastBatch; batch++) {
-            printer.printRows(
-                deriveCorrections(
-                    ledger.readTable("/v1/batches/" + batch + "/rejects").rows(), batch));
+          try (LedgerConnection.RowSource source = ledger.openRows(path)) {
+            writeRejects(source, output);
           }
-          printer.finishOutput();
-          printNote(
-              "Exported %d rejected records of batches %d to %d."
-                  .formatted(printer.getRowCount(), firstBatch, lastBatch));
         });
     return ExitCode.SUCCESS;
   }
 
-  private static Columns deriveCorrections(Columns rejects, long batch) {
-    int addedField = rejects.getSchema().getFieldCount();
-    int streamField = rejects.getSchema().findFieldIndex("stream_id");
-    int sequenceField = rejects.getSchema().findFieldIndex("sequence");
-    Columns corrections =
-        appendFields(rejects, "rejected_batch", "rejected_stream_id", "rejected_sequence");
-    for (int row = 0; row < rejects.getRowCount(); row++) {
-      CorrectionIds.CorrectionId id = CorrectionIds.deriveId(rejects, row);
-      corrections.setLong(streamField, row, id.streamId());
-      corrections.setLong(sequenceField, row, id.sequence());
-      corrections.setLong(addedField, row, batch);
-      corrections.setLong(addedField + 1, row, rejects.getLong(streamField, row));
-      corrections.setLong(addedField + 2, row, rejects.getLong(sequenceField, row));
+  private void writeRejects(LedgerConnection.RowSource source, OutputStream output)
+      throws IOException {
+    RowPrinter printer = new RowPrinter(getFormat(), source.schema(), source.batch(), output);
+    for (Columns page = new Columns(source.schema(), 0); source.readPage(page); page.clear()) {
+      printer.printRows(selectNewRows(page));
     }
-    return corrections;
+    printer.finishOutput();
+    printNote(
+        "Exported %d rejected records as of batch %d."
+            .formatted(printer.getRowCount(), source.batch()));
+    if (ownIdCount > 0) {
+      printNote(
+          "%d of them may already be billed, so they keep their ids and sending them bills nothing. Export them with --bill-anyway, or run 'tally ledger dismiss'."
+              .formatted(ownIdCount));
+    }
+  }
+
+  /** Drops the repeats of a record, which one correction resolves together with the first. */
+  private Columns selectNewRows(Columns page) {
+    long[] hashes = new long[page.getRowCount()];
+    int reasonField = AddedField.BATCH.getIndex(page) - 1;
+    KeyHash.hashRows(page, reasonField, 0, hashes.length, 0, hashes);
+    int ownStreamField = AddedField.STREAM_ID.getIndex(page);
+    Columns selected = new Columns(page.getSchema(), hashes.length);
+    for (int row = 0; row < hashes.length; row++) {
+      RowKey key =
+          new RowKey(page.getLong(0, row), page.getLong(1, row), page.getLong(2, row), hashes[row]);
+      if (includeClosed || !writtenRows.contains(key)) {
+        if (writtenRows.size() < MAX_REMEMBERED_ROW_COUNT) {
+          writtenRows.add(key);
+        }
+        selected.appendRow(page, row);
+        ownIdCount += key.streamId() == page.getLong(ownStreamField, row) ? 1 : 0;
+      }
+    }
+    return selected;
   }
 }

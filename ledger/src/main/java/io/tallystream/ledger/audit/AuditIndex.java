@@ -1,11 +1,13 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.protocol.proto.AuditBatchRange;
 import io.tallystream.protocol.proto.AuditIndexUpdate;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.StoredAuditItem;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -13,20 +15,39 @@ import java.util.TreeSet;
 
 /** The items of an {@link AuditStore} by batch, as a state machine without I/O. */
 final class AuditIndex {
+  static final int FORMAT_VERSION = 2;
+
   /** Bounds the index when batches are tiny. */
   private static final long MAX_BATCH_COUNT = 1_000_000;
 
   final NavigableMap<Long, List<StoredAuditItem>> itemsByBatch = new TreeMap<>();
   final NavigableSet<Long> checkpointBatches = new TreeSet<>();
+
+  /** The size of each batch's rejects, unless a later batch has carried them. */
+  final NavigableMap<Long, Long> rejectBytesByBatch = new TreeMap<>();
+
+  /** By the carrying batch, the batches whose carried rejects are yet to be deleted. */
+  private final NavigableMap<Long, AuditBatchRange> replacedRanges = new TreeMap<>();
+
   private long firstBatch;
   private long lastBatch;
+  private long carriedBatch;
   private long expirableBytes;
+  private long rejectBytes;
+  private boolean keepsRejects;
 
-  static boolean isPermanent(StoredAuditItem item) {
+  static boolean isFinalRows(StoredAuditItem item) {
     return item.getKind() == AuditItem.Kind.FINAL_ROWS_VALUE;
   }
 
-  /** Returns 0, or the batch of the checkpoint before which only final rows are kept. */
+  static boolean isRejects(StoredAuditItem item) {
+    return item.getKind() == AuditItem.Kind.REJECTS_VALUE
+        || item.getKind() == AuditItem.Kind.CARRIED_REJECTS_VALUE;
+  }
+
+  /**
+   * Returns 0, or the batch of the checkpoint before which only final rows and rejects are kept.
+   */
   long getFirstBatch() {
     return firstBatch;
   }
@@ -35,34 +56,51 @@ final class AuditIndex {
     return lastBatch;
   }
 
+  /** Returns the latest batch that is the only holder of the rejects that it carries, or 0. */
+  long getCarriedBatch() {
+    return carriedBatch;
+  }
+
+  /**
+   * Returns what {@link #getCarriedBatch} may advance to once {@code archivedBatch} is archived.
+   */
+  long findCarriedBatch(long archivedBatch) {
+    Long batch = replacedRanges.floorKey(archivedBatch);
+    return batch == null ? carriedBatch : batch;
+  }
+
+  long sumRejectBytes(long endBatch) {
+    return rejectBytes - sumValues(rejectBytesByBatch.tailMap(endBatch));
+  }
+
   void applyUpdate(AuditIndexUpdate update) {
-    Iterator<List<StoredAuditItem>> expired =
-        itemsByBatch.subMap(firstBatch, update.getFirstBatch()).values().iterator();
-    while (expired.hasNext()) {
-      List<StoredAuditItem> items = expired.next();
-      expirableBytes -= sumExpirableBytes(items);
-      items.removeIf(item -> !isPermanent(item));
-      if (items.isEmpty()) {
-        expired.remove();
-      }
-    }
+    long previousFirstBatch = firstBatch;
     firstBatch = update.getFirstBatch();
     lastBatch = update.getLastBatch();
+    carriedBatch = update.getCarriedBatch();
+    keepsRejects = update.getFormatVersion() >= FORMAT_VERSION;
+    if (!keepsRejects) {
+      forgetRejects(previousFirstBatch, firstBatch);
+    }
+    removeExpiredItems(previousFirstBatch, firstBatch);
     checkpointBatches.headSet(firstBatch).clear();
     for (StoredAuditItem item : update.getAddedItemsList()) {
-      if (item.getBatch() >= firstBatch || isPermanent(item)) {
-        itemsByBatch.computeIfAbsent(item.getBatch(), batch -> new ArrayList<>(1)).add(item);
-        expirableBytes += sumExpirableBytes(List.of(item));
-        if (item.getKind() == AuditItem.Kind.CHECKPOINT_VALUE) {
-          checkpointBatches.add(item.getBatch());
-        }
+      if (item.getBatch() >= firstBatch || outlivesBatch(item)) {
+        addItem(item);
       }
     }
+    NavigableMap<Long, AuditBatchRange> dueRanges = replacedRanges.headMap(carriedBatch, true);
+    dueRanges.values().forEach(this::deleteRejects);
+    dueRanges.clear();
   }
 
   AuditIndexUpdate toImage() {
     AuditIndexUpdate.Builder image =
-        AuditIndexUpdate.newBuilder().setFirstBatch(firstBatch).setLastBatch(lastBatch);
+        AuditIndexUpdate.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setFirstBatch(firstBatch)
+            .setLastBatch(lastBatch)
+            .setCarriedBatch(carriedBatch);
     itemsByBatch.values().forEach(image::addAllAddedItems);
     return image.build();
   }
@@ -74,9 +112,68 @@ final class AuditIndex {
     return overLimit && next != null && next <= maxBatch ? next : firstBatch;
   }
 
+  private void addItem(StoredAuditItem item) {
+    itemsByBatch.computeIfAbsent(item.getBatch(), batch -> new ArrayList<>(1)).add(item);
+    expirableBytes += sumExpirableBytes(List.of(item));
+    if (item.getKind() == AuditItem.Kind.CHECKPOINT_VALUE) {
+      checkpointBatches.add(item.getBatch());
+    }
+    if (isRejects(item) && item.getPayload().getLength() > 0) {
+      rejectBytesByBatch.merge(item.getBatch(), (long) item.getPayload().getLength(), Long::sum);
+      rejectBytes += item.getPayload().getLength();
+    }
+    if (item.hasReplacedBatches()) {
+      AuditBatchRange range = item.getReplacedBatches();
+      forgetRejects(range.getFirstBatch(), range.getLastBatch() + 1);
+      replacedRanges.put(item.getBatch(), range);
+    }
+  }
+
+  private void forgetRejects(long startBatch, long endBatch) {
+    Map<Long, Long> forgotten = rejectBytesByBatch.subMap(startBatch, endBatch);
+    rejectBytes -= sumValues(forgotten);
+    forgotten.clear();
+  }
+
+  /** An item of a retained batch stays, empty, because a position counts the batch's items. */
+  private void deleteRejects(AuditBatchRange range) {
+    long endBatch = range.getLastBatch() + 1;
+    for (List<StoredAuditItem> items :
+        itemsByBatch.subMap(range.getFirstBatch(), endBatch).values()) {
+      items.replaceAll(item -> isRejects(item) ? item.toBuilder().clearPayload().build() : item);
+    }
+    if (range.getFirstBatch() < firstBatch) {
+      removeExpiredItems(range.getFirstBatch(), Math.min(endBatch, firstBatch));
+    }
+  }
+
+  private void removeExpiredItems(long startBatch, long endBatch) {
+    Iterator<List<StoredAuditItem>> expired =
+        itemsByBatch.subMap(startBatch, endBatch).values().iterator();
+    while (expired.hasNext()) {
+      List<StoredAuditItem> items = expired.next();
+      expirableBytes -= sumExpirableBytes(items);
+      items.removeIf(item -> !outlivesBatch(item));
+      if (items.isEmpty()) {
+        expired.remove();
+      }
+    }
+  }
+
+  private boolean outlivesBatch(StoredAuditItem item) {
+    return isFinalRows(item)
+        || (keepsRejects && isRejects(item) && item.getPayload().getLength() > 0)
+        || (item.hasReplacedBatches()
+            && (item.getBatch() >= carriedBatch || replacedRanges.containsKey(item.getBatch())));
+  }
+
+  private static long sumValues(Map<Long, Long> values) {
+    return values.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   private static long sumExpirableBytes(List<StoredAuditItem> items) {
     return items.stream()
-        .filter(item -> !isPermanent(item))
+        .filter(item -> !isFinalRows(item) && !isRejects(item))
         .mapToLong(item -> item.getPayload().getLength())
         .sum();
   }

@@ -11,10 +11,14 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.protocol.table.KeyedTable;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,6 +41,7 @@ final class AuditState {
   private static final int LAST_STREAM_FIELD = 2;
   private static final int NEXT_SEQUENCE_FIELD = 3;
   private static final int ACCEPTED_FIELD = 4;
+  private static final int CONFLICTS_FIELD = 8;
   private static final Schema INTERVALS =
       AuditSchemas.createSchema("stream_index", "first_sequence", "count");
   private static final Schema STREAMS =
@@ -46,8 +51,12 @@ final class AuditState {
   private final StreamDictionary dictionary;
   private final Columns sites = new Columns(AuditSchemas.SITE_COUNTERS, 0);
   private final Map<Long, Integer> siteRows = new HashMap<>();
+  private final LongSet correctingSites = new LongOpenHashSet();
+  private final List<RejectFilter> dismissals = new ArrayList<>();
   private long batch;
   private long processedCount;
+  private long unverifiedCount;
+  private long lastResolutionBatch;
 
   /** {@code hashSalt} is a random value, which affects no result. */
   AuditState(long hashSalt) {
@@ -79,6 +88,13 @@ final class AuditState {
     for (int row = 0; row < streamRows.getRowCount(); row++) {
       state.streams.get(row).addRun(streamRows.getLong(2, row), 0);
     }
+    state.lastResolutionBatch = batch;
+    if (input.getRemaining() > 0) { // Format version 1 ends here.
+      BatchSummary sums =
+          ByteStrings.parseMessage(BatchSummary.parser(), input.readSlice(input.getRemaining()));
+      state.dismissals.addAll(sums.getDismissalsList());
+      state.unverifiedCount = sums.getUnverifiedCount();
+    }
     return state;
   }
 
@@ -98,7 +114,37 @@ final class AuditState {
       output.writeVarLong(table.getRowCount());
       table.writeRows(0, table.getRowCount(), output);
     }
+    output.writeBytes(
+        ByteSlice.wrap(
+            BatchSummary.newBuilder()
+                .addAllDismissals(dismissals)
+                .setUnverifiedCount(unverifiedCount)
+                .build()
+                .toByteArray()));
     return output.asSlice();
+  }
+
+  /** Returns the rejects of all shards with reason {@code unverified_duplicate}, so far. */
+  long getUnverifiedCount() {
+    return unverifiedCount;
+  }
+
+  List<RejectFilter> listDismissals() {
+    return dismissals;
+  }
+
+  boolean hasCorrections(long siteId) {
+    return correctingSites.contains(siteId);
+  }
+
+  boolean hasReusedIds(long siteId) {
+    Integer row = siteRows.get(siteId);
+    return row != null && sites.getLong(CONFLICTS_FIELD, row) > 0;
+  }
+
+  /** Returns a batch after which no reject was corrected or dismissed. */
+  long getLastResolutionBatch() {
+    return lastResolutionBatch;
   }
 
   /** Returns the records that this shard's commits report as processed, in all batches so far. */
@@ -166,7 +212,9 @@ final class AuditState {
       long count = header >>> 2;
       stream.addRun(firstSequence, count);
       sites.getColumn(ACCEPTED_FIELD)[stream.siteRow] += count;
-      if (!CorrectionIds.isCorrectionStream(stream.streamId)) {
+      if (CorrectionIds.isCorrectionStream(stream.streamId)) {
+        lastResolutionBatch = batch + 1;
+      } else {
         sites.setLong(LAST_CUT_TIME_FIELD, stream.siteRow, summary.getCutTimeMillis());
         sites.setLong(LAST_STREAM_FIELD, stream.siteRow, stream.streamId);
         sites.setLong(NEXT_SEQUENCE_FIELD, stream.siteRow, stream.getNextSequence());
@@ -181,7 +229,11 @@ final class AuditState {
       }
     }
     processedCount += summary.getTotals().getProcessed();
+    unverifiedCount += summary.getUnverifiedCount();
     batch++;
+    if (dismissals.addAll(summary.getDismissalsList())) {
+      lastResolutionBatch = batch;
+    }
   }
 
   boolean containsRecord(long siteId, long streamId, long sequence) {
@@ -194,10 +246,18 @@ final class AuditState {
     return sites;
   }
 
-  /** Returns the missing sequences between the accepted runs of each stream. */
-  Columns listGaps() {
-    Columns gaps = new Columns(AuditSchemas.RUNS, 0);
-    for (StreamCoverage stream : streams) {
+  /**
+   * Appends to {@code gaps} the missing sequences between the accepted runs of the streams from
+   * index {@code firstStream} on, until it has {@code maxRowCount} rows or a few more.
+   *
+   * @return the index of the next stream, or 0 after the last one
+   */
+  int listGaps(int firstStream, int maxRowCount, Columns gaps) {
+    for (int streamIndex = firstStream; streamIndex < streams.size(); streamIndex++) {
+      if (gaps.getRowCount() >= maxRowCount) {
+        return streamIndex;
+      }
+      StreamCoverage stream = streams.get(streamIndex);
       if (CorrectionIds.isCorrectionStream(stream.streamId)) {
         continue;
       }
@@ -208,7 +268,7 @@ final class AuditState {
             gaps, stream.siteId, stream.streamId, start + 1, intervals.get(index).start() - start);
       }
     }
-    return gaps;
+    return 0;
   }
 
   private StreamCoverage getStream(long index) {
@@ -221,6 +281,9 @@ final class AuditState {
 
   private void addStream(long siteId, long streamId) {
     dictionary.addStream(siteId, streamId);
+    if (CorrectionIds.isCorrectionStream(streamId)) {
+      correctingSites.add(siteId);
+    }
     streams.add(new StreamCoverage(siteId, streamId, findOrAddSite(siteId)));
   }
 

@@ -7,10 +7,14 @@ import io.tallystream.ledger.store.IndexLog;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.AuditBatchRange;
 import io.tallystream.protocol.proto.AuditIndexUpdate;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.AuditPage;
 import io.tallystream.protocol.proto.AuditPosition;
+import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.PartitionRowsPage;
 import io.tallystream.protocol.proto.StoredAuditItem;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.Closeable;
@@ -21,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +48,7 @@ public final class AuditStore implements Closeable {
   private final IndexLog indexLog;
   private final DataLog expirableLog;
   private final DataLog permanentLog;
+  private final DataLog rejectLog;
   private final List<StoredAuditItem> pendingItems = new ArrayList<>();
   private AuditIndex index = new AuditIndex();
   private AuditPosition position;
@@ -58,6 +64,7 @@ public final class AuditStore implements Closeable {
     indexLog = resources.addResource(new IndexLog(context, prefix + "-index"));
     expirableLog = resources.addResource(new DataLog(context, prefix + "-batches", 0));
     permanentLog = resources.addResource(new DataLog(context, prefix + "-final-rows", 0));
+    rejectLog = resources.addResource(new DataLog(context, prefix + "-rejects", 0));
     try {
       for (ByteSlice record : indexLog.takeRecoveredRecords()) {
         index.applyUpdate(ByteStrings.parseMessage(AuditIndexUpdate.parser(), record));
@@ -104,7 +111,10 @@ public final class AuditStore implements Closeable {
             ? requested
             : createPosition(requested.getBatch(), 0);
     AuditPage.Builder page =
-        AuditPage.newBuilder().setStart(start).setFirstBatch(index.getFirstBatch());
+        AuditPage.newBuilder()
+            .setStart(start)
+            .setFirstBatch(index.getFirstBatch())
+            .setCarriedBatch(index.getCarriedBatch());
     long byteCount = 0;
     for (Map.Entry<Long, List<StoredAuditItem>> entry :
         index.itemsByBatch.tailMap(start.getBatch(), false).entrySet()) {
@@ -115,11 +125,15 @@ public final class AuditStore implements Closeable {
           return page.setEnd(createPosition(entry.getKey() - 1, itemIndex)).build();
         }
         StoredAuditItem item = items.get(itemIndex);
-        page.addItems(
+        AuditItem.Builder copy =
             AuditItem.newBuilder()
                 .setBatch(item.getBatch())
                 .setKindValue(item.getKind())
-                .setPayload(ByteStrings.wrapSlice(readItem(item))));
+                .setPayload(ByteStrings.wrapSlice(readItem(item)));
+        if (item.hasReplacedBatches()) {
+          copy.setReplacedBatches(item.getReplacedBatches());
+        }
+        page.addItems(copy);
         byteCount += item.getPayload().getLength();
       }
     }
@@ -137,11 +151,18 @@ public final class AuditStore implements Closeable {
       pendingItems.clear();
     }
     for (AuditItem item : page.getItemsList()) {
-      appendItem(item.getBatch(), item.getKindValue(), item.getPayload());
+      if (item.hasReplacedBatches()) {
+        replaceRejects(item.getBatch(), item.getReplacedBatches());
+      } else {
+        appendItem(item.getBatch(), item.getKindValue(), item.getPayload());
+      }
     }
     if (page.getEnd().getBatch() > start.getBatch()) {
       boolean skipsExpiredBatches = page.getFirstBatch() > start.getBatch() + 1;
-      commitItems(page.getEnd().getBatch(), skipsExpiredBatches ? page.getFirstBatch() : 0);
+      commitItems(
+          page.getEnd().getBatch(),
+          skipsExpiredBatches ? page.getFirstBatch() : 0,
+          page.getCarriedBatch());
     }
     position = page.getEnd();
     return position;
@@ -150,7 +171,7 @@ public final class AuditStore implements Closeable {
   /** Returns the batches up to {@code lastBatch} that have final rows, newest first. */
   public synchronized List<Long> listFinalRowBatches(long lastBatch) {
     return index.itemsByBatch.headMap(lastBatch, true).descendingMap().entrySet().stream()
-        .filter(entry -> AuditIndex.isPermanent(entry.getValue().get(0)))
+        .filter(entry -> AuditIndex.isFinalRows(entry.getValue().get(0)))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -169,6 +190,38 @@ public final class AuditStore implements Closeable {
     }
   }
 
+  /** Returns the first batch from {@code minBatch} on whose items hold rejects, or 0. */
+  public synchronized long findRejectBatch(long minBatch) {
+    return Objects.requireNonNullElse(index.rejectBytesByBatch.ceilingKey(minBatch), 0L);
+  }
+
+  /** Returns the rejects of {@code batch} itself, those that it carries, or both. */
+  public synchronized List<PartitionRows> readRejects(long batch, boolean own, boolean carried)
+      throws IOException {
+    List<PartitionRows> entries = new ArrayList<>();
+    PayloadVisitor visitor =
+        page ->
+            entries.addAll(
+                ByteStrings.parseMessage(PartitionRowsPage.parser(), page).getEntriesList());
+    if (own) {
+      readItems(batch, AuditItem.Kind.REJECTS, visitor);
+    }
+    if (!entries.isEmpty() && entries.get(0).getBatch() == 0) { // Format version 1.
+      PartitionRows.Builder origin = PartitionRows.newBuilder().setBatch(batch);
+      readItems(
+          batch,
+          AuditItem.Kind.SUMMARY,
+          summary ->
+              origin.setCutTimeMillis(
+                  ByteStrings.parseMessage(BatchSummary.parser(), summary).getCutTimeMillis()));
+      entries.replaceAll(entry -> entry.toBuilder().mergeFrom(origin.build()).build());
+    }
+    if (carried) {
+      readItems(batch, AuditItem.Kind.CARRIED_REJECTS, visitor);
+    }
+    return entries;
+  }
+
   @Override
   public void close() throws IOException {
     resources.close();
@@ -176,6 +229,23 @@ public final class AuditStore implements Closeable {
 
   synchronized long getFirstBatch() {
     return index.getFirstBatch();
+  }
+
+  /** Returns whether this copy was sent less than it needs to continue by itself. */
+  synchronized boolean lacksItems() {
+    return index.getLastBatch() < Math.max(index.getFirstBatch(), index.getCarriedBatch());
+  }
+
+  /** Returns the size of the rejects, open or not, in the items before {@code endBatch}. */
+  synchronized long sumRejectBytes(long endBatch) {
+    return index.sumRejectBytes(endBatch);
+  }
+
+  /** Returns whether a later batch holds what is left of the rejects of retained {@code batch}. */
+  synchronized boolean areRejectsCarried(long batch) {
+    return !index.rejectBytesByBatch.containsKey(batch)
+        && index.itemsByBatch.getOrDefault(batch, List.of()).stream()
+            .anyMatch(item -> item.getKind() == AuditItem.Kind.REJECTS_VALUE);
   }
 
   /** Returns the retained batches that have a checkpoint; batch 0 has an implicit, empty one. */
@@ -200,32 +270,56 @@ public final class AuditStore implements Closeable {
 
   synchronized void appendItem(long batch, int kind, ByteString payload) throws IOException {
     StoredAuditItem.Builder item = StoredAuditItem.newBuilder().setBatch(batch).setKind(kind);
+    item.setInRejectLog(AuditIndex.isRejects(item.build()));
     pendingItems.add(
         item.setPayload(selectLog(item.build()).appendBytes(ByteStrings.toSlice(payload))).build());
   }
 
+  /**
+   * Appends the item that ends the carried rejects of {@code batch}. Those in {@code replaced} are
+   * deleted once {@code batch} is archived, so that no copy can be restored without either.
+   */
+  synchronized void replaceRejects(long batch, AuditBatchRange replaced) {
+    pendingItems.add(
+        StoredAuditItem.newBuilder()
+            .setBatch(batch)
+            .setKind(AuditItem.Kind.CARRIED_REJECTS_VALUE)
+            .setReplacedBatches(replaced)
+            .build());
+  }
+
+  /** Makes the items that the shard has recorded up to {@code lastBatch} durable. */
+  synchronized void commitItems(long lastBatch) throws IOException {
+    commitItems(lastBatch, 0, index.findCarriedBatch(maxFirstBatch));
+  }
+
   /** Makes the appended items up to {@code lastBatch} durable, and applies the retention limit. */
-  synchronized void commitItems(long lastBatch, long minFirstBatch) throws IOException {
+  private void commitItems(long lastBatch, long minFirstBatch, long carriedBatch)
+      throws IOException {
     if (erased) {
       throw new IOException("the audit store was erased after damage");
     }
     long previousFirstBatch = index.getFirstBatch();
+    boolean deletesRejects = carriedBatch > index.getCarriedBatch();
     AuditIndexUpdate update =
         AuditIndexUpdate.newBuilder()
             .setFirstBatch(
                 Math.max(minFirstBatch, index.findRetainedBatch(retentionBytes, maxFirstBatch)))
+            .setFormatVersion(AuditIndex.FORMAT_VERSION)
             .setLastBatch(lastBatch)
+            .setCarriedBatch(Math.max(carriedBatch, index.getCarriedBatch()))
             .addAllAddedItems(
                 pendingItems.stream().filter(item -> item.getBatch() <= lastBatch).toList())
             .build();
     pendingItems.removeIf(item -> item.getBatch() <= lastBatch);
     expirableLog.sync();
     permanentLog.sync();
+    rejectLog.sync();
     indexLog.writeChange(update);
     index.applyUpdate(update);
     indexLog.compactIfDue(index::toImage);
     position = createPosition(lastBatch, 0);
-    if (index.getFirstBatch() > previousFirstBatch) {
+    if (index.getFirstBatch() > previousFirstBatch || deletesRejects) {
       deleteUnreferencedFiles();
     }
   }
@@ -251,11 +345,11 @@ public final class AuditStore implements Closeable {
   /** Reads the newest items, and the last item of every file. */
   private void verifyItems() throws IOException {
     long byteCount = 0;
-    Set<Long> verifiedFiles = new HashSet<>();
+    Set<Map.Entry<DataLog, Long>> verifiedFiles = new HashSet<>();
     for (List<StoredAuditItem> items : index.itemsByBatch.descendingMap().values()) {
       for (StoredAuditItem item : items) {
-        long fileKey = item.getPayload().getFileId() * (AuditIndex.isPermanent(item) ? -1 : 1);
-        if (verifiedFiles.add(fileKey) || byteCount < VERIFIED_BYTES) {
+        if (verifiedFiles.add(Map.entry(selectLog(item), item.getPayload().getFileId()))
+            || byteCount < VERIFIED_BYTES) {
           byteCount += selectLog(item).readBytes(item.getPayload()).length();
         }
       }
@@ -263,21 +357,30 @@ public final class AuditStore implements Closeable {
   }
 
   private void deleteUnreferencedFiles() throws IOException {
-    for (DataLog log : List.of(expirableLog, permanentLog)) {
-      long firstBatch = log.equals(permanentLog) ? 0 : index.getFirstBatch();
-      log.deleteFilesBefore(
-          Stream.concat(
-                  index.itemsByBatch.tailMap(firstBatch).values().stream().flatMap(List::stream),
-                  pendingItems.stream())
-              .filter(item -> selectLog(item).equals(log))
-              .mapToLong(item -> item.getPayload().getFileId())
-              .findFirst()
-              .orElse(Long.MAX_VALUE));
+    for (DataLog log : List.of(expirableLog, permanentLog, rejectLog)) {
+      List<Long> fileIds = log.listFileIds();
+      if (fileIds.size() > 1) {
+        Set<Long> referencedIds =
+            Stream.concat(
+                    index.itemsByBatch.values().stream().flatMap(List::stream),
+                    pendingItems.stream())
+                .filter(item -> selectLog(item).equals(log) && item.getPayload().getLength() > 0)
+                .map(item -> item.getPayload().getFileId())
+                .collect(Collectors.toSet());
+        for (long fileId : fileIds) {
+          if (fileId != log.getActiveFileId() && !referencedIds.contains(fileId)) {
+            log.deleteFile(fileId);
+          }
+        }
+      }
     }
   }
 
   private DataLog selectLog(StoredAuditItem item) {
-    return AuditIndex.isPermanent(item) ? permanentLog : expirableLog;
+    if (item.getInRejectLog()) {
+      return rejectLog;
+    }
+    return AuditIndex.isFinalRows(item) ? permanentLog : expirableLog;
   }
 
   private AuditPosition createPosition(long batch, int itemCount) {

@@ -12,14 +12,13 @@ import io.tallystream.protocol.proto.AuditPosition;
 import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.EncodedRows;
-import io.tallystream.protocol.proto.PartitionRowsPage;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -29,12 +28,21 @@ import java.util.TreeMap;
 public final class AuditTrail {
   private static final int MAX_BATCHES_PER_SYNC = 32;
   private static final int CACHED_MANIFEST_COUNT = 8;
+  private static final int BYTES_PER_GAP = 32;
+
+  /** The shard's name and settings. */
+  public record Options(
+      String shardName, long checkpointInterval, int pageBytes, long rejectBytes) {}
+
+  /** The latest report on the open rejects, if there is one, and whether to count on at once. */
+  public record RejectStep(Optional<RejectReport> report, boolean moreDue) {}
 
   private final SinkSpec spec;
   private final Sink sink;
   private final AuditStore store;
   private final long checkpointInterval;
   private final int pageBytes;
+  private final RejectKeeper rejects;
   private final Columns runs = new Columns(AuditSchemas.RUNS, 0);
 
   /** Most readers ask for the latest batches, which would otherwise replay from a checkpoint. */
@@ -43,13 +51,13 @@ public final class AuditTrail {
   private AuditState writerState;
   private AuditState readerState;
 
-  public AuditTrail(
-      SinkSpec spec, Sink sink, AuditStore store, long checkpointInterval, int pageBytes) {
+  public AuditTrail(SinkSpec spec, Sink sink, AuditStore store, Options options) {
     this.spec = spec;
     this.sink = sink;
     this.store = store;
-    this.checkpointInterval = checkpointInterval;
-    this.pageBytes = pageBytes;
+    checkpointInterval = options.checkpointInterval();
+    pageBytes = options.pageBytes();
+    rejects = new RejectKeeper(store, spec.schemas(), options);
     writerState = new AuditState(store.getRandomSeed());
     readerState = new AuditState(store.getRandomSeed());
   }
@@ -57,13 +65,13 @@ public final class AuditTrail {
   /** Records a bounded number of batches up to {@code publishedBatch}, and returns the position. */
   public AuditPosition recordBatches(long publishedBatch) throws IOException {
     long storedBatch = store.getPosition().getBatch();
-    if (storedBatch >= publishedBatch || storedBatch < store.getFirstBatch()) {
+    if (storedBatch >= publishedBatch || store.lacksItems()) {
       return store.getPosition();
     }
     if (sink.readOutput(storedBatch + 1, List.of(), Sink.Output.ROWS).isEmpty()) {
       return store.getPosition(); // Only the archive has the next batch.
     }
-    writerState = seekState(writerState, storedBatch);
+    seekWriterState();
     store.discardPendingItems();
     while (writerState.getBatch() < Math.min(publishedBatch, storedBatch + MAX_BATCHES_PER_SYNC)) {
       long batch = writerState.getBatch() + 1;
@@ -77,6 +85,9 @@ public final class AuditTrail {
       writerState.applySummary(summary, runs);
       recentRunsByBatch.put(batch, RowCodec.encodeRows(runs));
       recentRunsByBatch.headMap(batch - CACHED_MANIFEST_COUNT, true).clear();
+      if (batch == storedBatch + 1) {
+        rejects.carryRejects(writerState, batch);
+      }
       if (batch % checkpointInterval == 0) {
         ByteSlice checkpoint = writerState.encodeCheckpoint();
         for (int offset = 0; offset < checkpoint.length(); offset += pageBytes) {
@@ -87,17 +98,38 @@ public final class AuditTrail {
       }
       store.appendItem(batch, AuditItem.Kind.SUMMARY_VALUE, summary.toByteString());
     }
-    store.commitItems(writerState.getBatch(), 0);
+    store.commitItems(writerState.getBatch());
     store.discardPendingItems();
     return store.getPosition();
   }
 
+  /** Does one bounded step of counting the open rejects. */
+  public RejectStep countRejects() throws IOException {
+    boolean moreDue = !store.lacksItems() && rejects.countRejects(seekWriterState());
+    return new RejectStep(rejects.findReport(), moreDue);
+  }
+
   /** Answers a query about a published batch that is not one for totals or changed rows. */
   public ShardResult executeQuery(ShardQuery query) throws IOException {
+    try {
+      return answerQuery(query);
+    } catch (RuntimeException failure) {
+      // The node continues, and a state may be between two batches.
+      writerState = new AuditState(store.getRandomSeed());
+      readerState = new AuditState(store.getRandomSeed());
+      throw failure;
+    }
+  }
+
+  private ShardResult answerQuery(ShardQuery query) throws IOException {
     long batch = query.getBatch();
     ShardResult.Builder result = ShardResult.newBuilder();
-    if (recordBatches(batch).getBatch() < batch) {
+    if (recordBatches(batch).getBatch() < batch || store.lacksItems()) {
       return result.setOutcome(ShardResult.Outcome.UNAVAILABLE).build();
+    }
+    if (query.getKind() == ShardQuery.Kind.STORED_REJECTS) {
+      new RejectExport(spec.schemas(), seekWriterState(), query).readRows(store, pageBytes, result);
+      return result.setOutcome(ShardResult.Outcome.FOUND).build();
     }
     boolean cumulative =
         query.getKind() != ShardQuery.Kind.BATCH_DETAILS
@@ -109,7 +141,13 @@ public final class AuditTrail {
     }
     result.setOutcome(ShardResult.Outcome.FOUND);
     switch (query.getKind()) {
-      case REJECTS -> result.addAllRows(readRejects(batch));
+      case REJECTS -> {
+        if (store.areRejectsCarried(batch)) {
+          result.setOutcome(ShardResult.Outcome.GONE);
+        } else {
+          store.readRejects(batch, true, false).forEach(entry -> result.addRows(entry.getRows()));
+        }
+      }
       case BATCH_DETAILS -> {
         result.setSummary(readSummary(batch).toBuilder().clearCompactedRuns().clearSiteCounts());
         if (query.getIncludeRuns()) {
@@ -123,18 +161,24 @@ public final class AuditTrail {
             .setBatch(store.getFirstBatch() + 1)
             .setSummary(
                 BatchSummary.newBuilder()
+                    .setUnverifiedCount(state.getUnverifiedCount())
                     .setTotals(ControlTotals.newBuilder().setProcessed(state.getProcessedCount())));
       }
-      case SEQUENCE_GAPS -> result.addRows(RowCodec.encodeRows(getState(batch).listGaps()));
+      case SEQUENCE_GAPS -> {
+        Columns gaps = new Columns(AuditSchemas.RUNS, 0);
+        int maxRowCount = Math.max(1, pageBytes / BYTES_PER_GAP);
+        result
+            .setNextPosition(getState(batch).listGaps((int) query.getPosition(), maxRowCount, gaps))
+            .addRows(RowCodec.encodeRows(gaps));
+      }
       case RECORD_BATCH -> {
+        result.setSiteReusedIds(getState(batch).hasReusedIds(query.getRecordId(0)));
         long recordBatch = findRecordBatch(batch, query.getRecordIdList());
         result.setBatch(recordBatch);
         if (recordBatch > store.getFirstBatch()) {
           result
               .setSummary(readSummary(recordBatch).toBuilder().clearCompactedRuns())
-              .addAllRows(readRejects(recordBatch));
-        } else if (recordBatch > 0) {
-          result.setOutcome(ShardResult.Outcome.GONE);
+              .setRejectsDeleted(store.areRejectsCarried(recordBatch));
         }
       }
       default -> result.setOutcome(ShardResult.Outcome.UNAVAILABLE);
@@ -142,16 +186,14 @@ public final class AuditTrail {
     return result.build();
   }
 
-  private List<EncodedRows> readRejects(long batch) throws IOException {
-    List<EncodedRows> rejects = new ArrayList<>();
-    store.readItems(
-        batch,
-        AuditItem.Kind.REJECTS,
-        page ->
-            ByteStrings.parseMessage(PartitionRowsPage.parser(), page)
-                .getEntriesList()
-                .forEach(entry -> rejects.add(entry.getRows())));
-    return rejects;
+  /** Returns the state as of the store's last batch, which pages of the archive also advance. */
+  private AuditState seekWriterState() throws IOException {
+    long storedBatch = store.getPosition().getBatch();
+    if (writerState.getBatch() != storedBatch) {
+      rejects.discardCounts();
+      writerState = seekState(writerState, storedBatch);
+    }
+    return writerState;
   }
 
   private EncodedRows readRuns(long batch) throws IOException {

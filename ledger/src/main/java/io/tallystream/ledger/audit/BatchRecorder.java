@@ -3,6 +3,7 @@ package io.tallystream.ledger.audit;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.sink.CommitSummary;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PublishedBatch;
@@ -11,21 +12,24 @@ import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.contract.ControlTotalsCheck;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.AuditItem;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.CommitDetails;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionRows;
-import io.tallystream.protocol.proto.PartitionRowsPage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Copies what the audit trail keeps of one published batch from the sink to the audit store. */
 final class BatchRecorder {
@@ -90,11 +94,20 @@ final class BatchRecorder {
             details.getFilteredSiteIds(index), Counter.FILTERED, details.getFilteredCounts(index));
       }
     }
-    if (!copyRows(finalRowPartitions, Sink.Output.FINAL_ROWS, AuditItem.Kind.FINAL_ROWS)
-        || !copyRows(rejectPartitions, Sink.Output.REJECTS, AuditItem.Kind.REJECTS)) {
+    Manifest manifest = ByteStrings.parseMessage(Manifest.parser(), published.manifest());
+    ConflictOriginals originals = ConflictOriginals.readManifest(manifest, spec.schemas());
+    if (!copyRows(
+            finalRowPartitions,
+            Sink.Output.FINAL_ROWS,
+            AuditItem.Kind.FINAL_ROWS,
+            PartitionRows.Builder::build)
+        || !copyRows(
+            rejectPartitions,
+            Sink.Output.REJECTS,
+            AuditItem.Kind.REJECTS,
+            entry -> recordRejects(entry, manifest.getHeader(), originals))) {
       return Optional.empty();
     }
-    Manifest manifest = ByteStrings.parseMessage(Manifest.parser(), published.manifest());
     RunList excluded = RunList.decodeRuns(manifest.getExcludedRuns());
     for (int run = 0; run < excluded.getRunCount(); run++) {
       addCount(excluded.getSiteId(run), Counter.EXCLUDED, excluded.getCount(run));
@@ -112,13 +125,18 @@ final class BatchRecorder {
             .setTotals(ControlTotalsCheck.sumTotals(totals))
             .setPartitions(RowCodec.encodeRows(partitions))
             .setSiteCounts(RowCodec.encodeRows(siteCounts))
+            .addAllDismissals(RejectFilters.listDismissals(manifest.getHeader()))
+            .setUnverifiedCount(manifest.getUnverifiedCount())
             .build());
   }
 
-  private boolean copyRows(List<Integer> partitions, Sink.Output output, AuditItem.Kind kind)
+  private boolean copyRows(
+      List<Integer> partitions,
+      Sink.Output output,
+      AuditItem.Kind kind,
+      Function<PartitionRows.Builder, PartitionRows> completeEntry)
       throws IOException {
-    PartitionRowsPage.Builder page = PartitionRowsPage.newBuilder();
-    long byteCount = 0;
+    PageWriter pages = new PageWriter(store, batch, kind, pageBytes);
     for (int start = 0; start < partitions.size(); start += PARTITIONS_PER_READ) {
       List<Integer> group =
           partitions.subList(start, Math.min(partitions.size(), start + PARTITIONS_PER_READ));
@@ -127,35 +145,35 @@ final class BatchRecorder {
         return false;
       }
       for (int index = 0; index < group.size(); index++) {
-        PackedRows rows = outputs.get(index);
-        if (output == Sink.Output.REJECTS) {
-          countRejects(rows);
-        }
-        if (byteCount > 0 && byteCount + rows.bytes().length() > pageBytes) {
-          store.appendItem(batch, kind.getNumber(), page.build().toByteString());
-          page.clear();
-          byteCount = 0;
-        }
-        page.addEntries(
-            PartitionRows.newBuilder()
-                .setPartition(group.get(index))
-                .setRows(EncodedRowsCodec.toEncoded(rows)));
-        byteCount += rows.bytes().length();
+        pages.addEntry(
+            completeEntry.apply(
+                PartitionRows.newBuilder()
+                    .setPartition(group.get(index))
+                    .setRows(EncodedRowsCodec.toEncoded(outputs.get(index)))));
       }
     }
-    if (byteCount > 0) {
-      store.appendItem(batch, kind.getNumber(), page.build().toByteString());
-    }
+    pages.flushPage();
     return true;
   }
 
-  private void countRejects(PackedRows packed) {
-    Columns rejects = new Columns(spec.schemas().getRejectSchema(), 0);
-    packed.decodeInto(rejects);
+  /** Counts the rejects of {@code entry}, and adds what they need to outlive their batch. */
+  private PartitionRows recordRejects(
+      PartitionRows.Builder entry, BatchHeader header, ConflictOriginals originals) {
+    Columns rejects =
+        EncodedRowsCodec.decodeRows(entry.getRows(), spec.schemas().getRejectSchema());
     for (int row = 0; row < rejects.getRowCount(); row++) {
-      boolean conflict = CorrectionIds.isConflict(rejects, row);
-      addCount(rejects.getLong(0, row), conflict ? Counter.CONFLICTS : Counter.REJECTED, 1);
+      String reason = CorrectionIds.getReason(rejects, row);
+      if (!PartialRejects.isPart(reason)) {
+        boolean reused = CorrectionIds.isReusedId(reason);
+        addCount(rejects.getLong(0, row), reused ? Counter.CONFLICTS : Counter.REJECTED, 1);
+      }
     }
+    return originals.attachRecords(
+        entry
+            .setBatch(batch)
+            .setCutTimeMillis(header.getCutTimeMillis())
+            .setPlanVersion(header.getPlanVersion()),
+        rejects);
   }
 
   private void addCount(long siteId, Counter counter, long count) {

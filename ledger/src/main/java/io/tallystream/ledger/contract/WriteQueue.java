@@ -1,7 +1,6 @@
 package io.tallystream.ledger.contract;
 
 import io.tallystream.ledger.LedgerSettings;
-import io.tallystream.ledger.audit.ArchiveReplicator;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Hands a shard's write requests in groups to the {@link ContractEnforcer}'s thread, and sends the
@@ -50,7 +50,10 @@ public final class WriteQueue {
   private final EventLoop eventLoop;
   private final Messenger messenger;
   private final Writer writer;
-  private final ArchiveReplicator archive;
+
+  /** Adds to a status what the enforcer does not know. */
+  private final Consumer<ShardStatus.Builder> statusCompleter;
+
   private final Runnable onPublished;
   private final long maxQueuedBytes;
   private final long groupIntervalMillis;
@@ -73,12 +76,12 @@ public final class WriteQueue {
       ClusterSpec cluster,
       Messenger messenger,
       Writer writer,
-      ArchiveReplicator archive,
+      Consumer<ShardStatus.Builder> statusCompleter,
       Runnable onPublished) {
     eventLoop = environment.getEventLoop();
     this.messenger = messenger;
     this.writer = writer;
-    this.archive = archive;
+    this.statusCompleter = statusCompleter;
     this.onPublished = onPublished;
     coordinators = cluster.getNodes(Role.COORDINATOR);
     view = writer.initialView();
@@ -245,10 +248,8 @@ public final class WriteQueue {
     ShardStatus.Builder status =
         view.status().toBuilder()
             .setStatusNumber(++statusNumber)
-            .setRequestNumber(requestNumbersBySender.getOrDefault(recipient, 0L))
-            .setArchivedBatch(archive.getArchivedBatch())
-            .setFullyArchivedBatch(archive.getFullyArchivedBatch());
-    archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
+            .setRequestNumber(requestNumbersBySender.getOrDefault(recipient, 0L));
+    statusCompleter.accept(status);
     messenger.sendMessage(recipient, Envelope.newBuilder().setShardStatus(status));
   }
 

@@ -10,6 +10,7 @@ import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.LedgerStatus;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
+import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.http.Access;
 import io.tallystream.runtime.http.HttpRequest;
@@ -54,7 +55,11 @@ public final class LedgerHttpApi {
     AuditReader audit = new AuditReader(reader);
     api.addAuditRoute("/v1/audit/totals", parameters -> audit::readTotals);
     api.addAuditRoute("/v1/audit/sites", parameters -> audit::readSites);
-    api.addAuditRoute("/v1/audit/gaps", parameters -> audit::readGaps);
+    api.addRoute(
+        "/v1/audit/gaps",
+        (parameters, responder) ->
+            api.prepareScan(applyBatch(RowQuery.selectGaps(), parameters), parameters, responder));
+    api.addRoute("/v1/rejects", api::prepareStoredRejects);
     api.addAuditRoute(
         "/v1/audit/records/{site_id}/{stream_id}/{sequence}",
         parameters -> {
@@ -152,8 +157,7 @@ public final class LedgerHttpApi {
   private Runnable prepareTotals(QueryParameters parameters, HttpResponder responder) {
     SinkSpec spec = reader.getSpec();
     KeyFilter filter = parseFilter(parameters, spec.schemas());
-    RowQuery query = RowQuery.selectTotals();
-    query = parameters.findInteger("batch", Long.MAX_VALUE).map(query::withBatch).orElse(query);
+    RowQuery query = applyBatch(RowQuery.selectTotals(), parameters);
     query =
         parameters
             .findInteger("partition", spec.partitionCount() - 1L)
@@ -162,6 +166,28 @@ public final class LedgerHttpApi {
             .orElse(query);
     return prepareScan(
         query.withFilter(filter, spec.schemas(), spec.partitionCount()), parameters, responder);
+  }
+
+  private Runnable prepareStoredRejects(QueryParameters parameters, HttpResponder responder) {
+    RejectFilter.Builder filter =
+        RejectFilter.newBuilder()
+            .setFirstBatch(parameters.findInteger("from_batch", Long.MAX_VALUE).orElse(0L))
+            .setLastBatch(
+                parameters.findInteger("to_batch", Long.MAX_VALUE).orElse(Long.MAX_VALUE));
+    parameters.findInteger("site_id", Long.MAX_VALUE).ifPresent(filter::setSiteId);
+    parameters.findInteger("stream_id", Long.MAX_VALUE).ifPresent(filter::setStreamId);
+    parameters.findInteger("sequence", Long.MAX_VALUE).ifPresent(filter::setSequence);
+    parameters.findText("reason").ifPresent(filter::setReason);
+    RowQuery query =
+        RowQuery.selectStoredRejects(
+            filter.build(),
+            parameters.findInteger("include_closed", 1).orElse(0L) == 1,
+            parameters.findInteger("bill_anyway", 1).orElse(0L) == 1);
+    return prepareScan(query, parameters, responder);
+  }
+
+  private static RowQuery applyBatch(RowQuery query, QueryParameters parameters) {
+    return parameters.findInteger("batch", Long.MAX_VALUE).map(query::withBatch).orElse(query);
   }
 
   private Runnable prepareScan(

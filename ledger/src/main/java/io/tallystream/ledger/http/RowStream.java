@@ -58,6 +58,8 @@ final class RowStream {
     }
     if (page.isEmpty()) {
       responder.finishStream();
+    } else if (page.get().length() == 0) {
+      readPage();
     } else {
       responder.writeChunk(page.get(), () -> eventLoop.execute(this::readPage));
     }

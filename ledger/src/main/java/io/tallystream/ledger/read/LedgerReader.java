@@ -4,6 +4,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.AuditSchemas;
+import io.tallystream.ledger.audit.RejectExport;
 import io.tallystream.ledger.contract.ControlTotalsCheck;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -118,9 +119,10 @@ public final class LedgerReader {
       RowScan.PageEncoder<T> encoder,
       Consumer<RowScan<T>> onSuccess,
       Consumer<ReadFailure> onFailure) {
+    ShardQuery.Kind kind = query.template().getKind();
     resolveBatch(
         query.batch(),
-        query.template().getKind() == ShardQuery.Kind.TOTALS ? 0 : 1,
+        kind == ShardQuery.Kind.CHANGED_ROWS || kind == ShardQuery.Kind.REJECTS ? 1 : 0,
         batch -> {
           if (scanCount >= MAX_SCAN_COUNT) {
             onFailure.accept(
@@ -214,11 +216,21 @@ public final class LedgerReader {
   private RowScan.Plan planScan(RowQuery query, long batch) {
     ShardQuery shardQuery = query.template().toBuilder().setBatch(batch).build();
     SortedMap<Integer, Deque<Integer>> partitionsByShard = new TreeMap<>();
-    if (shardQuery.getKind() == ShardQuery.Kind.REJECTS) {
+    ShardQuery.Kind kind = shardQuery.getKind();
+    if (kind == ShardQuery.Kind.SEQUENCE_GAPS) { // Every shard has the same.
+      partitionsByShard.put(spec.shardIndex(), new ArrayDeque<>());
+      return new RowScan.Plan(shardQuery, AuditSchemas.RUNS, partitionsByShard);
+    }
+    if (kind == ShardQuery.Kind.REJECTS || kind == ShardQuery.Kind.STORED_REJECTS) {
       for (int shardIndex = 0; shardIndex < spec.shardCount(); shardIndex++) {
         partitionsByShard.put(shardIndex, new ArrayDeque<>());
       }
-      return new RowScan.Plan(shardQuery, spec.schemas().getRejectSchema(), partitionsByShard);
+      return new RowScan.Plan(
+          shardQuery,
+          kind == ShardQuery.Kind.REJECTS
+              ? spec.schemas().getRejectSchema()
+              : RejectExport.createSchema(spec.schemas()),
+          partitionsByShard);
     }
     int lastPartition = query.partition().orElse(spec.partitionCount() - 1);
     for (int partition = query.partition().orElse(0); partition <= lastPartition; partition++) {

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Executes queries on this shard's open storage. */
 public final class QueryExecutor {
@@ -29,6 +31,7 @@ public final class QueryExecutor {
 
   private static final ShardResult GONE =
       ShardResult.newBuilder().setOutcome(ShardResult.Outcome.GONE).build();
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryExecutor.class);
   private static final int MAX_RUNNING_QUERIES = 1024;
 
   /** The stores, each with the threads on which it is read. */
@@ -87,7 +90,17 @@ public final class QueryExecutor {
           runningCount--;
           onResult.accept(result);
         };
-    tasks.submitTask(task, onFinished, () -> onFinished.accept(UNAVAILABLE));
+    tasks.submitTask(() -> runQuery(task), onFinished, () -> onFinished.accept(UNAVAILABLE));
+  }
+
+  /** An unchecked exception that left the task would halt the node. */
+  private static ShardResult runQuery(Callable<ShardResult> task) throws Exception {
+    try {
+      return task.call();
+    } catch (RuntimeException failure) {
+      LOGGER.error("A read failed", failure);
+      return UNAVAILABLE;
+    }
   }
 
   private ShardResult createProgress(ShardStatus status) {

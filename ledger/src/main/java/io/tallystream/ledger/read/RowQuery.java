@@ -3,6 +3,7 @@ package io.tallystream.ledger.read;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.protocol.proto.ShardQuery;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -25,6 +26,25 @@ public record RowQuery(ShardQuery template, OptionalLong batch, OptionalInt part
 
   public static RowQuery selectRejects(long batch) {
     return selectRows(ShardQuery.Kind.REJECTS).withBatch(batch);
+  }
+
+  /** Selects the missing sequences between the accepted ones of each stream. */
+  public static RowQuery selectGaps() {
+    return selectRows(ShardQuery.Kind.SEQUENCE_GAPS);
+  }
+
+  /** Selects rows of {@link io.tallystream.ledger.audit.RejectExport}; see {@link ShardQuery}. */
+  public static RowQuery selectStoredRejects(
+      RejectFilter filter, boolean includeClosed, boolean correctReusedIds) {
+    return new RowQuery(
+        ShardQuery.newBuilder()
+            .setKind(ShardQuery.Kind.STORED_REJECTS)
+            .setRejectFilter(filter)
+            .setIncludeClosed(includeClosed)
+            .setCorrectReusedIds(correctReusedIds)
+            .build(),
+        OptionalLong.empty(),
+        OptionalInt.empty());
   }
 
   public RowQuery withBatch(long newBatch) {

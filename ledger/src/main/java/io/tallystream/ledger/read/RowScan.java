@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +51,8 @@ public final class RowScan<T> {
   /**
    * What to read.
    *
-   * @param partitionsByShard a shard with an empty list gets one query that names no partition
+   * @param partitionsByShard a shard with an empty list gets queries that name no partition, until
+   *     a result has no next position
    */
   record Plan(
       ShardQuery query, Schema schema, SortedMap<Integer, Deque<Integer>> partitionsByShard) {}
@@ -67,6 +69,7 @@ public final class RowScan<T> {
   private final Deque<PackedRows> chunks = new ArrayDeque<>();
   private final Deque<T> pages = new ArrayDeque<>();
   private final Set<Integer> unansweredShards;
+  private final Map<Integer, Long> positionsByShard = new HashMap<>();
   private int partitionsPerQuery = 1;
   private int queryCount;
   private int encodingCount;
@@ -180,7 +183,8 @@ public final class RowScan<T> {
 
   private void sendQuery(int shardIndex) {
     Deque<Integer> partitions = Objects.requireNonNull(plan.partitionsByShard().get(shardIndex));
-    ShardQuery.Builder query = plan.query().toBuilder();
+    ShardQuery.Builder query =
+        plan.query().toBuilder().setPosition(positionsByShard.getOrDefault(shardIndex, 0L));
     while (!partitions.isEmpty() && query.getPartitionsCount() < partitionsPerQuery) {
       query.addPartitions(partitions.removeFirst());
     }
@@ -201,6 +205,13 @@ public final class RowScan<T> {
       failure = ReadFailure.createForShard(shardIndex, getBatch(), result);
     }
     result.getRowsList().forEach(rows -> chunks.add(EncodedRowsCodec.toPacked(rows)));
+    if (result.getNextPosition() != 0) {
+      positionsByShard.put(shardIndex, result.getNextPosition());
+      plan.partitionsByShard().put(shardIndex, new ArrayDeque<>());
+      if (result.getRowsCount() == 0) {
+        chunks.add(PackedRows.EMPTY); // Keeps a binary reader's connection from timing out.
+      }
+    }
     // Small partitions are read many at a time, which saves a task and a message for each.
     boolean small =
         result.getRowsList().stream().mapToLong(EncodedRows::getRowCount).sum()

@@ -67,9 +67,9 @@ class AuditStateTest {
     applyRun(state, 100, 20);
     assertThat(applyRun(state, 120, 20)).isEqualTo(1);
     applyRun(state, 150, 5);
-    assertThat(listRows(state.listGaps())).containsExactly(List.of(1L, 2L, 140L, 10L));
+    assertThat(listRows(listGaps(state))).containsExactly(List.of(1L, 2L, 140L, 10L));
     applyRun(state, 140, 10);
-    assertThat(state.listGaps().getRowCount()).isZero();
+    assertThat(listGaps(state).getRowCount()).isZero();
   }
 
   @Property(tries = 3000, seed = "2")
@@ -92,7 +92,7 @@ class AuditStateTest {
             .build();
     List<Runnable> decoders =
         List.of(
-            () -> AuditState.decodeCheckpoint(1, checkpoint, 1).listGaps(),
+            () -> listGaps(AuditState.decodeCheckpoint(1, checkpoint, 1)),
             () -> new AuditState(1).applySummary(summary, decoded),
             () -> new PackedRows(random.nextInt() >> random.nextInt(32), rows).decodeInto(decoded));
     for (Runnable decoder : decoders) {
@@ -130,5 +130,11 @@ class AuditStateTest {
               table.getLong(3, row)));
     }
     return rows;
+  }
+
+  private static Columns listGaps(AuditState state) {
+    Columns gaps = new Columns(AuditSchemas.RUNS, 0);
+    assertThat(state.listGaps(0, Integer.MAX_VALUE, gaps)).isZero();
+    return gaps;
   }
 }

@@ -1,0 +1,94 @@
+package io.tallystream.ledger.audit;
+
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.proto.PartitionRows;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Counts the open rejects of each site in one pass over a store, and then follows the store's end.
+ * It keeps nothing per reject, so only a new counter notices a correction or a dismissal.
+ */
+final class RejectCounter {
+  /** One site's open rejects; {@code byteCount} is their share of the stored bytes. */
+  record SiteRejects(long siteId, long count, long conflictCount, long byteCount) {}
+
+  private static final class Counts {
+    long count;
+    long conflictCount;
+    double byteCount;
+  }
+
+  private final AuditStore store;
+  private final Schema rejectSchema;
+  private final long startBatch;
+  private final Long2ObjectMap<Counts> countsBySite = new Long2ObjectRBTreeMap<>();
+  private long nextBatch = 1;
+  private double byteCount;
+
+  /** {@code startBatch} is the last batch of {@code store}. */
+  RejectCounter(AuditStore store, Schema rejectSchema, long startBatch) {
+    this.store = store;
+    this.rejectSchema = rejectSchema;
+    this.startBatch = startBatch;
+  }
+
+  long getStartBatch() {
+    return startBatch;
+  }
+
+  /** Returns the first batch whose items are not counted. Only earlier ones may be carried. */
+  long getNextBatch() {
+    return nextBatch;
+  }
+
+  long getByteCount() {
+    return Math.round(byteCount);
+  }
+
+  boolean isComplete() {
+    return store.findRejectBatch(nextBatch) == 0;
+  }
+
+  /** Counts about {@code maxBytes} of further items. */
+  void countRejects(AuditState state, long maxBytes) throws IOException {
+    for (long readBytes = 0; readBytes < maxBytes && !isComplete(); ) {
+      long batch = store.findRejectBatch(nextBatch);
+      // What was carried after the start has been counted in the batch that it came from.
+      for (PartitionRows entry : store.readRejects(batch, true, batch <= startBatch)) {
+        countRows(new RejectRows(entry, rejectSchema, state));
+        readBytes += entry.getSerializedSize();
+      }
+      nextBatch = batch + 1;
+    }
+  }
+
+  /** Returns the sites with open rejects, in ascending order. */
+  List<SiteRejects> listSites() {
+    return countsBySite.long2ObjectEntrySet().stream()
+        .map(
+            site ->
+                new SiteRejects(
+                    site.getLongKey(),
+                    site.getValue().count,
+                    site.getValue().conflictCount,
+                    Math.round(site.getValue().byteCount)))
+        .toList();
+  }
+
+  private void countRows(RejectRows rejects) {
+    double rowBytes = (double) rejects.entry.getSerializedSize() / rejects.rows.getRowCount();
+    for (int row = 0; row < rejects.rows.getRowCount(); row++) {
+      if (rejects.getResolution(row) == RejectRows.Resolution.OPEN) {
+        Counts counts = countsBySite.computeIfAbsent(rejects.getSiteId(row), key -> new Counts());
+        counts.count++;
+        counts.conflictCount += rejects.getReason(row).equals(JobSchemas.CONFLICT_REASON) ? 1 : 0;
+        counts.byteCount += rowBytes;
+        byteCount += rowBytes;
+      }
+    }
+  }
+}

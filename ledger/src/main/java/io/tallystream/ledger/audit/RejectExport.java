@@ -1,0 +1,164 @@
+package io.tallystream.ledger.audit;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.PartialRejects;
+import io.tallystream.api.data.Schema;
+import io.tallystream.formats.FormulaEscape;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.RejectFilters;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.RejectFilter;
+import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.protocol.proto.ShardResult;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Turns stored rejects into rows that can be corrected and sent again. A record that may already be
+ * in a total keeps its own id, under which it is never billed, unless the query asks otherwise.
+ */
+public final class RejectExport {
+  /** The fields that follow those of the reject output. */
+  public enum AddedField {
+    BATCH(Field.ofInteger(FormulaEscape.REJECT_EXPORT_FIELD)),
+    STREAM_ID(Field.ofInteger("rejected_stream_id")),
+    SEQUENCE(Field.ofInteger("rejected_sequence")),
+    BATCH_TIME(Field.ofTimestamp("rejected_batch_time")),
+    RESOLUTION(Field.ofString("reject_resolution")),
+    ACCEPTED_RECORD(Field.ofString("accepted_record"));
+
+    private final String fieldName;
+    private final FieldType type;
+
+    AddedField(Field field) {
+      fieldName = field.name();
+      type = field.type();
+    }
+
+    /** Returns the field's index in the rows of an export. */
+    public int getIndex(Columns exported) {
+      return exported.getSchema().getFieldCount()
+          - ADDED_FIELDS.size()
+          + ADDED_FIELDS.indexOf(this);
+    }
+  }
+
+  private static final List<AddedField> ADDED_FIELDS = List.of(AddedField.values());
+
+  private final JobSchemas schemas;
+  private final Schema rejectSchema;
+  private final Schema exportSchema;
+  private final AuditState state;
+  private final ShardQuery query;
+
+  /** An id is accepted in one batch only, and all of a batch's rejects are stored together. */
+  private final Map<RecordId, Set<Integer>> rejectingPartitionsById = new HashMap<>();
+
+  RejectExport(JobSchemas schemas, AuditState state, ShardQuery query) {
+    this.schemas = schemas;
+    this.state = state;
+    this.query = query;
+    rejectSchema = schemas.getRejectSchema();
+    exportSchema = createSchema(schemas);
+  }
+
+  /** Returns the reject schema, followed by fields that describe the reject. */
+  public static Schema createSchema(JobSchemas schemas) {
+    List<Field> fields = new ArrayList<>(schemas.getRejectSchema().fields());
+    for (AddedField added : ADDED_FIELDS) {
+      String name = added.fieldName;
+      while (schemas.inputSchema().findFieldIndex(name) >= 0) {
+        name += "_";
+      }
+      fields.add(new Field(name, added.type, Long.MIN_VALUE, Long.MAX_VALUE, false));
+    }
+    return new Schema(fields);
+  }
+
+  /** Adds the rows of about {@code maxBytes} of the store, and the position of the rest. */
+  void readRows(AuditStore store, long maxBytes, ShardResult.Builder result) throws IOException {
+    RejectFilter filter = query.getRejectFilter();
+    long batch = store.findRejectBatch(Math.max(query.getPosition(), filter.getFirstBatch()));
+    for (long readBytes = 0; batch != 0 && readBytes < maxBytes; ) {
+      List<RejectRows> selected = new ArrayList<>();
+      for (PartitionRows entry :
+          store.readRejects(batch, RejectFilters.coversBatch(filter, batch), true)) {
+        readBytes += entry.getSerializedSize();
+        if (RejectFilters.coversBatch(filter, entry.getBatch())
+            && entry.getBatch() <= query.getBatch()) {
+          selected.add(new RejectRows(entry, rejectSchema, state));
+        }
+      }
+      rejectingPartitionsById.clear();
+      selected.forEach(this::countParts);
+      selected.stream()
+          .map(this::exportRows)
+          .filter(rows -> rows.getRowCount() > 0)
+          .forEach(rows -> result.addRows(RowCodec.encodeRows(rows)));
+      batch = store.findRejectBatch(batch + 1);
+    }
+    result.setNextPosition(batch);
+  }
+
+  private void countParts(RejectRows rejects) {
+    for (int row = 0; row < rejects.rows.getRowCount(); row++) {
+      if (RejectFilters.matchesRow(query.getRejectFilter(), rejects.rows, row)
+          && PartialRejects.parsePartCount(rejects.getReason(row)) > 0) {
+        rejectingPartitionsById
+            .computeIfAbsent(RecordId.readRow(rejects.rows, row), id -> new HashSet<>())
+            .add(rejects.entry.getPartition());
+      }
+    }
+  }
+
+  private Columns exportRows(RejectRows rejects) {
+    ConflictOriginals originals = ConflictOriginals.readEntry(rejects.entry, schemas);
+    Columns exported = new Columns(exportSchema, 0);
+    for (int row = 0; row < rejects.rows.getRowCount(); row++) {
+      if (!RejectFilters.matchesRow(query.getRejectFilter(), rejects.rows, row)) {
+        continue;
+      }
+      RejectRows.Resolution resolution = rejects.getResolution(row);
+      if (resolution != RejectRows.Resolution.OPEN && !query.getIncludeClosed()) {
+        continue;
+      }
+      int target = exported.addRows(1);
+      int field = 0;
+      for (; field < rejectSchema.getFieldCount(); field++) {
+        exported.copyCell(field, target, rejects.rows, field, row);
+      }
+      RecordId id = RecordId.readRow(rejects.rows, row);
+      String reason = rejects.getReason(row);
+      if (query.getCorrectReusedIds() || !mayBeCounted(id, reason)) {
+        CorrectionIds.CorrectionId correctionId = rejects.deriveCorrectionId(row);
+        exported.setLong(1, target, correctionId.streamId());
+        exported.setLong(2, target, correctionId.sequence());
+      }
+      exported.setLong(field++, target, rejects.entry.getBatch());
+      exported.setLong(field++, target, id.streamId());
+      exported.setLong(field++, target, id.sequence());
+      exported.setLong(field++, target, rejects.entry.getCutTimeMillis());
+      exported.setString(field++, target, resolution.label);
+      exported.setString(
+          field, target, CorrectionIds.isReusedId(reason) ? originals.formatRecord(id) : "");
+    }
+    return exported;
+  }
+
+  private boolean mayBeCounted(RecordId id, String reason) {
+    if (!PartialRejects.isPartial(reason)) {
+      return CorrectionIds.isReusedId(reason);
+    }
+    Set<Integer> partitions = rejectingPartitionsById.get(id);
+    return partitions == null || partitions.size() != PartialRejects.parsePartCount(reason);
+  }
+}

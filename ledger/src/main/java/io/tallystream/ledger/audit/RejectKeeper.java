@@ -1,0 +1,140 @@
+package io.tallystream.ledger.audit;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.AuditBatchRange;
+import io.tallystream.protocol.proto.AuditItem;
+import io.tallystream.protocol.proto.PartitionRows;
+import java.io.IOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts a shard's open rejects, and frees the space of the others. The stored rejects form a ring:
+ * the open ones of the oldest batches are carried into the batch that is being recorded, and reach
+ * the other copies with it. See journal/open-rejects.md.
+ */
+final class RejectKeeper {
+  /** Bounds the time for which one step delays recording and queries. */
+  private static final long STEP_BYTES = 8 << 20;
+
+  private final AuditStore store;
+  private final JobSchemas schemas;
+  private final Schema rejectSchema;
+  private final AuditTrail.Options options;
+
+  /** The latest counter that has completed a pass, and its successor while that has not. */
+  private @Nullable RejectCounter counter;
+
+  private @Nullable RejectCounter nextCounter;
+  private @Nullable RejectReport report;
+
+  /** Whether carrying has changed the open rejects' shares of the stored bytes. */
+  private boolean resized;
+
+  RejectKeeper(AuditStore store, JobSchemas schemas, AuditTrail.Options options) {
+    this.store = store;
+    this.schemas = schemas;
+    rejectSchema = schemas.getRejectSchema();
+    this.options = options;
+  }
+
+  /** Call it when the store has changed other than by recording. */
+  void discardCounts() {
+    counter = null;
+    nextCounter = null;
+  }
+
+  /** Returns the latest report, or empty before the first complete count. */
+  Optional<RejectReport> findReport() {
+    return Optional.ofNullable(report);
+  }
+
+  /** Does one step as of the store's last batch, and returns whether another is due. */
+  boolean countRejects(AuditState state) throws IOException {
+    if (nextCounter == null
+        && (counter == null
+            || resized
+            || counter.getStartBatch() < state.getLastResolutionBatch())) {
+      resized = false;
+      nextCounter = new RejectCounter(store, rejectSchema, state.getBatch());
+    }
+    boolean changed = false;
+    if (nextCounter != null) {
+      nextCounter.countRejects(state, STEP_BYTES);
+      if (nextCounter.isComplete()) {
+        counter = nextCounter;
+        nextCounter = null;
+        changed = true;
+      }
+    }
+    if (counter == null) {
+      return true;
+    }
+    if (changed || !counter.isComplete()) {
+      counter.countRejects(state, STEP_BYTES);
+      report =
+          RejectReport.createReport(
+              options.shardName(), counter.listSites(), options.rejectBytes());
+    }
+    return nextCounter != null || !counter.isComplete();
+  }
+
+  /**
+   * Appends to {@code batch} the open rejects of the oldest batches, if those are past the audit
+   * retention or if closed rejects take half of the budget. Call it at most once per commit.
+   */
+  void carryRejects(AuditState state, long batch) throws IOException {
+    if (counter == null) {
+      return;
+    }
+    long endBatch = counter.getNextBatch();
+    if (nextCounter != null) {
+      endBatch = Math.min(endBatch, nextCounter.getNextBatch());
+    }
+    // Rejects that are yet to be counted would pass for closed ones.
+    long closedBytes = store.sumRejectBytes(counter.getNextBatch()) - counter.getByteCount();
+    if (closedBytes <= options.rejectBytes() / 2) {
+      endBatch = Math.min(endBatch, store.getFirstBatch() + 1);
+    }
+    long firstBatch = store.findRejectBatch(1);
+    long lastBatch = 0;
+    PageWriter pages =
+        new PageWriter(store, batch, AuditItem.Kind.CARRIED_REJECTS, options.pageBytes());
+    long readBytes = 0;
+    for (long source = firstBatch;
+        source != 0 && source < endBatch && readBytes < STEP_BYTES;
+        source = store.findRejectBatch(source + 1)) {
+      for (PartitionRows entry : store.readRejects(source, true, true)) {
+        readBytes += entry.getSerializedSize();
+        Columns openRows = selectOpenRows(new RejectRows(entry, rejectSchema, state));
+        resized |= openRows.getRowCount() < entry.getRows().getRowCount();
+        if (openRows.getRowCount() > 0) {
+          pages.addEntry(
+              ConflictOriginals.readEntry(entry, schemas)
+                  .attachRecords(
+                      entry.toBuilder().setRows(RowCodec.encodeRows(openRows)), openRows));
+        }
+      }
+      lastBatch = source;
+    }
+    if (lastBatch > 0) {
+      pages.flushPage();
+      store.replaceRejects(
+          batch,
+          AuditBatchRange.newBuilder().setFirstBatch(firstBatch).setLastBatch(lastBatch).build());
+    }
+  }
+
+  private Columns selectOpenRows(RejectRows rejects) {
+    Columns openRows = new Columns(rejectSchema, 0);
+    for (int row = 0; row < rejects.rows.getRowCount(); row++) {
+      if (rejects.getResolution(row) == RejectRows.Resolution.OPEN) {
+        openRows.appendRow(rejects.rows, row);
+      }
+    }
+    return openRows;
+  }
+}

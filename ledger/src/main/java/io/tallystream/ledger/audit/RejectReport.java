@@ -1,0 +1,94 @@
+package io.tallystream.ledger.audit;
+
+import io.tallystream.ledger.audit.RejectCounter.SiteRejects;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.proto.Alarm;
+import io.tallystream.protocol.proto.RefusedSites;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** What follows from a shard's open rejects and its budget for them. */
+public record RejectReport(
+    long openCount, long openBytes, RefusedSites refusedSites, List<Alarm> alarms) {
+  private static final int MAX_ALARM_SITE_COUNT = 20;
+  private static final String CONFLICT_NEXT_STEP =
+      "Make the site use a new stream_id. Compare the records with `tally ledger rejects --site %1$d --reason sequence_conflict`, then bill them (--bill-anyway) or run `tally ledger dismiss` with the same options.";
+  private static final String FULL_NEXT_STEP =
+      "Fix the cause, and export with `tally ledger rejects --site %1$d --output FILE`. Send the corrected file, or keep it and run `tally ledger dismiss --site %1$d`.";
+  private static final AlarmType BUDGET_LOW =
+      new AlarmType(
+          "reject_budget_low",
+          "Correct (`tally ledger rejects`) or dismiss (`tally ledger dismiss`) them before input is refused.");
+
+  static RejectReport createReport(String shardName, List<SiteRejects> sites, long budgetBytes) {
+    List<SiteRejects> largestFirst =
+        sites.stream().sorted(Comparator.comparingLong(SiteRejects::byteCount).reversed()).toList();
+    long openBytes = sites.stream().mapToLong(SiteRejects::byteCount).sum();
+    List<SiteRejects> refused = selectRefusedSites(largestFirst, budgetBytes);
+    String usage =
+        "Open rejects take %d of ledger_reject_bytes=%d on %s"
+            .formatted(openBytes, budgetBytes, shardName);
+    List<Alarm> alarms = new ArrayList<>();
+    for (SiteRejects site : refused.subList(0, Math.min(refused.size(), MAX_ALARM_SITE_COUNT))) {
+      alarms.add(
+          createSiteAlarm(
+              "reject_budget_full",
+              FULL_NEXT_STEP,
+              site,
+              "%s, so the input of %d sites is refused. Site %d has %d open rejects."
+                  .formatted(usage, refused.size(), site.siteId(), site.count())));
+    }
+    if (refused.isEmpty() && openBytes > budgetBytes / 4 * 3) {
+      alarms.add(
+          BUDGET_LOW.createAlarm(
+              shardName,
+              "%s; site %d has the most.".formatted(usage, largestFirst.get(0).siteId())));
+    }
+    largestFirst.stream()
+        .filter(site -> site.conflictCount() > 0)
+        .limit(MAX_ALARM_SITE_COUNT)
+        .map(
+            site ->
+                createSiteAlarm(
+                    "sequence_conflict",
+                    CONFLICT_NEXT_STEP,
+                    site,
+                    "Site %d reused record ids: %s has %d open rejects with reason sequence_conflict."
+                        .formatted(site.siteId(), shardName, site.conflictCount())))
+        .forEach(alarms::add);
+    return new RejectReport(
+        sites.stream().mapToLong(SiteRejects::count).sum(),
+        openBytes,
+        RefusedSites.newBuilder()
+            .addAllSiteIds(refused.stream().map(SiteRejects::siteId).sorted().toList())
+            .build(),
+        List.copyOf(alarms));
+  }
+
+  /**
+   * Returns no site below the budget, and otherwise the largest until the others hold half of the
+   * budget. That allowance falls to 0 at twice the budget. A site counts with at most one budget,
+   * so that its overshoot refuses no other site.
+   */
+  private static List<SiteRejects> selectRefusedSites(
+      List<SiteRejects> largestFirst, long budgetBytes) {
+    long remainingBytes =
+        largestFirst.stream().mapToLong(site -> Math.min(site.byteCount(), budgetBytes)).sum();
+    if (remainingBytes < budgetBytes) {
+      return List.of();
+    }
+    long allowedBytes = Math.max(0, budgetBytes - remainingBytes / 2);
+    int refusedCount = 0;
+    while (remainingBytes > allowedBytes) {
+      remainingBytes -= Math.min(largestFirst.get(refusedCount++).byteCount(), budgetBytes);
+    }
+    return largestFirst.subList(0, refusedCount);
+  }
+
+  private static Alarm createSiteAlarm(
+      String code, String nextStepFormat, SiteRejects site, String cause) {
+    return new AlarmType(code, nextStepFormat.formatted(site.siteId()))
+        .createAlarm("site " + site.siteId(), cause);
+  }
+}

@@ -1,0 +1,68 @@
+package io.tallystream.ledger.audit;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.RejectFilters;
+import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.RejectFilter;
+import java.util.List;
+
+/** The stored rejects of one batch and partition, and what has become of them as of a state. */
+final class RejectRows {
+  /** Only an open reject must be kept. No reject ever becomes open again. */
+  enum Resolution {
+    OPEN("open"),
+    CORRECTED("corrected"),
+    DISMISSED("dismissed");
+
+    final String label;
+
+    Resolution(String label) {
+      this.label = label;
+    }
+  }
+
+  final PartitionRows entry;
+  final Columns rows;
+  private final AuditState state;
+  private final List<RejectFilter> dismissals;
+
+  RejectRows(PartitionRows entry, Schema rejectSchema, AuditState state) {
+    this.entry = entry;
+    this.state = state;
+    rows = EncodedRowsCodec.decodeRows(entry.getRows(), rejectSchema);
+    dismissals =
+        state.listDismissals().stream()
+            .filter(filter -> RejectFilters.coversBatch(filter, entry.getBatch()))
+            .toList();
+  }
+
+  long getSiteId(int row) {
+    return rows.getLong(0, row);
+  }
+
+  String getReason(int row) {
+    return CorrectionIds.getReason(rows, row);
+  }
+
+  CorrectionIds.CorrectionId deriveCorrectionId(int row) {
+    return CorrectionIds.deriveId(rows, row, entry.getPlanVersion());
+  }
+
+  Resolution getResolution(int row) {
+    if (state.hasCorrections(getSiteId(row))) {
+      CorrectionIds.CorrectionId id = deriveCorrectionId(row);
+      if (state.containsRecord(getSiteId(row), id.streamId(), id.sequence())) {
+        return Resolution.CORRECTED;
+      }
+    }
+    for (int index = 0; index < dismissals.size(); index++) {
+      if (RejectFilters.matchesRow(dismissals.get(index), rows, row)) {
+        return Resolution.DISMISSED;
+      }
+    }
+    return Resolution.OPEN;
+  }
+}

@@ -1,0 +1,76 @@
+package io.tallystream.protocol;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.KeyHash;
+
+/**
+ * Derives the id under which a rejected record is sent again. The id depends only on the row of the
+ * reject output and its plan's version, so the sequence index bills a correction once however often
+ * it is exported or sent. These functions must never change.
+ */
+public final class CorrectionIds {
+  private static final int STREAM_FIELD = 1;
+  private static final int SEQUENCE_FIELD = 2;
+  private static final int STREAM_HASH_BITS = 39;
+
+  /** The high 24 of a stream id's 63 bits mark a stream of corrections. */
+  private static final long TAG = 0x7E57_ED80_0000_0000L;
+
+  private static final long TAG_MASK = -1L << STREAM_HASH_BITS;
+
+  // Each seeds the stream hash of one derivation.
+  private static final int VERSION_1_KIND = 1;
+  private static final int REUSED_ID_KIND = 2;
+  private static final int VERSION_2_KIND = 3;
+
+  /** The site id stays the same. */
+  public record CorrectionId(long streamId, long sequence) {}
+
+  private CorrectionIds() {}
+
+  public static String getReason(Columns rejects, int row) {
+    return rejects.getString(rejects.getSchema().getFieldCount() - 1, row);
+  }
+
+  /** Returns whether a reject with {@code reason} has the id of another, accepted record. */
+  public static boolean isReusedId(String reason) {
+    return reason.equals(JobSchemas.CONFLICT_REASON) || reason.equals(JobSchemas.UNVERIFIED_REASON);
+  }
+
+  /**
+   * Returns the id for a row of the reject output.
+   *
+   * @param planVersion that of the row's batch; 0 if version 1 may have exported the row
+   */
+  public static CorrectionId deriveId(Columns rejects, int row, int planVersion) {
+    long streamId = rejects.getLong(STREAM_FIELD, row);
+    long sequence = rejects.getLong(SEQUENCE_FIELD, row);
+    if (isReusedId(getReason(rejects, row))) {
+      // Several different records may have reused the id, so their content tells them apart.
+      long[] hash = new long[1];
+      KeyHash.hashRows(rejects, rejects.getSchema().getFieldCount() - 1, row, 1, TAG, hash);
+      return new CorrectionId(toStreamId(hashStream(streamId, REUSED_ID_KIND)), hash[0] >>> 1);
+    }
+    if (planVersion == 0) {
+      return new CorrectionId(toStreamId(hashStream(streamId, VERSION_1_KIND)), sequence);
+    }
+    // The hash is a bijection. Its 25 bits that do not fit the stream id go to bits 38 to 62 of the
+    // sequence, so runs stay consecutive, and no two ids with sequences below 2^38 collide.
+    long hash = hashStream(streamId, VERSION_2_KIND);
+    return new CorrectionId(toStreamId(hash), sequence ^ ((hash & TAG_MASK) >>> 1));
+  }
+
+  /** Such a stream is sparse by design, and does not show that its site is alive. */
+  public static boolean isCorrectionStream(long streamId) {
+    return (streamId & TAG_MASK) == TAG;
+  }
+
+  private static long hashStream(long streamId, int kind) {
+    return KeyHash.combineHash(KeyHash.combineHash(TAG, kind), streamId);
+  }
+
+  private static long toStreamId(long hash) {
+    return TAG | (hash & ~TAG_MASK);
+  }
+}
