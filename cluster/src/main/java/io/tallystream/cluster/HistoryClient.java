@@ -15,8 +15,12 @@ public final class HistoryClient {
 
   /** Any kind of credential may read; {@link #requestResolution} needs the administrator's. */
   public HistoryClient(ClusterConfig config, Principal.Kind credentialKind) {
+    this(config, new NodeHttpClient(config, credentialKind));
+  }
+
+  public HistoryClient(ClusterConfig config, NodeHttpClient client) {
     coordinators = config.spec().getNodes(Role.COORDINATOR);
-    client = new NodeHttpClient(config, credentialKind);
+    this.client = client;
   }
 
   /** Returns the leader's answer, or empty if no leader can confirm its quorum now. */

@@ -5,6 +5,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.http.AdminSecret;
+import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -40,6 +41,7 @@ public final class NodeHttpClient {
 
   private final ClusterConfig config;
   private final Principal.Kind credentialKind;
+  private final @Nullable Credential credential;
   private final int timeoutMillis;
   private @Nullable SSLSocketFactory socketFactory;
   private final Executor executor =
@@ -53,6 +55,13 @@ public final class NodeHttpClient {
 
   /** With TLS, the client presents the cluster's default credential of {@code credentialKind}. */
   public NodeHttpClient(ClusterConfig config, Principal.Kind credentialKind) {
+    this(config, credentialKind, null);
+  }
+
+  /** Presents {@code credential} instead of the default one, unless it is null. */
+  public NodeHttpClient(
+      ClusterConfig config, Principal.Kind credentialKind, @Nullable Credential credential) {
+    this.credential = credential;
     this.config = config;
     this.credentialKind = credentialKind;
     timeoutMillis =
@@ -89,7 +98,7 @@ public final class NodeHttpClient {
   /** Starts one GET per node. A result is empty unless a 200 arrives within the timeout. */
   public List<CompletableFuture<Optional<JsonNode>>> startQueries(
       List<NodeSpec> nodes, String path) {
-    config.readClientCredential(credentialKind); // Reports an unusable file on this thread.
+    readCredential(); // Reports an unusable file on this thread.
     return nodes.stream()
         .map(node -> startQuery(node, path))
         .map(query -> query.thenApply(body -> body.flatMap(NodeHttpClient::parseBody)))
@@ -122,12 +131,14 @@ public final class NodeHttpClient {
     }
   }
 
+  private @Nullable Credential readCredential() {
+    return credential == null ? config.readClientCredential(credentialKind) : credential;
+  }
+
   private synchronized SSLSocketFactory getSocketFactory() {
     if (socketFactory == null) {
       socketFactory =
-          Objects.requireNonNull(config.readClientCredential(credentialKind))
-              .createSslContext()
-              .getSocketFactory();
+          Objects.requireNonNull(readCredential()).createSslContext().getSocketFactory();
     }
     return socketFactory;
   }
