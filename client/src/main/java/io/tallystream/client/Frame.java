@@ -20,6 +20,9 @@ public record Frame(
   private static final int MAX_BODY_BYTES =
       Network.Audience.SITES.getMaxMessageBytes() - SiteCodec.DATA_FRAME_OVERHEAD_BYTES;
 
+  /** Covers a pending frame's memory apart from its body. */
+  private static final int OVERHEAD_BYTES = 512;
+
   public Frame {
     if (recordCount < 1 || recordCount > SiteMessage.MAX_FRAME_RECORDS) {
       throw new IllegalArgumentException(
@@ -35,6 +38,10 @@ public record Frame(
       throw new IllegalArgumentException(
           "body length=%d must be at most %d".formatted(body.length(), MAX_BODY_BYTES));
     }
+  }
+
+  long estimateMemoryBytes() {
+    return (long) body.length() + OVERHEAD_BYTES;
   }
 
   /** Declares that {@code count} sequences have no records, so that they leave no gap. */

@@ -8,6 +8,7 @@ import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Network;
+import io.tallystream.runtime.NodeEnvironment;
 
 /** A connection that starts with a hello and decodes answers. It is silent once closed. */
 final class ReceiverConnection implements ConnectionHandler {
@@ -19,16 +20,40 @@ final class ReceiverConnection implements ConnectionHandler {
   }
 
   private final Endpoint receiver;
+  private final int version;
+  private final long openedMillis;
   private final Listener listener;
   private final Connection connection;
   private boolean welcomed;
   private boolean closed;
 
-  ReceiverConnection(Network network, Endpoint receiver, Listener listener) {
+  ReceiverConnection(
+      NodeEnvironment environment, Endpoint receiver, int version, Listener listener) {
     this.receiver = receiver;
+    this.version = version;
     this.listener = listener;
-    connection = network.connect(receiver, Network.Audience.SITES, this);
-    connection.sendMessage(SiteCodec.encodeMessage(new SiteMessage.Hello(SiteMessage.VERSION)));
+    openedMillis = environment.getEventLoop().getMonotonicMillis();
+    connection = environment.getNetwork().connect(receiver, Network.Audience.SITES, this);
+    connection.sendMessage(SiteCodec.encodeMessage(new SiteMessage.Hello(version)));
+  }
+
+  int getVersion() {
+    return version;
+  }
+
+  long getOpenedMillis() {
+    return openedMillis;
+  }
+
+  boolean isEstablished() {
+    return connection.isEstablished();
+  }
+
+  /** Returns whether a handshake is under way that may still succeed. */
+  boolean isAwaitingWelcome(long nowMillis) {
+    return isEstablished()
+        && !welcomed
+        && nowMillis - openedMillis < AdaptiveTimeout.MAX_TIMEOUT_MILLIS;
   }
 
   Endpoint getReceiver() {
@@ -72,9 +97,19 @@ final class ReceiverConnection implements ConnectionHandler {
       String reason =
           connection
               .findTlsFailure()
-              .map(failure -> "TLS failed; is the credential revoked or expired? " + failure)
-              .orElse(welcomed ? "connection closed" : "cannot connect");
+              .map(TlsProblems::describeFailure)
+              .orElseGet(this::describeClose);
       listener.handleDisconnect(this, reason);
     }
+  }
+
+  private String describeClose() {
+    if (welcomed) {
+      return "connection closed";
+    }
+    return isEstablished()
+        ? "the worker closed the connection before its welcome; if the cluster uses TLS, check"
+            + " that the client has a valid credential"
+        : "cannot connect";
   }
 }

@@ -1,18 +1,25 @@
 package io.tallystream.client;
 
+import io.tallystream.protocol.site.SiteMessage.WorkerList;
 import io.tallystream.runtime.Endpoint;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the receiver to use. Each client has a home receiver; after a failure it tries the others
- * in random order. That spreads the clients of a failed receiver over the rest, and avoids one
- * timeout per member of a failed domain, whose receivers are usually adjacent in the list.
+ * Chooses the receiver to use. Each client has a home receiver; after a failure it tries the other
+ * regular receivers in random order. That spreads the clients of a failed receiver over the rest,
+ * and avoids one timeout per member of a failed domain, whose receivers are usually adjacent in the
+ * list.
+ *
+ * <p>The regular receivers are the configured ones, and others that have answered, unless they have
+ * left the cluster. A firewall may hide the remaining workers, so they are a reserve, of which one
+ * is tried after each failed round.
  */
 final class ReceiverSelector {
   private static final long FIRST_BACKOFF_MILLIS = 20;
@@ -21,60 +28,104 @@ final class ReceiverSelector {
   private static final int MAX_DOUBLING_COUNT = 6;
   private static final int MAX_REBALANCE_DOUBLING_COUNT = 3;
 
-  private List<Endpoint> receivers;
+  /** How the client reached the last worker that sent a {@link WorkerList}. */
+  private enum Route {
+    UNKNOWN,
+    DIRECT,
+    /** Through a load balancer or an alias, so the workers' own addresses may be unreachable. */
+    PROXIED
+  }
+
+  private final List<Endpoint> configured;
   private final RandomGenerator random;
-  private final BitSet failedIndexes = new BitSet();
+  private final Set<Endpoint> failed = new HashSet<>();
 
-  /**
-   * Receivers that did not answer a hello. Each attempt on one costs a timeout, so they are tried
-   * last.
-   */
-  private final BitSet silentIndexes = new BitSet();
+  /** Receivers that timed out. Each attempt on one costs a timeout, so they are tried last. */
+  private final Set<Endpoint> silent = new HashSet<>();
 
-  private int homeIndex;
-  private int currentIndex;
+  private List<Endpoint> regular;
+  private List<Endpoint> announced = List.of();
+  private Route route = Route.UNKNOWN;
+  private Endpoint home;
+  private Endpoint current;
   private int consecutiveFailureCount;
   private int homeFailureCount;
 
   ReceiverSelector(List<Endpoint> receivers, long affinity, RandomGenerator random) {
-    this.receivers = receivers;
+    configured = receivers;
+    regular = receivers;
     this.random = random;
-    homeIndex = Math.floorMod(affinity, receivers.size());
-    currentIndex = homeIndex;
+    home = receivers.get(Math.floorMod(affinity, receivers.size()));
+    current = home;
   }
 
   Endpoint getCurrent() {
-    return receivers.get(currentIndex);
+    return current;
   }
 
   Endpoint getHome() {
-    return receivers.get(homeIndex);
+    return home;
   }
 
   boolean isAtHome() {
-    return currentIndex == homeIndex;
+    return current.equals(home);
   }
 
-  void selectReceiver(Endpoint receiver) {
-    currentIndex = receiver.equals(getHome()) ? homeIndex : receivers.indexOf(receiver);
+  List<Endpoint> getAnnounced() {
+    return announced;
   }
 
-  /** Records that the current receiver has not answered a hello in time. */
-  void recordSilence() {
-    silentIndexes.set(currentIndex);
+  /** Adds the workers that an earlier process has learned to the reserve. */
+  void restoreAnnounced(List<Endpoint> workers) {
+    announced = workers;
   }
 
-  void recordWelcome(Endpoint receiver) {
-    for (int index = silentIndexes.nextSetBit(0);
-        index >= 0;
-        index = silentIndexes.nextSetBit(index + 1)) {
-      silentIndexes.set(index, !receivers.get(index).equals(receiver));
+  /** Applies the list that {@code sender} sent. */
+  void applyWorkerList(Endpoint sender, WorkerList list) {
+    if (list.workers().isEmpty()) {
+      return;
     }
+    // Thousands of clients in one process share the configured list.
+    announced = list.workers().equals(configured) ? configured : list.workers();
+    route = sender.equals(list.ownEndpoint()) ? Route.DIRECT : Route.PROXIED;
+    Set<Endpoint> members = new HashSet<>(announced);
+    List<Endpoint> known =
+        Stream.of(configured, regular, List.of(sender))
+            .flatMap(List::stream)
+            .distinct()
+            .filter(route == Route.DIRECT ? members::contains : configured::contains)
+            .toList();
+    if (!known.equals(regular)) {
+      regular = known.isEmpty() ? announced : known;
+    }
+    if (!regular.contains(home)) {
+      home = regular.contains(sender) ? sender : drawElement(regular);
+      homeFailureCount = 0;
+    }
+  }
+
+  /** Makes {@code receiver}, which has just answered, the current one. */
+  void selectReceiver(Endpoint receiver) {
+    current = receiver;
+    recordAnswer(receiver);
+  }
+
+  void selectHomeUnlessSilent() {
+    current = silent.contains(home) ? current : home;
+  }
+
+  /** Records that the current receiver has not answered in time. */
+  void recordSilence() {
+    silent.add(current);
+  }
+
+  void recordAnswer(Endpoint receiver) {
+    silent.remove(receiver);
   }
 
   void recordSuccess() {
     consecutiveFailureCount = 0;
-    failedIndexes.clear();
+    failed.clear();
     if (isAtHome()) {
       homeFailureCount = 0;
     }
@@ -90,12 +141,15 @@ final class ReceiverSelector {
     if (isAtHome()) {
       homeFailureCount = Math.min(homeFailureCount + 1, MAX_REBALANCE_DOUBLING_COUNT + 1);
     }
-    int preferredIndex = preferredReceiver.isEmpty() ? -1 : addReceiver(preferredReceiver);
-    if (preferredIndex >= 0) {
-      homeIndex = preferredIndex;
-      currentIndex = preferredIndex;
+    Endpoint preferred = route == Route.PROXIED ? null : parseAddress(preferredReceiver);
+    if (preferred != null) {
+      if (!regular.contains(preferred)) {
+        regular = Stream.concat(regular.stream(), Stream.of(preferred)).toList();
+      }
+      home = preferred;
+      current = preferred;
     } else {
-      currentIndex = drawUntriedIndex(deferred);
+      current = drawUntried(deferred);
     }
     int doublingCount = Math.min(consecutiveFailureCount++, MAX_DOUBLING_COUNT + 1) - 1;
     return doublingCount < 0
@@ -113,41 +167,52 @@ final class ReceiverSelector {
    * those are silent, a receiver that {@code deferred} is kept until the backoff has reached its
    * maximum.
    */
-  private int drawUntriedIndex(boolean deferred) {
-    failedIndexes.set(currentIndex);
-    if (failedIndexes.cardinality() == receivers.size()) {
-      failedIndexes.clear();
-      failedIndexes.set(currentIndex);
+  private Endpoint drawUntried(boolean deferred) {
+    boolean persistent = consecutiveFailureCount > MAX_DOUBLING_COUNT;
+    boolean acceptsSilent = !deferred || persistent;
+    failed.add(current);
+    if (!regular.contains(current)) {
+      // The next round tries another of the reserve.
+      silent.add(current);
     }
-    int[] candidates =
-        IntStream.range(0, receivers.size()).filter(index -> !failedIndexes.get(index)).toArray();
-    int[] responsive =
-        IntStream.of(candidates).filter(index -> !silentIndexes.get(index)).toArray();
-    if (responsive.length > 0) {
-      return responsive[random.nextInt(responsive.length)];
+    if (failed.containsAll(regular)) {
+      if (regular.contains(current) && (route == Route.DIRECT || persistent)) {
+        Endpoint reserve = drawCandidate(listReserve(), acceptsSilent);
+        if (reserve != null) {
+          return reserve;
+        }
+      }
+      failed.clear();
+      failed.add(current);
     }
-    if (candidates.length == 0 || (deferred && consecutiveFailureCount <= MAX_DOUBLING_COUNT)) {
-      return currentIndex;
-    }
-    return candidates[random.nextInt(candidates.length)];
+    Endpoint next =
+        drawCandidate(
+            regular.stream().filter(receiver -> !failed.contains(receiver)).toList(),
+            acceptsSilent);
+    return next == null ? current : next;
   }
 
-  /**
-   * Returns the index of {@code address}, which may name a worker that was added since this client
-   * started; -1 if invalid.
-   */
-  private int addReceiver(String address) {
-    int index = receivers.stream().map(Endpoint::toString).toList().indexOf(address);
-    Matcher parts = ADDRESS.matcher(address);
-    if (index < 0 && parts.matches()) {
-      index = receivers.size();
-      receivers =
-          Stream.concat(
-                  receivers.stream(),
-                  Stream.of(new Endpoint(parts.group(1), Integer.parseInt(parts.group(2)))))
-              .toList();
+  private List<Endpoint> listReserve() {
+    Set<Endpoint> excluded = new HashSet<>(regular);
+    return Stream.concat(announced.stream(), configured.stream()).filter(excluded::add).toList();
+  }
+
+  private @Nullable Endpoint drawCandidate(List<Endpoint> candidates, boolean acceptsSilent) {
+    List<Endpoint> responsive =
+        candidates.stream().filter(receiver -> !silent.contains(receiver)).toList();
+    if (!responsive.isEmpty()) {
+      return drawElement(responsive);
     }
-    return index;
+    return candidates.isEmpty() || !acceptsSilent ? null : drawElement(candidates);
+  }
+
+  private Endpoint drawElement(List<Endpoint> receivers) {
+    return receivers.get(random.nextInt(receivers.size()));
+  }
+
+  private static @Nullable Endpoint parseAddress(String address) {
+    Matcher parts = ADDRESS.matcher(address);
+    return parts.matches() ? new Endpoint(parts.group(1), Integer.parseInt(parts.group(2))) : null;
   }
 
   private long addJitter(long meanMillis) {

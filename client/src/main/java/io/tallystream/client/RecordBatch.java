@@ -9,6 +9,7 @@ import io.tallystream.api.data.Schema;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Collects records by field name, and checks each against the schema. Not thread-safe. */
@@ -47,6 +48,31 @@ public final class RecordBatch {
     return columns;
   }
 
+  /** Describes a value of the rows that its field does not accept, if there is one. */
+  static Optional<String> findInvalidValue(Columns records, int firstRow, int rowCount) {
+    for (int fieldIndex = 0; fieldIndex < records.getSchema().getFieldCount(); fieldIndex++) {
+      Field field = records.getSchema().getField(fieldIndex);
+      long[] column = records.getColumn(fieldIndex);
+      for (int rowIndex = firstRow; rowIndex < firstRow + rowCount; rowIndex++) {
+        // A string cell has its length in the low half.
+        long value = field.type() == FieldType.STRING ? (int) column[rowIndex] : column[rowIndex];
+        if (!field.accepts(value)) {
+          return Optional.of("row %d: %s".formatted(rowIndex, describeInvalidValue(field, value)));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static String describeInvalidValue(Field field, long value) {
+    if (field.type() == FieldType.DIGITS) {
+      return "%s=%d must be a 1 followed by 1 to 18 digits".formatted(field.name(), value);
+    }
+    String name = field.type() == FieldType.STRING ? field.name() + " length" : field.name();
+    return "%s=%d must be between %d and %d"
+        .formatted(name, value, field.minimum(), field.maximum());
+  }
+
   private static void setCell(Columns row, int fieldIndex, @Nullable Object value) {
     Field field = row.getSchema().getField(fieldIndex);
     if (value == null) {
@@ -64,9 +90,7 @@ public final class RecordBatch {
       row.setLong(fieldIndex, 0, checkedValue);
     }
     if (!field.accepts(checkedValue)) {
-      throw new IllegalArgumentException(
-          "%s has value or length=%d, which must be between %d and %d"
-              .formatted(field.name(), checkedValue, field.minimum(), field.maximum()));
+      throw new IllegalArgumentException(describeInvalidValue(field, checkedValue));
     }
   }
 

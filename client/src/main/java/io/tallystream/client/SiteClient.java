@@ -6,7 +6,10 @@ import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
+import io.tallystream.protocol.site.SiteMessage.SiteLimited;
 import io.tallystream.protocol.site.SiteMessage.Welcome;
+import io.tallystream.protocol.site.SiteMessage.WorkerList;
+import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
@@ -31,7 +34,7 @@ public final class SiteClient {
   private final ReceiverSelector selector;
   private final AdaptiveTimeout timeout;
   private final ConnectionEvents connectionEvents = new ConnectionEvents();
-  private final PendingFrames frames = new PendingFrames();
+  private final PendingFrames frames;
 
   private @Nullable Schema schema;
   private @Nullable ReceiverConnection connection;
@@ -47,11 +50,19 @@ public final class SiteClient {
   private @Nullable Runnable pendingSwitch;
 
   /**
-   * A connection that timed out. It stays open until a later one has acknowledged a frame, and is
-   * used again if it answers first. There is never both a fallback and a home probe.
+   * A welcomed connection that timed out. It stays open until a later one has acknowledged a frame,
+   * and is used again if it answers first. There is never both a fallback and a home probe.
    */
   private @Nullable ReceiverConnection fallback;
 
+  /**
+   * A connection whose hello timed out. Its handshake may be queued or half done, so it stays open,
+   * and the next one gets the longest timeout: a busy receiver costs at most two handshakes.
+   */
+  private @Nullable ReceiverConnection slowHello;
+
+  private Runnable workerListListener = () -> {};
+  private int helloVersion = SiteMessage.LATEST_VERSION;
   private @Nullable SendException terminalFailure;
   private EventLoop.@Nullable Timer resumeTimer;
   private EventLoop.@Nullable Timer timeoutTimer;
@@ -70,6 +81,7 @@ public final class SiteClient {
     this.environment = environment;
     this.options = options;
     eventLoop = environment.getEventLoop();
+    frames = new PendingFrames(eventLoop, this::transmitFrames);
     schema = options.schema();
     selector = new ReceiverSelector(options.receivers(), affinity, environment.getRandom());
     timeout = new AdaptiveTimeout(options.minTimeoutMillis());
@@ -105,24 +117,22 @@ public final class SiteClient {
     return lastProblem;
   }
 
+  public ClientStatus getStatus() {
+    return frames.createStatus(isConnected(), lastProblem);
+  }
+
   /**
    * Queues {@code frame}. The listener is never called from inside this method.
    *
    * @throws IllegalStateException if {@link #hasCapacity} is false
    */
   public void sendFrame(Frame frame, FrameListener listener) {
-    SendException failure = terminalFailure;
-    if (failure != null) {
-      eventLoop.execute(() -> listener.handleFailure(failure));
-      return;
-    }
     if (!hasCapacity()) {
       throw new IllegalStateException(
           "pendingBytes=%d has reached maxPendingBytes=%d"
               .formatted(frames.getByteCount(), options.maxPendingBytes()));
     }
-    frames.addFrame(frame, listener);
-    transmitFrames();
+    queueFrame(frame, listener);
   }
 
   /** Disconnects, and reports a failure for each pending frame. */
@@ -130,13 +140,47 @@ public final class SiteClient {
     stopClient(new SendException("the client was closed"));
   }
 
+  /** Like {@link #sendFrame}, for a caller that bounds the pending frames itself. */
+  void queueFrame(Frame frame, FrameListener listener) {
+    SendException failure = terminalFailure;
+    if (failure != null) {
+      eventLoop.execute(() -> listener.handleFailure(failure));
+      return;
+    }
+    frames.addFrame(frame, listener);
+    transmitFrames();
+  }
+
+  /** Adds workers that were announced earlier, and runs {@code listener} at each announcement. */
+  void trackReceivers(List<Endpoint> announcedWorkers, Runnable listener) {
+    selector.restoreAnnounced(announcedWorkers);
+    workerListListener = listener;
+  }
+
+  List<Endpoint> getAnnouncedReceivers() {
+    return selector.getAnnounced();
+  }
+
+  /** Replaces the connection by one to the same receiver, with the current credential. */
+  void reconnect() {
+    if (terminalFailure == null) {
+      closeConnections();
+      suspendSending(0);
+    }
+  }
+
+  private ReceiverConnection openConnection(Endpoint receiver) {
+    return new ReceiverConnection(environment, receiver, helloVersion, connectionEvents);
+  }
+
   private void resumeSending() {
     resumeTimer = null;
     if (connection == null) {
-      connection =
-          new ReceiverConnection(environment.getNetwork(), selector.getCurrent(), connectionEvents);
+      connection = openConnection(selector.getCurrent());
       lastProgressMillis = eventLoop.getMonotonicMillis();
-      armTimeoutTimer(lastProgressMillis + timeout.getTimeoutMillis());
+      armTimeoutTimer(
+          lastProgressMillis
+              + Math.min(timeout.getConnectTimeoutMillis(), timeout.getTimeoutMillis()));
     }
     transmitFrames();
   }
@@ -201,7 +245,8 @@ public final class SiteClient {
       return;
     }
     long nowMillis = eventLoop.getMonotonicMillis();
-    long deadlineMillis = lastProgressMillis + timeout.getTimeoutMillis();
+    long timeoutMillis = getTimeoutMillis(connection);
+    long deadlineMillis = lastProgressMillis + timeoutMillis;
     if (frames.hasInFlight()) {
       long oldestSentMillis = frames.getOldestSentMillis();
       deadlineMillis =
@@ -212,18 +257,41 @@ public final class SiteClient {
     } else if (nowMillis - timeoutTimerDueMillis > LOCAL_STALL_MILLIS) {
       armTimeoutTimer(nowMillis + LOCAL_STALL_MILLIS);
     } else {
-      countEvent("client_timeouts_total", "Connections without an answer in time.");
-      String problem = "no answer within " + timeout.getTimeoutMillis() + " ms";
-      timeout.recordTimeout();
-      if (!connection.isWelcomed()) {
-        selector.recordSilence();
-      }
-      if (fallback == null) {
-        frames.markFallback();
-        fallback = connection;
-        connection = null;
-      }
-      switchReceiver(problem, null);
+      handleTimeout(connection, timeoutMillis);
+    }
+  }
+
+  private long getTimeoutMillis(ReceiverConnection current) {
+    if (!current.isEstablished()) {
+      return timeout.getConnectTimeoutMillis();
+    }
+    return current.isWelcomed() || slowHello == null
+        ? timeout.getTimeoutMillis()
+        : Math.max(timeout.getTimeoutMillis(), AdaptiveTimeout.MAX_TIMEOUT_MILLIS);
+  }
+
+  private void handleTimeout(ReceiverConnection silent, long timeoutMillis) {
+    countEvent("client_timeouts_total", "Connections without an answer in time.");
+    selector.recordSilence();
+    if (!silent.isEstablished()) {
+      timeout.recordConnectTimeout();
+      switchReceiver("cannot connect within " + timeoutMillis + " ms", null);
+      return;
+    }
+    timeout.recordTimeout();
+    if (!silent.isWelcomed()) {
+      closeSlowHello();
+      slowHello = silent;
+      connection = null;
+    } else if (fallback == null) {
+      frames.markFallback();
+      fallback = silent;
+      connection = null;
+    }
+    switchReceiver("no answer within " + timeoutMillis + " ms", null);
+    if (!silent.isWelcomed()) {
+      // The return home would otherwise be a third handshake.
+      selector.selectHomeUnlessSilent();
     }
   }
 
@@ -236,7 +304,7 @@ public final class SiteClient {
     long delayMillis =
         selector.selectNext(retry == null ? "" : retry.preferredReceiver(), retry != null);
     if (retry != null && !(retry.switchReceiver() && options.receivers().size() > 1)) {
-      delayMillis = Math.max(delayMillis, getRetryDelayMillis(retry));
+      delayMillis = Math.max(delayMillis, limitRetryDelay(retry.delayMillis()));
     }
     suspendSending(delayMillis);
     scheduleRebalance();
@@ -260,14 +328,27 @@ public final class SiteClient {
     }
   }
 
-  private void returnToFallback(ReceiverConnection lateConnection) {
+  private void closeSlowHello() {
+    if (slowHello != null) {
+      slowHello.close();
+      slowHello = null;
+    }
+  }
+
+  /** Uses the fallback or the slow hello again, which has answered before the current one. */
+  private void returnToConnection(ReceiverConnection lateConnection) {
     countEvent("client_spurious_timeouts_total", "Timed-out connections that answered first.");
-    closeConnections();
     cancelResume();
-    fallback = null;
+    if (lateConnection == fallback) {
+      closeConnections();
+      closeSlowHello();
+      fallback = null;
+      frames.restoreFallback();
+    } else {
+      slowHello = connection;
+    }
     connection = lateConnection;
     selector.selectReceiver(lateConnection.getReceiver());
-    frames.restoreFallback();
     lastProgressMillis = eventLoop.getMonotonicMillis();
     armTimeoutTimer(lastProgressMillis + timeout.getTimeoutMillis());
   }
@@ -290,10 +371,11 @@ public final class SiteClient {
   private void probeHome() {
     rebalanceScheduled = false;
     if (terminalFailure == null && !selector.isAtHome()) {
-      closeHomeProbe();
-      if (fallback == null) {
-        homeProbe =
-            new ReceiverConnection(environment.getNetwork(), selector.getHome(), connectionEvents);
+      if (homeProbe != null && !homeProbe.isAwaitingWelcome(eventLoop.getMonotonicMillis())) {
+        closeHomeProbe();
+      }
+      if (homeProbe == null && fallback == null && isConnected()) {
+        homeProbe = openConnection(selector.getHome());
       }
       scheduleRebalance();
       transmitFrames();
@@ -308,11 +390,24 @@ public final class SiteClient {
     selector.selectReceiver(probe.getReceiver());
   }
 
-  private void handleWelcome(Welcome welcome) {
-    timeout.setCommitIntervalMillis(welcome.commitIntervalMillis());
+  private void handleWelcome(ReceiverConnection source, Welcome welcome) {
+    selector.recordAnswer(source.getReceiver());
+    // A probe may have waited for a paused receiver, which says nothing about later answers.
+    long setupMillis =
+        source == homeProbe ? 0 : eventLoop.getMonotonicMillis() - source.getOpenedMillis();
+    timeout.recordWelcome(setupMillis, welcome.commitIntervalMillis());
     if (frames.getFrameCount() == 0) {
       closeFallback();
     }
+    if (slowHello != null
+        && fallback == null
+        && !selector.isAtHome()
+        && slowHello.getReceiver().equals(selector.getHome())) {
+      homeProbe = slowHello;
+      slowHello = null;
+    }
+    closeSlowHello();
+    scheduleRebalance();
     if (schema == null) {
       schema = welcome.schema();
     } else if (!describeLayout(schema).equals(describeLayout(welcome.schema()))) {
@@ -324,14 +419,33 @@ public final class SiteClient {
     transmitFrames();
   }
 
+  private void handleWorkerList(ReceiverConnection source, WorkerList list) {
+    selector.applyWorkerList(source.getReceiver(), list);
+    if (homeProbe != null && !homeProbe.getReceiver().equals(selector.getHome())) {
+      closeHomeProbe();
+      transmitFrames();
+    }
+    scheduleRebalance();
+    workerListListener.run();
+  }
+
+  private void handleSiteLimit(SiteLimited limited) {
+    countEvent("client_retries_total", "Frames that a receiver asked to be sent again.");
+    lastProblem = selector.getCurrent() + ": " + limited.reason();
+    lastProgressMillis = eventLoop.getMonotonicMillis();
+    frames.limitSite(limited.requestId(), limitRetryDelay(limited.delayMillis()));
+    closeFallback();
+    transmitFrames();
+  }
+
   static List<String> describeLayout(Schema fields) {
     return fields.fields().stream().map(field -> field.name() + " " + field.type()).toList();
   }
 
   private void handleAcknowledgement(long requestId) {
-    PendingFrames.Entry frame = completeFrame(requestId);
+    PendingFrames.Entry frame = completeFrame(requestId, true);
     if (frame != null) {
-      timeout.recordLatency(lastProgressMillis - frame.sentMillis);
+      timeout.recordAnswer(frame.sentMillis, lastProgressMillis);
       closeFallback();
       selector.recordSuccess();
       retriedSinceAcknowledgement = false;
@@ -357,33 +471,38 @@ public final class SiteClient {
       lastProgressMillis = eventLoop.getMonotonicMillis();
       retriedSinceAcknowledgement = true;
       frames.requeueFrame(retry.requestId());
-      long delayMillis = getRetryDelayMillis(retry);
+      long delayMillis = limitRetryDelay(retry.delayMillis());
       suspendSending(delayMillis + environment.getRandom().nextLong(delayMillis));
     }
   }
 
-  private static long getRetryDelayMillis(RetryLater retry) {
-    return Math.min(MAX_RETRY_DELAY_MILLIS, Math.max(1, retry.delayMillis()));
+  private static long limitRetryDelay(long delayMillis) {
+    return Math.min(MAX_RETRY_DELAY_MILLIS, Math.max(1, delayMillis));
   }
 
-  private void handleRefusal(Refusal refusal) {
+  private void handleRefusal(ReceiverConnection source, Refusal refusal) {
     String problem = refusal.code() + ": " + refusal.reason();
     if (refusal.code() == RefusalCode.PROTOCOL_ERROR) {
       switchReceiver(problem, null);
+    } else if (refusal.code() == RefusalCode.UNSUPPORTED_VERSION
+        && source.getVersion() > SiteMessage.VERSION) {
+      helloVersion = SiteMessage.VERSION;
+      reconnect();
     } else if (refusal.requestId() == SiteMessage.CONNECTION_REQUEST_ID) {
       stopClient(new SendException(selector.getCurrent() + " refused the connection: " + problem));
     } else {
-      PendingFrames.Entry frame = completeFrame(refusal.requestId());
+      PendingFrames.Entry frame = completeFrame(refusal.requestId(), false);
       if (frame != null) {
+        lastProblem = selector.getCurrent() + ": " + problem;
         transmitFrames();
         frame.listener.handleFailure(new SendException("the frame was refused: " + problem));
       }
     }
   }
 
-  private PendingFrames.@Nullable Entry completeFrame(long requestId) {
+  private PendingFrames.@Nullable Entry completeFrame(long requestId, boolean acknowledged) {
     lastProgressMillis = eventLoop.getMonotonicMillis();
-    return frames.completeFrame(requestId);
+    return frames.completeFrame(requestId, acknowledged);
   }
 
   private void stopClient(SendException failure) {
@@ -393,6 +512,7 @@ public final class SiteClient {
     terminalFailure = failure;
     closeConnections();
     closeFallback();
+    closeSlowHello();
     cancelResume();
     frames.failAll(failure);
   }
@@ -404,17 +524,19 @@ public final class SiteClient {
   private final class ConnectionEvents implements ReceiverConnection.Listener {
     @Override
     public void handleAnswer(ReceiverConnection source, SiteMessage answer) {
-      if (source == fallback) {
-        if (answer instanceof Acknowledgement || (answer instanceof Welcome && !isConnected())) {
-          returnToFallback(source);
-        } else {
-          closeFallback();
+      if (answer instanceof WorkerList list) {
+        handleWorkerList(source, list);
+        return;
+      }
+      if (source == fallback || source == slowHello) {
+        if (!(answer instanceof Acknowledgement || answer instanceof Welcome)) {
+          handleDisconnect(source, "refused");
           return;
         }
+        returnToConnection(source);
       }
       if (answer instanceof Welcome welcome) {
-        selector.recordWelcome(source.getReceiver());
-        handleWelcome(welcome);
+        handleWelcome(source, welcome);
       } else if (source == homeProbe) {
         handleDisconnect(source, "refused");
       } else if (answer instanceof Acknowledgement acknowledgement) {
@@ -422,7 +544,9 @@ public final class SiteClient {
       } else if (answer instanceof RetryLater retry) {
         handleRetryLater(retry);
       } else if (answer instanceof Refusal refusal) {
-        handleRefusal(refusal);
+        handleRefusal(source, refusal);
+      } else if (answer instanceof SiteLimited limited) {
+        handleSiteLimit(limited);
       } else {
         handleDisconnect(source, "unexpected " + answer.getClass().getSimpleName());
       }
@@ -432,14 +556,18 @@ public final class SiteClient {
     public void handleDisconnect(ReceiverConnection source, String reason) {
       if (source == fallback) {
         closeFallback();
+      } else if (source == slowHello) {
+        closeSlowHello();
       } else if (source == homeProbe) {
         closeHomeProbe();
         transmitFrames();
       } else {
-        // A refused connection fails at once; one to a host that is off fails at the connect
-        // timeout.
         long elapsedMillis = eventLoop.getMonotonicMillis() - lastProgressMillis;
-        if (!source.isWelcomed() && elapsedMillis >= options.minTimeoutMillis()) {
+        if (source.isWelcomed()) {
+          // The worker may come back upgraded.
+          helloVersion = SiteMessage.LATEST_VERSION;
+        } else if (elapsedMillis >= options.minTimeoutMillis()) {
+          // A refused connection fails at once, and one to a host that is off only after a time.
           selector.recordSilence();
         }
         switchReceiver(reason, null);

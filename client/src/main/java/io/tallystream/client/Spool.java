@@ -1,95 +1,92 @@
 package io.tallystream.client;
 
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
-import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.client.SpoolEntry.Cursor;
+import io.tallystream.client.SpoolLog.ReadEntry;
+import io.tallystream.client.SpoolStore.Write;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
-import io.tallystream.runtime.log.CorruptDataException;
-import io.tallystream.runtime.log.RecordLocation;
-import io.tallystream.runtime.log.RecordLog;
+import io.tallystream.runtime.ThrottledWarning;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps frames on the site's disk until the cluster has acknowledged them. A file is deleted once
- * all its frames are; after a restart, whatever is left is sent again under its original ids.
+ * all its frames are acknowledged or have moved to the refused frames; after a restart, whatever is
+ * left is sent again under its original ids.
  *
  * <p>It is a deterministic state machine: call it only on the environment's event loop. A disk
  * failure halts the environment.
  */
 public final class Spool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
+  private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
 
-  /** Covers a frame's headers on disk, and its location in memory. */
-  private static final int FRAME_OVERHEAD_BYTES = 128;
-
-  private static final int FILES_PER_FULL_SPOOL = 32;
-  private static final int MAX_IN_FLIGHT_BYTES = 4 << 20;
-
-  /** Bounds both the rate of file creation and what a healthy site resends after a restart. */
-  private static final int MAX_ACKNOWLEDGED_BYTES = 256 << 10;
-
-  private record Write(Frame frame, FrameListener listener) {}
-
-  /** A frame that was read back, or null for one that is damaged. */
-  private record Read(RecordLocation location, @Nullable Frame frame) {}
-
-  private record DiskResult(List<RecordLocation> locations, List<Read> reads) {}
-
-  private static final class SpoolFile {
-    long byteCount;
-    int unacknowledgedCount;
+  private interface StoreAction {
+    void run() throws IOException;
   }
 
+  private final NodeEnvironment environment;
   private final SiteClient client;
   private final long maxBytes;
-  private final SpoolCodec codec;
+  private final long openedMillis;
   private final TaskExecutor diskExecutor;
-  private final Metric damageCount;
-  private final RecordLog log;
-  private final NavigableMap<Long, SpoolFile> filesById = new TreeMap<>();
-  private final Deque<Write> waitingWrites = new ArrayDeque<>();
-  private final Deque<RecordLocation> unsent = new ArrayDeque<>();
+  private final ThrottledWarning refusalWarning;
+
+  /** Used only on {@link #diskExecutor}, once open. */
+  private final SpoolStore store;
+
+  private final Deque<FrameListener> writeListeners = new ArrayDeque<>();
   private final List<FrameListener> drainListeners = new ArrayList<>();
-  private long usedBytes;
+  private final Set<Delivery> deliveries = new LinkedHashSet<>();
+  private final Set<Long> refusedSiteIds = new HashSet<>();
+  private final List<Write> newWrites = new ArrayList<>();
+  private final List<ReadEntry> newCompletions = new ArrayList<>();
+  private final List<SpoolEntry> newRefusals = new ArrayList<>();
+  private Consumer<RefusedFrame> refusalListener = refused -> {};
+  private SpoolStore.Summary summary;
+  private String lastRefusalReason = "";
+  private long lastCursorVersion;
   private long inFlightBytes;
-  private boolean diskTaskRunning;
-  private @Nullable SendException firstFailure;
+  private int drainLossCount;
+  private boolean cycleRunning;
+  private boolean cycleRequested;
 
   /**
    * Recovers the spool on the environment's disk, which blocks, and starts to send it.
    *
-   * @param client has a schema, no {@code maxPendingBytes} below 16 MiB, and no other user
+   * @param client has a schema, and no other user
    */
   public Spool(NodeEnvironment environment, SiteClient client, long maxBytes) throws IOException {
     Schema schema = client.getSchema();
     if (schema == null) {
       throw new IllegalArgumentException("a client with a spool needs a schema in its options");
     }
+    this.environment = environment;
     this.client = client;
     this.maxBytes = maxBytes;
-    codec = new SpoolCodec(schema);
+    openedMillis = environment.getWallClockMillis();
     diskExecutor = environment.createSerialExecutor("spool");
-    damageCount =
-        environment.getMetrics().getMetric("client_spool_damage_total", "Damaged spool regions.");
-    log =
-        RecordLog.openLog(
-            environment.getDisk(),
-            new RecordLog.Options("spool", maxBytes / FILES_PER_FULL_SPOOL, 0),
-            environment.getRandom().nextLong(),
-            new Recovery());
-    startDiskTask();
+    refusalWarning = new ThrottledWarning(LOG, environment.getEventLoop());
+    store =
+        new SpoolStore(environment.getDisk(), schema, maxBytes, environment.getRandom().nextLong());
+    summary = store.createSummary();
+    lastCursorVersion = summary.cursor().version();
+    client.trackReceivers(store.getReceivers(), this::requestCycle);
+    requestCycle();
   }
 
   /**
@@ -97,206 +94,255 @@ public final class Spool implements Closeable {
    * listener's acknowledgement means that the frame is synced to the site's disk.
    */
   public void storeFrame(Frame frame, FrameListener listener) {
-    if (getChargedBytes(frame) > maxBytes) {
-      listener.handleFailure(
-          new SendException(
-              "a frame of %d bytes exceeds the spool's maxBytes=%d"
-                  .formatted(getChargedBytes(frame), maxBytes)));
-      return;
-    }
-    waitingWrites.add(new Write(frame, listener));
-    startDiskTask();
+    storeEntry(List.of(frame), Cursor.NONE, listener);
+  }
+
+  /** Like {@link #storeFrame}. A crash keeps all of {@code frames} and {@code cursor}, or none. */
+  public void storeFrames(List<Frame> frames, String cursor, FrameListener listener) {
+    storeEntry(frames, new Cursor(++lastCursorVersion, cursor), listener);
+  }
+
+  /** Returns the cursor that was stored last, by this or an earlier process. */
+  public Optional<String> findCursor() {
+    return summary.cursor().findValue();
   }
 
   /**
-   * Tells {@code listener} once no frame is left to send. It reports a failure if a frame was
-   * damaged on disk, or was refused; a refused frame stays, and is sent again after a restart.
+   * Tells {@code listener} once no frame is left to send. It reports a failure if data was lost on
+   * disk, or the spool holds refused frames.
    */
   public void awaitDrain(FrameListener listener) {
     drainListeners.add(listener);
-    startDiskTask();
+    requestCycle();
+  }
+
+  public ClientStatus getStatus() {
+    ClientStatus status = client.getStatus();
+    long nowMillis = environment.getWallClockMillis();
+    long oldestMillis =
+        deliveries.stream()
+            .mapToLong(delivery -> delivery.read.entry().storedMillis())
+            .map(storedMillis -> storedMillis == 0 ? openedMillis : storedMillis)
+            .min()
+            .orElse(nowMillis);
+    return new ClientStatus(
+        status.connected(),
+        summary.recordCount(),
+        summary.byteCount(),
+        Math.max(0, nowMillis - oldestMillis),
+        status.acknowledgedRecordCount(),
+        summary.refusedRecordCount(),
+        status.limitedBytesBySite(),
+        summary.losses(),
+        status.lastProblem());
+  }
+
+  void setRefusalListener(Consumer<RefusedFrame> listener) {
+    refusalListener = listener;
+  }
+
+  /** Calls {@code visitor} on the disk thread. */
+  CompletableFuture<Boolean> visitRefusedFrames(Consumer<RefusedFrame> visitor) {
+    return runOnStore(() -> store.visitRefusedFrames(visitor));
+  }
+
+  CompletableFuture<Boolean> removeVisitedFrames() {
+    return runOnStore(store::removeVisitedFrames);
+  }
+
+  CompletableFuture<Boolean> resendRefusedFrames() {
+    client.reconnect();
+    return runOnStore(store::resendRefusedFrames);
+  }
+
+  /** Lets the next start forget the losses of the last drain, which the application has seen. */
+  CompletableFuture<Boolean> markLossesReported() {
+    int count = drainLossCount;
+    return runOnStore(() -> store.markLossesReported(count));
   }
 
   /** Closes the files, after the environment has stopped. */
   @Override
   public void close() throws IOException {
-    log.close();
+    store.close();
   }
 
-  private static long getChargedBytes(Frame frame) {
-    return (long) frame.body().length() + SpoolCodec.HEADER_BYTES + FRAME_OVERHEAD_BYTES;
-  }
-
-  private static long getChargedBytes(RecordLocation location) {
-    return location.length() + (long) FRAME_OVERHEAD_BYTES;
-  }
-
-  /** Runs one task at a time, which deletes, appends and reads whatever is due. */
-  private void startDiskTask() {
-    if (diskTaskRunning) {
-      return;
-    }
-    List<Long> deletions = takeDeletableFiles();
-    List<Write> writes = new ArrayList<>();
-    while (!waitingWrites.isEmpty() && hasSpaceFor(waitingWrites.element())) {
-      usedBytes += getChargedBytes(waitingWrites.element().frame());
-      writes.add(waitingWrites.remove());
-    }
-    List<RecordLocation> reads = new ArrayList<>();
-    while (!unsent.isEmpty() && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
-      inFlightBytes += getChargedBytes(unsent.element());
-      reads.add(unsent.remove());
-    }
-    if (deletions.isEmpty() && writes.isEmpty() && reads.isEmpty()) {
-      reportDrain();
-      return;
-    }
-    diskTaskRunning = true;
+  private CompletableFuture<Boolean> runOnStore(StoreAction action) {
+    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
     diskExecutor.submitTask(
-        () -> runDiskTask(deletions, writes, reads), result -> finishDiskTask(writes, result));
+        () -> {
+          action.run();
+          return store.createSummary();
+        },
+        newSummary -> {
+          summary = newSummary;
+          requestCycle();
+          outcome.complete(true);
+        },
+        outcome::completeExceptionally);
+    return outcome;
   }
 
-  private boolean hasSpaceFor(Write write) {
-    return usedBytes + getChargedBytes(write.frame()) <= maxBytes;
-  }
-
-  private List<Long> takeDeletableFiles() {
-    boolean needsActiveFile =
-        drainListeners.isEmpty()
-            && (waitingWrites.isEmpty() || hasSpaceFor(waitingWrites.element()));
-    List<Long> fileIds = new ArrayList<>();
-    for (Map.Entry<Long, SpoolFile> entry : filesById.entrySet()) {
-      SpoolFile file = entry.getValue();
-      boolean retained =
-          needsActiveFile
-              && entry.getKey() == log.getActiveFileId()
-              && file.byteCount < MAX_ACKNOWLEDGED_BYTES;
-      if (file.unacknowledgedCount == 0 && !retained) {
-        fileIds.add(entry.getKey());
-        usedBytes -= file.byteCount;
-      }
-    }
-    fileIds.forEach(filesById::remove);
-    return fileIds;
-  }
-
-  private DiskResult runDiskTask(
-      List<Long> deletions, List<Write> writes, List<RecordLocation> reads) throws IOException {
-    for (long fileId : deletions) {
-      if (fileId == log.getActiveFileId()) {
-        log.startNewFile();
-      }
-      log.deleteFile(fileId);
-    }
-    DiskResult result = new DiskResult(new ArrayList<>(), new ArrayList<>());
-    for (Write write : writes) {
-      Frame frame = write.frame();
-      result.locations().add(log.appendRecord(codec.encodeHeader(frame), frame.body()));
-    }
-    log.sync();
-    for (RecordLocation location : reads) {
-      try {
-        result.reads().add(new Read(location, codec.decodeFrame(log.readRecord(location))));
-      } catch (CorruptDataException damaged) {
-        result.reads().add(new Read(location, null));
-      }
-    }
-    return result;
-  }
-
-  private void finishDiskTask(List<Write> writes, DiskResult result) {
-    result.locations().forEach(this::addLocation);
-    for (Read read : result.reads()) {
-      Delivery delivery = new Delivery(read.location());
-      Frame frame = read.frame();
-      if (frame == null) {
-        reportDamage(read.location().fileId(), read.location().length());
-        delivery.handleAcknowledgement();
-      } else {
-        client.sendFrame(frame, delivery);
-      }
-    }
-    writes.forEach(write -> write.listener().handleAcknowledgement());
-    diskTaskRunning = false;
-    startDiskTask();
-  }
-
-  private void addLocation(RecordLocation location) {
-    SpoolFile file = getFile(location.fileId());
-    file.byteCount += getChargedBytes(location);
-    file.unacknowledgedCount++;
-    unsent.add(location);
-  }
-
-  private SpoolFile getFile(long fileId) {
-    return filesById.computeIfAbsent(fileId, key -> new SpoolFile());
-  }
-
-  private void reportDrain() {
-    if (inFlightBytes > 0) {
+  private void storeEntry(List<Frame> frames, Cursor cursor, FrameListener listener) {
+    long nowMillis = Math.max(1, environment.getWallClockMillis());
+    Write write = store.encodeWrite(new SpoolEntry(frames, cursor, nowMillis, ""));
+    String problem = findProblem(write);
+    if (problem != null) {
+      listener.handleFailure(new SendException(problem));
       return;
     }
-    List<FrameListener> listeners = List.copyOf(drainListeners);
-    drainListeners.clear();
-    for (FrameListener listener : listeners) {
-      if (firstFailure == null) {
-        listener.handleAcknowledgement();
-      } else {
-        listener.handleFailure(firstFailure);
+    newWrites.add(write);
+    writeListeners.add(listener);
+    requestCycle();
+  }
+
+  private @Nullable String findProblem(Write write) {
+    if (SpoolStore.getChargedBytes(write) > maxBytes) {
+      return "a send of %d bytes exceeds the spool's maxBytes=%d"
+          .formatted(SpoolStore.getChargedBytes(write), maxBytes);
+    }
+    if (summary.refusedByteCount() > maxBytes) {
+      for (Frame frame : write.entry().frames()) {
+        if (refusedSiteIds.contains(frame.siteId())) {
+          return ("refused frames, also of site_id=%d, exceed the spool's maxBytes=%d; resend them,"
+                  + " or export and remove them (last answer: %s)")
+              .formatted(frame.siteId(), maxBytes, lastRefusalReason);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Runs one cycle at a time, with all that has happened since the last. */
+  private void requestCycle() {
+    cycleRequested = cycleRunning;
+    if (cycleRunning) {
+      return;
+    }
+    cycleRunning = true;
+    SpoolStore.Request request =
+        new SpoolStore.Request(
+            takeAll(newWrites),
+            takeAll(newCompletions),
+            takeAll(newRefusals),
+            client.getAnnouncedReceivers(),
+            MAX_IN_FLIGHT_BYTES - inFlightBytes,
+            !drainListeners.isEmpty());
+    diskExecutor.submitTask(() -> store.runCycle(request), this::finishCycle);
+  }
+
+  private void finishCycle(SpoolStore.Result result) {
+    summary = result.summary();
+    result.reads().forEach(read -> new Delivery(read).sendFrames());
+    for (int count = result.storedCount(); count > 0; count--) {
+      writeListeners.remove().handleAcknowledgement();
+    }
+    if (summary.detached()) {
+      newWrites.clear();
+      List<FrameListener> listeners = List.copyOf(writeListeners);
+      writeListeners.clear();
+      SendException failure = new SendException(SpoolStore.DETACHED_MESSAGE);
+      listeners.forEach(listener -> listener.handleFailure(failure));
+    }
+    cycleRunning = false;
+    if (cycleRequested || (result.storedCount() > 0 && !writeListeners.isEmpty())) {
+      requestCycle();
+    }
+    boolean drained = deliveries.isEmpty() && writeListeners.isEmpty() && !cycleRunning;
+    if (!drainListeners.isEmpty() && (drained || client.getTerminalFailure() != null)) {
+      drainLossCount = summary.losses().size();
+      SendException failure = findDrainFailure();
+      for (FrameListener listener : takeAll(drainListeners)) {
+        if (failure == null) {
+          listener.handleAcknowledgement();
+        } else {
+          listener.handleFailure(failure);
+        }
       }
     }
   }
 
-  private void reportDamage(long fileId, long byteCount) {
-    damageCount.increment();
-    reportFailure(
-        new SendException(
-            "%d bytes of spool file %d are damaged; unacknowledged records in them are lost"
-                .formatted(byteCount, fileId)));
+  private @Nullable SendException findDrainFailure() {
+    if (!summary.losses().isEmpty()) {
+      return new SendException(
+          "the spool has lost data, and starts clean at the next connect: "
+              + String.join("; ", summary.losses()));
+    }
+    if (client.getTerminalFailure() != null) {
+      return client.getTerminalFailure();
+    }
+    return summary.refusedRecordCount() == 0
+        ? null
+        : new SendException(
+            "the spool holds %d refused records (last answer: %s)"
+                .formatted(summary.refusedRecordCount(), lastRefusalReason));
   }
 
-  private void reportFailure(SendException failure) {
-    if (firstFailure == null) {
-      LOG.error("{}", failure.getMessage());
-      firstFailure = failure;
-    }
+  private static <T> List<T> takeAll(List<T> source) {
+    List<T> elements = List.copyOf(source);
+    source.clear();
+    return elements;
   }
 
-  private final class Delivery implements FrameListener {
-    private final RecordLocation location;
+  /** An entry in flight. */
+  private final class Delivery {
+    private final ReadEntry read;
+    private int remainingFrameCount;
 
-    Delivery(RecordLocation location) {
-      this.location = location;
+    Delivery(ReadEntry read) {
+      this.read = read;
     }
 
-    @Override
-    public void handleAcknowledgement() {
-      getFile(location.fileId()).unacknowledgedCount--;
-      inFlightBytes -= getChargedBytes(location);
-      startDiskTask();
+    void sendFrames() {
+      deliveries.add(this);
+      inFlightBytes += SpoolStore.estimateMemoryBytes(read);
+      remainingFrameCount = read.entry().frames().size();
+      for (Frame frame : read.entry().frames()) {
+        client.queueFrame(
+            frame,
+            new FrameListener() {
+              @Override
+              public void handleAcknowledgement() {
+                completeFrame();
+              }
+
+              @Override
+              public void handleFailure(SendException failure) {
+                handleFrameFailure(frame, String.valueOf(failure.getMessage()));
+              }
+            });
+      }
+      if (remainingFrameCount == 0) {
+        completeEntry();
+      }
     }
 
-    @Override
-    public void handleFailure(SendException failure) {
-      reportFailure(failure);
-      inFlightBytes -= getChargedBytes(location);
-      startDiskTask();
+    private void handleFrameFailure(Frame frame, String reason) {
+      if (client.getTerminalFailure() != null) {
+        // The frame was not refused, and stays for the next start.
+        requestCycle();
+        return;
+      }
+      lastRefusalReason = reason;
+      refusedSiteIds.add(frame.siteId());
+      refusalWarning.logWarning(() -> "site_id=%d: %s".formatted(frame.siteId(), reason));
+      newRefusals.add(
+          new SpoolEntry(List.of(frame), Cursor.NONE, read.entry().storedMillis(), reason));
+      completeFrame();
+      refusalListener.accept(new RefusedFrame(frame, reason));
     }
-  }
 
-  private final class Recovery implements RecordLog.Visitor {
-    @Override
-    public void visitRecord(RecordLocation location, ByteSlice payload) throws IOException {
-      codec.decodeFrame(payload);
-      usedBytes += getChargedBytes(location);
-      addLocation(location);
+    private void completeFrame() {
+      if (--remainingFrameCount == 0) {
+        completeEntry();
+      }
     }
 
-    @Override
-    public void handleDamage(RecordLog.Damage damage) {
-      getFile(damage.fileId()).byteCount += damage.length();
-      usedBytes += damage.length();
-      reportDamage(damage.fileId(), damage.length());
+    private void completeEntry() {
+      deliveries.remove(this);
+      inFlightBytes -= SpoolStore.estimateMemoryBytes(read);
+      newCompletions.add(read);
+      requestCycle();
     }
   }
 }

@@ -5,18 +5,34 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
+import io.tallystream.client.SpoolEntry.Cursor;
+import io.tallystream.client.SpoolState.SyncedFile;
+import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.runtime.Checksums;
+import io.tallystream.runtime.Endpoint;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stores a frame as a log record: format version (1 byte), checksum of the field names and types
- * (4), site id, stream id and first sequence (8 each), record count (4), body.
+ * The spool's formats. Lists, texts and bodies start with their length, as a varint.
+ *
+ * <p>An entry is the format version (1 byte), the checksum of the field names and types (4), its
+ * time (8), cursor, refusal reason and frames. A frame is its site id, stream id and first sequence
+ * (8 each), record count (4) and body. In version 1, one frame follows the checksum, and its body
+ * has no length.
+ *
+ * <p>A state is the length (4) and the CRC-32C (4) of the rest, the format version (1), and the
+ * components of {@link SpoolState}. Bytes after it are ignored.
  */
 final class SpoolCodec {
-  static final int HEADER_BYTES = 33;
-
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int STATE_HEADER_BYTES = 2 * Integer.BYTES;
 
   private final int layoutChecksum;
 
@@ -25,31 +41,156 @@ final class SpoolCodec {
     layoutChecksum = Checksums.computeCrc32c(ByteSlice.wrap(layout.getBytes(UTF_8)));
   }
 
-  ByteSlice encodeHeader(Frame frame) {
-    ByteWriter header = new ByteWriter(HEADER_BYTES);
-    header.writeByte(FORMAT_VERSION);
-    header.writeInt(layoutChecksum);
-    header.writeLong(frame.siteId());
-    header.writeLong(frame.streamId());
-    header.writeLong(frame.firstSequence());
-    header.writeInt(frame.recordCount());
-    return header.asSlice();
+  ByteSlice encodeEntry(SpoolEntry entry) {
+    int capacity = 32;
+    for (Frame frame : entry.frames()) {
+      capacity += 32 + frame.body().length();
+    }
+    ByteWriter output = new ByteWriter(capacity);
+    output.writeByte(FORMAT_VERSION);
+    output.writeInt(layoutChecksum);
+    output.writeLong(entry.storedMillis());
+    writeCursor(entry.cursor(), output);
+    writeText(entry.refusalReason(), output);
+    writeList(
+        entry.frames(),
+        output,
+        frame -> {
+          output.writeLong(frame.siteId());
+          output.writeLong(frame.streamId());
+          output.writeLong(frame.firstSequence());
+          output.writeInt(frame.recordCount());
+          output.writeVarLong(frame.body().length());
+          output.writeBytes(frame.body());
+        });
+    return output.asSlice();
   }
 
   /** Decodes a record whose checksum the log has verified. */
-  Frame decodeFrame(ByteSlice payload) throws IOException {
+  SpoolEntry decodeEntry(ByteSlice payload) throws IOException {
     ByteReader input = new ByteReader(payload);
-    int version = input.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new IOException("spool version=%d, expected %d".formatted(version, FORMAT_VERSION));
-    } else if (input.readInt() != layoutChecksum) {
+    int version = readVersion(input);
+    if (input.readInt() != layoutChecksum) {
       throw new IOException("the spool holds records with other fields than the client's schema");
     }
+    if (version == 1) {
+      return new SpoolEntry(List.of(readFrame(input, version)), Cursor.NONE, 0, "");
+    }
+    long storedMillis = input.readLong();
+    Cursor cursor = readCursor(input);
+    String refusalReason = readText(input);
+    return new SpoolEntry(
+        readList(input, () -> readFrame(input, version)), cursor, storedMillis, refusalReason);
+  }
+
+  static ByteSlice encodeState(SpoolState state) {
+    ByteWriter output = new ByteWriter(512);
+    output.writeLong(0);
+    output.writeByte(FORMAT_VERSION);
+    output.writeVarLong(state.generation());
+    SiteCodec.writeSchema(state.schema(), output);
+    writeList(
+        state.files(),
+        output,
+        file -> {
+          writeText(file.prefix(), output);
+          output.writeVarLong(file.fileId());
+          output.writeVarLong(file.endOffset());
+        });
+    writeCursor(state.cursor(), output);
+    writeList(state.losses(), output, loss -> writeText(loss, output));
+    writeList(
+        state.receivers(),
+        output,
+        receiver -> {
+          writeText(receiver.host(), output);
+          output.writeInt(receiver.port());
+        });
+    int length = output.getLength() - STATE_HEADER_BYTES;
+    output.setInt(0, length);
+    output.setInt(
+        Integer.BYTES, Checksums.computeCrc32c(output.asSlice(STATE_HEADER_BYTES, length)));
+    return output.asSlice();
+  }
+
+  /** Returns null if {@code content} is torn or damaged. */
+  static @Nullable SpoolState decodeState(ByteSlice content) throws IOException {
+    try {
+      ByteReader header = new ByteReader(content);
+      int length = header.readInt();
+      int checksum = header.readInt();
+      if (length < 1 || length > header.getRemaining()) {
+        return null;
+      }
+      ByteSlice payload = header.readSlice(length);
+      if (checksum != Checksums.computeCrc32c(payload)) {
+        return null;
+      }
+      ByteReader input = new ByteReader(payload);
+      readVersion(input);
+      return new SpoolState(
+          input.readVarLong(),
+          SiteCodec.readSchema(input),
+          readList(
+              input,
+              () -> new SyncedFile(readText(input), input.readVarLong(), input.readVarLong())),
+          readCursor(input),
+          readList(input, () -> readText(input)),
+          readList(input, () -> new Endpoint(readText(input), input.readInt())));
+    } catch (MalformedDataException truncated) {
+      return null;
+    }
+  }
+
+  private static int readVersion(ByteReader input) throws IOException {
+    int version = input.readByte();
+    if (version < 1 || version > FORMAT_VERSION) {
+      throw new IOException(
+          "spool version=%d must be between 1 and %d".formatted(version, FORMAT_VERSION));
+    }
+    return version;
+  }
+
+  private static Frame readFrame(ByteReader input, int version) {
     return new Frame(
         input.readLong(),
         input.readLong(),
         input.readLong(),
         input.readInt(),
-        input.readSlice(input.getRemaining()));
+        input.readSlice(
+            version == 1 ? input.getRemaining() : input.readCount(input.getRemaining())));
+  }
+
+  private static void writeCursor(Cursor cursor, ByteWriter output) {
+    output.writeVarLong(cursor.version());
+    writeText(cursor.value(), output);
+  }
+
+  private static Cursor readCursor(ByteReader input) {
+    return new Cursor(input.readVarLong(), readText(input));
+  }
+
+  private static void writeText(String text, ByteWriter output) {
+    byte[] bytes = text.getBytes(UTF_8);
+    output.writeVarLong(bytes.length);
+    output.writeBytes(bytes, 0, bytes.length);
+  }
+
+  private static String readText(ByteReader input) {
+    ByteSlice text = input.readSlice(input.readCount(input.getRemaining()));
+    return new String(text.array(), text.offset(), text.length(), UTF_8);
+  }
+
+  private static <T> void writeList(List<T> elements, ByteWriter output, Consumer<T> writer) {
+    output.writeVarLong(elements.size());
+    elements.forEach(writer);
+  }
+
+  private static <T> List<T> readList(ByteReader input, Supplier<T> reader) {
+    List<T> elements = new ArrayList<>(1);
+    for (int count = input.readCount(input.getRemaining()); count > 0; count--) {
+      elements.add(reader.get());
+    }
+    return elements;
   }
 }

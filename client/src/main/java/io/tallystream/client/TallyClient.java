@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,8 +31,7 @@ public final class TallyClient implements AutoCloseable {
   private static final String THREAD_NAME = "tally-client";
   private static final long POLL_MILLIS = 10;
 
-  /** Covers a frame's memory apart from its body. */
-  private static final int FRAME_OVERHEAD_BYTES = 512;
+  private static final int MAX_CURSOR_LENGTH = 65_536;
 
   private final ProcessEnvironment environment;
   private final SecureRandom random = new SecureRandom();
@@ -51,11 +51,8 @@ public final class TallyClient implements AutoCloseable {
     maxPendingBytes = options.maxPendingBytes();
     freeBytes = new Semaphore(maxPendingBytes, true);
     schema = options.schema();
-    // The semaphore applies the bound on the sending threads.
-    ClientOptions unboundedOptions = options.withMaxPendingBytes(Integer.MAX_VALUE);
     client =
-        environment.callOnEventLoop(
-            () -> new SiteClient(environment, unboundedOptions, random.nextLong()));
+        environment.callOnEventLoop(() -> new SiteClient(environment, options, random.nextLong()));
     spool =
         maxSpoolBytes == 0
             ? null
@@ -123,19 +120,49 @@ public final class TallyClient implements AutoCloseable {
     return environment.callOnEventLoop(client::getLastProblem);
   }
 
+  /** Returns the backlog and the problems. */
+  public ClientStatus getStatus() {
+    return environment.callOnEventLoop(spool == null ? client::getStatus : spool::getStatus);
+  }
+
+  /**
+   * Returns the cursor of the last send that reached the spool, in this or an earlier process.
+   *
+   * @throws IllegalStateException if the client has no spool
+   */
+  public Optional<String> findCursor() {
+    return environment.callOnEventLoop(requireSpool()::findCursor);
+  }
+
+  /**
+   * Returns the frames that the spool keeps because the cluster refused them.
+   *
+   * @throws IllegalStateException if the client has no spool
+   */
+  public RefusedFrames getRefusedFrames() {
+    return new RefusedFrames(environment, requireSpool());
+  }
+
   /**
    * Sends new records under the site's next sequences. Each call assigns new ids, so do not repeat
    * it for the same records: the client resends them itself.
    */
   public CompletableFuture<@Nullable Void> sendRecords(long siteId, RecordBatch records)
       throws InterruptedException {
-    Columns columns = records.getColumns();
-    long firstSequence;
-    synchronized (nextSequencesBySite) {
-      firstSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
-      nextSequencesBySite.put(siteId, firstSequence + columns.getRowCount());
-    }
-    return sendRecords(siteId, ownStreamId, firstSequence, columns);
+    return sendNewRecords(siteId, records.getColumns(), null);
+  }
+
+  /**
+   * Like {@link #sendRecords(long, RecordBatch)}, and stores {@code cursor} with the records: after
+   * any crash the spool has both or neither. The batch may be empty.
+   *
+   * @param cursor the position in the records' source that follows them; see {@link #findCursor}
+   * @throws IllegalStateException if the client has no spool
+   */
+  public CompletableFuture<@Nullable Void> sendRecords(
+      long siteId, RecordBatch records, String cursor) throws InterruptedException {
+    checkCursor(cursor);
+    return sendNewRecords(siteId, records.getColumns(), cursor);
   }
 
   /** Sends records under explicit ids. Sending them again, even after a restart, is safe. */
@@ -153,15 +180,16 @@ public final class TallyClient implements AutoCloseable {
   public CompletableFuture<@Nullable Void> sendRecords(
       long siteId, long streamId, long firstSequence, Columns records, int firstRow, int rowCount)
       throws InterruptedException {
-    checkSchema(records.getSchema());
-    Objects.checkFromIndexSize(firstRow, rowCount, records.getRowCount());
-    return sendFrames(
-        Frame.encodeFrames(siteId, streamId, firstSequence, records, firstRow, rowCount));
+    SendException invalid = checkRecords(records, firstRow, rowCount);
+    return invalid != null
+        ? failSend(invalid)
+        : sendFrames(
+            Frame.encodeFrames(siteId, streamId, firstSequence, records, firstRow, rowCount));
   }
 
   /** Returns what {@code frames} count against {@code maxPendingBytes}. */
   public static long estimateMemoryBytes(List<Frame> frames) {
-    return frames.stream().mapToLong(frame -> frame.body().length() + FRAME_OVERHEAD_BYTES).sum();
+    return frames.stream().mapToLong(Frame::estimateMemoryBytes).sum();
   }
 
   /** Like {@code sendRecords}, for frames in the client's schema. The list must not change. */
@@ -170,28 +198,40 @@ public final class TallyClient implements AutoCloseable {
     if (frames.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    long byteCount = estimateMemoryBytes(frames);
-    PendingSend send = new PendingSend(frames.size(), (int) Math.min(maxPendingBytes, byteCount));
-    freeBytes.acquire(send.reservedBytes);
+    PendingSend send = reserveSend(frames, frames.size());
     startSend(send, () -> frames.forEach(frame -> submitFrame(frame, send)));
+    return send.outcome.copy();
+  }
+
+  /** Like {@link #sendRecords(long, RecordBatch, String)}, for frames of any sites. */
+  public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames, String cursor)
+      throws InterruptedException {
+    checkCursor(cursor);
+    PendingSend send = reserveSend(frames, 1);
+    startSend(send, () -> requireSpool().storeFrames(frames, cursor, send));
     return send.outcome.copy();
   }
 
   /**
    * Waits until all records sent so far are acknowledged. After a timeout the client keeps sending.
    *
-   * @throws SendException if any send of this client has failed
+   * @throws SendException if any send of this client has failed, or its spool has lost data or
+   *     holds refused frames
    */
   public void flush(Duration timeout) throws InterruptedException, TimeoutException {
     List<CompletableFuture<?>> outcomes = new ArrayList<>();
     pendingSends.forEach(send -> outcomes.add(send.outcome));
-    if (spool != null) {
-      outcomes.add(awaitSpoolDrain(spool));
+    PendingSend drain = new PendingSend(1, 0, false);
+    if (spool == null) {
+      drain.handleAcknowledgement();
+    } else {
+      startSend(drain, () -> spool.awaitDrain(drain));
     }
+    outcomes.add(drain.outcome);
     try {
       CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))
           .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException recordedInFirstFailure) {
+    } catch (ExecutionException recordedFailure) {
       // Thrown below, like the failure of a send that had already completed.
     } catch (TimeoutException expired) {
       throw createTimeout(
@@ -200,7 +240,10 @@ public final class TallyClient implements AutoCloseable {
               : "the spool was not drained",
           timeout);
     }
-    SendException failure = firstFailure;
+    SendException failure = drain.failure == null ? firstFailure : drain.failure;
+    if (drain.failure != null && terminalFailure == null) {
+      RefusedFrames.awaitSpoolCall(environment, requireSpool()::markLossesReported);
+    }
     if (failure != null) {
       throw new SendException(String.valueOf(failure.getMessage()), failure);
     }
@@ -219,19 +262,51 @@ public final class TallyClient implements AutoCloseable {
     }
   }
 
+  private CompletableFuture<@Nullable Void> sendNewRecords(
+      long siteId, Columns records, @Nullable String cursor) throws InterruptedException {
+    SendException invalid = checkRecords(records, 0, records.getRowCount());
+    if (invalid != null) {
+      return failSend(invalid);
+    }
+    long firstSequence;
+    synchronized (nextSequencesBySite) {
+      firstSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
+      nextSequencesBySite.put(siteId, firstSequence + records.getRowCount());
+    }
+    List<Frame> frames = Frame.encodeFrames(siteId, ownStreamId, firstSequence, records);
+    return cursor == null ? sendFrames(frames) : sendFrames(frames, cursor);
+  }
+
+  private PendingSend reserveSend(List<Frame> frames, int outcomeCount)
+      throws InterruptedException {
+    // A send without frames holds its cursor.
+    long byteCount = frames.isEmpty() ? MAX_CURSOR_LENGTH : estimateMemoryBytes(frames);
+    PendingSend send =
+        new PendingSend(outcomeCount, (int) Math.min(maxPendingBytes, byteCount), true);
+    freeBytes.acquire(send.reservedBytes);
+    return send;
+  }
+
+  private CompletableFuture<@Nullable Void> failSend(SendException failure) {
+    PendingSend send = new PendingSend(1, 0, true);
+    send.handleFailure(failure);
+    return send.outcome;
+  }
+
+  private Spool requireSpool() {
+    if (spool == null) {
+      throw new IllegalStateException("the client has no spool; connect with SpoolOptions");
+    }
+    return spool;
+  }
+
   private void submitFrame(Frame frame, FrameListener listener) {
     if (spool == null) {
-      client.sendFrame(frame, listener);
+      // The semaphore has applied the bound on the sending thread.
+      client.queueFrame(frame, listener);
     } else {
       spool.storeFrame(frame, listener);
     }
-  }
-
-  /** Tracks the drain like a send, so that its failure is recorded and closing ends it. */
-  private CompletableFuture<?> awaitSpoolDrain(Spool target) {
-    PendingSend drain = new PendingSend(1, 0);
-    startSend(drain, () -> target.awaitDrain(drain));
-    return drain.outcome;
   }
 
   private void startSend(PendingSend send, Runnable action) {
@@ -244,7 +319,17 @@ public final class TallyClient implements AutoCloseable {
     }
   }
 
-  private void checkSchema(Schema recordSchema) {
+  private void checkCursor(String cursor) {
+    requireSpool();
+    if (cursor.length() > MAX_CURSOR_LENGTH) {
+      throw new IllegalArgumentException(
+          "cursor length=%d must be at most %d".formatted(cursor.length(), MAX_CURSOR_LENGTH));
+    }
+  }
+
+  /** Returns the failure for a value that the cluster would refuse, or null. */
+  private @Nullable SendException checkRecords(Columns records, int firstRow, int rowCount) {
+    Schema recordSchema = records.getSchema();
     Schema knownSchema = schema;
     if (knownSchema == null) {
       throw new IllegalStateException("call getSchema first, or set a schema in the options");
@@ -253,6 +338,10 @@ public final class TallyClient implements AutoCloseable {
       throw new IllegalArgumentException(
           "records have schema=%s, expected %s".formatted(recordSchema, knownSchema));
     }
+    Objects.checkFromIndexSize(firstRow, rowCount, records.getRowCount());
+    return RecordBatch.findInvalidValue(records, firstRow, rowCount)
+        .map(problem -> new SendException("nothing was sent: " + problem))
+        .orElse(null);
   }
 
   private TimeoutException createTimeout(String event, Duration timeout) {
@@ -270,13 +359,16 @@ public final class TallyClient implements AutoCloseable {
     pendingSends.forEach(send -> send.handleFailure(failure));
   }
 
-  /** The frames of one call. */
+  /** The frames of one call, or the wait of a flush for the spool. */
   private final class PendingSend implements FrameListener {
     private final CompletableFuture<@Nullable Void> outcome = new CompletableFuture<>();
     private final int reservedBytes;
+    private final boolean failsLaterFlushes;
     private int remainingFrameCount;
+    private volatile @Nullable SendException failure;
 
-    PendingSend(int frameCount, int reservedBytes) {
+    PendingSend(int frameCount, int reservedBytes, boolean failsLaterFlushes) {
+      this.failsLaterFlushes = failsLaterFlushes;
       remainingFrameCount = frameCount;
       this.reservedBytes = reservedBytes;
     }
@@ -290,11 +382,14 @@ public final class TallyClient implements AutoCloseable {
     }
 
     @Override
-    public void handleFailure(SendException failure) {
-      if (!outcome.isDone() && firstFailure == null) {
-        firstFailure = failure;
+    public void handleFailure(SendException cause) {
+      if (!outcome.isDone()) {
+        failure = cause;
+        if (failsLaterFlushes && firstFailure == null) {
+          firstFailure = cause;
+        }
       }
-      outcome.completeExceptionally(failure);
+      outcome.completeExceptionally(cause);
       releaseBytes();
     }
 

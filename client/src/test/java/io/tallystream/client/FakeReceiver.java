@@ -7,7 +7,10 @@ import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
+import io.tallystream.protocol.site.SiteMessage.Refusal;
+import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.Welcome;
+import io.tallystream.protocol.site.SiteMessage.WorkerList;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.Endpoint;
@@ -29,16 +32,30 @@ final class FakeReceiver {
   final List<DataFrame> frames = new CopyOnWriteArrayList<>();
   volatile Function<DataFrame, SiteMessage> responder = FakeReceiver::acknowledgeFrame;
   volatile long answerDelayMillis;
+  volatile List<Endpoint> workers = List.of();
+
+  /** Differs from the listening endpoint if that stands for a load balancer. */
+  Endpoint ownEndpoint;
+
+  /** The time that each hello takes. They are served one at a time. */
+  long handshakeMillis;
+
+  int maxVersion = SiteMessage.LATEST_VERSION;
+  int helloCount;
+  private long busyUntilMillis;
 
   static SiteMessage acknowledgeFrame(DataFrame frame) {
     return new Acknowledgement(frame.requestId());
   }
 
   void listen(NodeEnvironment environment, Endpoint endpoint) {
+    busyUntilMillis = Long.MIN_VALUE;
     environment
         .getNetwork()
         .listen(
-            endpoint, Network.Audience.SITES, connection -> createHandler(environment, connection));
+            endpoint,
+            Network.Audience.SITES,
+            connection -> createHandler(environment, connection, endpoint));
   }
 
   Endpoint listenOnFreePort(ProcessEnvironment environment) throws IOException {
@@ -53,21 +70,44 @@ final class FakeReceiver {
         });
   }
 
-  private ConnectionHandler createHandler(NodeEnvironment environment, Connection connection) {
+  private void answerHello(Connection connection, Endpoint endpoint, int version) {
+    if (version > maxVersion) {
+      connection.sendMessage(
+          SiteCodec.encodeMessage(new Refusal(0, RefusalCode.UNSUPPORTED_VERSION, "")));
+      connection.close();
+      return;
+    }
+    connection.sendMessage(
+        SiteCodec.encodeMessage(
+            new Welcome(version, SiteMessage.MAX_FRAME_RECORDS, 4 << 20, 0, SCHEMA)));
+    if (!workers.isEmpty()) {
+      connection.sendMessage(
+          SiteCodec.encodeMessage(
+              new WorkerList(ownEndpoint == null ? endpoint : ownEndpoint, workers)));
+    }
+  }
+
+  private ConnectionHandler createHandler(
+      NodeEnvironment environment, Connection connection, Endpoint endpoint) {
     return new ConnectionHandler() {
       @Override
       public void handleMessage(ByteSlice message) {
-        if (SiteCodec.decodeMessage(message) instanceof DataFrame frame) {
+        SiteMessage request = SiteCodec.decodeMessage(message);
+        if (request instanceof DataFrame frame) {
           frames.add(frame);
           ByteSlice answer = SiteCodec.encodeMessage(responder.apply(frame));
           environment
               .getEventLoop()
               .schedule(answerDelayMillis, () -> connection.sendMessage(answer));
         } else {
-          connection.sendMessage(
-              SiteCodec.encodeMessage(
-                  new Welcome(
-                      SiteMessage.VERSION, SiteMessage.MAX_FRAME_RECORDS, 4 << 20, 0, SCHEMA)));
+          helloCount++;
+          long nowMillis = environment.getEventLoop().getMonotonicMillis();
+          busyUntilMillis = Math.max(nowMillis, busyUntilMillis) + handshakeMillis;
+          environment
+              .getEventLoop()
+              .schedule(
+                  busyUntilMillis - nowMillis,
+                  () -> answerHello(connection, endpoint, ((SiteMessage.Hello) request).version()));
         }
       }
 

@@ -10,6 +10,7 @@ import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
+import io.tallystream.protocol.site.SiteMessage.SiteLimited;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
@@ -228,6 +229,149 @@ class SiteClientTest {
     assertThat(client.getPendingFrameCount()).isZero();
   }
 
+  @Test
+  void followsWorkersThatReplaceAllConfiguredOnes() {
+    receivers.get(0).workers = endpoints.subList(0, 2);
+    receivers.get(1).workers = endpoints.subList(1, 3);
+    List<SiteClient> clients =
+        List.of(createClient(0, options -> ClientOptions.forReceivers(endpoints.subList(0, 1))));
+    for (int index = 0; index < 2; index++) {
+      sendEverySecond(clients, 1);
+      hosts.get(index).killProcess();
+    }
+    sendEverySecond(clients, 1);
+    assertThat(countFrames()).containsExactly(1, 1, 1);
+  }
+
+  @Test
+  void staysWithLoadBalancerUntilItFailsPersistently() {
+    FakeReceiver balancer = receivers.get(0);
+    balancer.ownEndpoint = endpoints.get(1);
+    balancer.workers = endpoints.subList(1, 3);
+    balancer.responder =
+        frame ->
+            balancer.frames.size() % 3 == 0
+                ? new RetryLater(frame.requestId(), 0, true, "worker-2:7000", "less input")
+                : FakeReceiver.acknowledgeFrame(frame);
+    List<SiteClient> clients =
+        List.of(createClient(0, options -> ClientOptions.forReceivers(endpoints.subList(0, 1))));
+    sendEverySecond(clients, 30);
+    assertThat(latenciesMillis).hasSize(30);
+    assertThat(countFrames().subList(1, 3)).containsOnly(0);
+
+    hosts.get(0).killProcess();
+    sendEverySecond(clients, 5);
+    assertThat(latenciesMillis).hasSize(35);
+  }
+
+  @Test
+  void fallsBackToVersion1() {
+    receivers.forEach(receiver -> receiver.maxVersion = 1);
+    sendEverySecond(List.of(createClient(0, options -> options)), 2);
+    assertThat(countFrames()).containsExactly(2, 0, 0);
+  }
+
+  @Test
+  void servesOtherSitesWhileOneIsLimited() {
+    FakeReceiver receiver = receivers.get(0);
+    long[] nextTokenMillis = {0};
+    receiver.responder =
+        frame -> {
+          if (frame.siteId() == 7) {
+            if (simulator.getNowMillis() < nextTokenMillis[0]) {
+              return new SiteLimited(frame.requestId(), 36, "site_id=7");
+            }
+            nextTokenMillis[0] = simulator.getNowMillis() + 36;
+          }
+          return FakeReceiver.acknowledgeFrame(frame);
+        };
+    SiteClient client = createClient(0, options -> options);
+    for (int index = 0; index < 1000; index++) {
+      sendFrame(client, 7);
+    }
+    simulator.runFor(1000);
+    sendFrame(client, 8);
+    simulator.runFor(30);
+    assertThat(receiver.frames).filteredOn(frame -> frame.siteId() == 8).hasSize(1);
+    assertThat(client.getStatus().limitedBytesBySite()).containsOnlyKeys(7L);
+    assertThat(client.getStatus().oldestPendingAgeMillis()).isEqualTo(1030);
+
+    simulator.runFor(60_000);
+    assertThat(latenciesMillis).hasSize(1001);
+    assertThat(receiver.frames).hasSizeLessThan(5000);
+    assertThat(client.getStatus())
+        .returns(0L, ClientStatus::pendingBytes)
+        .returns(1001L, ClientStatus::acknowledgedRecordCount);
+  }
+
+  @Test
+  void needsAtMostTwoHandshakesPerSiteWhenAllReconnectAtOnce() {
+    List<SiteClient> clients = new ArrayList<>();
+    for (int affinity = 0; affinity < 40_000; affinity++) {
+      clients.add(createClient(affinity, options -> options));
+    }
+    sendEverySecond(clients, 7);
+    hosts.forEach(SimulatedHost::killProcess);
+    for (FakeReceiver receiver : receivers) {
+      receiver.helloCount = 0;
+      receiver.handshakeMillis = 1;
+    }
+    hosts.forEach(SimulatedHost::restartProcess);
+    latenciesMillis.clear();
+    clients.forEach(this::sendFrame);
+    simulator.runUntil("all are acknowledged", 600_000, () -> latenciesMillis.size() == 40_000);
+    // The count includes the returns to the home receivers.
+    simulator.runFor(120_000);
+
+    assertThat(receivers.stream().mapToInt(receiver -> receiver.helloCount).sum())
+        .isLessThanOrEqualTo(2 * 40_000);
+    assertThat(latenciesMillis).allMatch(latency -> latency < 30_000);
+  }
+
+  /** The others stall too, until they have replaced the lost receiver as a holder of copies. */
+  @Test
+  void leavesLostReceiverWhileOthersStall() {
+    List<SiteClient> clients = new ArrayList<>();
+    for (int affinity = 0; affinity < 300; affinity++) {
+      clients.add(createClient(affinity, options -> options));
+    }
+    sendEverySecond(clients, 10);
+    latenciesMillis.clear();
+    hosts.get(0).cutPower();
+    long stallEndMillis = simulator.getNowMillis() + 1500;
+    for (FakeReceiver receiver : receivers) {
+      receiver.responder =
+          frame -> {
+            boolean stalled = simulator.getNowMillis() < stallEndMillis;
+            receiver.answerDelayMillis = stalled ? 500 : 0;
+            return stalled
+                ? new RetryLater(frame.requestId(), 250, true, "", "replication timed out")
+                : FakeReceiver.acknowledgeFrame(frame);
+          };
+    }
+    sendEverySecond(clients, 20);
+
+    assertThat(latenciesMillis).hasSize(6000).allMatch(latency -> latency < 2500);
+  }
+
+  @Test
+  void leavesLostReceiverQuicklyDespiteLongPipeline() {
+    receivers.forEach(receiver -> receiver.answerDelayMillis = 2000);
+    SiteClient client = createClient(0, options -> options);
+    for (int index = 0; index < 600; index++) {
+      sendFrame(client);
+      simulator.runFor(50);
+    }
+    hosts.get(0).cutPower();
+    long lossMillis = simulator.getNowMillis();
+    simulator.runUntil(
+        "a resend",
+        30_000,
+        () -> !receivers.get(1).frames.isEmpty() || !receivers.get(2).frames.isEmpty());
+
+    assertThat(simulator.getNowMillis() - lossMillis).isLessThan(500);
+  }
+
   private SiteClient createClient(long affinity, UnaryOperator<ClientOptions> customizer) {
     ClientOptions options = customizer.apply(ClientOptions.forReceivers(endpoints));
     return site.callOnEventLoop(() -> new SiteClient(site.getEnvironment(), options, affinity));
@@ -241,6 +385,10 @@ class SiteClientTest {
   }
 
   private void sendFrame(SiteClient client) {
+    sendFrame(client, 1);
+  }
+
+  private void sendFrame(SiteClient client, long siteId) {
     long startMillis = simulator.getNowMillis();
     FrameListener listener =
         new FrameListener() {
@@ -256,7 +404,7 @@ class SiteClientTest {
         };
     site.callOnEventLoop(
         () -> {
-          client.sendFrame(new Frame(1, 1, nextSequence++, 1, ByteSlice.EMPTY), listener);
+          client.sendFrame(new Frame(siteId, 1, nextSequence++, 1, ByteSlice.EMPTY), listener);
           return true;
         });
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
@@ -16,8 +17,10 @@ import io.tallystream.simulation.runtime.Simulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -31,11 +34,13 @@ class SpoolTest {
 
   private final FakeReceiver receiver = new FakeReceiver();
   private final List<Long> storedSequences = new ArrayList<>();
+  private final Set<List<Long>> acknowledgedIds = new HashSet<>();
   private Simulator simulator;
   private SimulatedHost site;
   private SimulatedHost worker;
   private Spool spool;
   private long nextSequence;
+  private long storedItemCount;
 
   private record FutureListener(CompletableFuture<Void> future) implements FrameListener {
     @Override
@@ -79,7 +84,137 @@ class SpoolTest {
     }
     assertThat(drainSpool()).isCompleted();
     assertThat(listReceivedSequences()).isNotEmpty().containsAll(storedSequences);
+    site.killProcess();
+    site.getDisk().deleteFiles(SpoolStateFiles.NAMES::contains);
     assertThat(site.getDisk().getUsedBytes()).isZero();
+  }
+
+  /** An agent stores item after item, in two frames under new ids, and resumes from its cursor. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void storesCursorAtomicallyWithItsFramesThroughCrashes(long seed) {
+    startHosts(seed);
+    RandomGenerator random = simulator.getRandom();
+    receiver.responder =
+        frame ->
+            random.nextInt(20) == 0
+                ? new Refusal(frame.requestId(), RefusalCode.FORBIDDEN_SITE, "")
+                : acknowledgeAndRecord(frame);
+    for (int round = 0; round < 12; round++) {
+      long streamId = round;
+      long firstItem = spool.findCursor().map(Long::parseLong).orElse(0L);
+      assertThat(firstItem).isGreaterThanOrEqualTo(storedItemCount);
+      site.crashAtDiskCall(1 + random.nextInt(150), random.nextBoolean());
+      site.getEnvironment().getEventLoop().execute(() -> storeItems(streamId, firstItem));
+      simulator.runFor(random.nextInt(300));
+      if (random.nextBoolean()) {
+        site.cutPower();
+      }
+      site.killProcess();
+      site.getDisk().cancelCrash();
+      restartSite();
+    }
+    receiver.responder = this::acknowledgeAndRecord;
+    site.killProcess();
+    restartSite();
+
+    assertThat(drainSpool()).isCompleted();
+    long itemCount = Long.parseLong(spool.findCursor().orElseThrow());
+    assertThat(acknowledgedIds.stream().map(id -> id.get(1)).sorted())
+        .containsExactlyElementsOf(LongStream.range(0, 2 * itemCount).boxed().toList());
+  }
+
+  @Test
+  void movesRefusedFramesOutOfTheWay() {
+    startHosts(1);
+    receiver.responder =
+        frame ->
+            frame.firstSequence() % 50 == 0
+                ? new Refusal(frame.requestId(), RefusalCode.INVALID_FRAME, "volume=-1")
+                : FakeReceiver.acknowledgeFrame(frame);
+    storeFrames(3000);
+
+    assertThat(drainSpool()).isCompletedExceptionally();
+    assertThat(listReceivedSequences()).hasSize(3000);
+    assertThat(site.callOnEventLoop(spool::getStatus))
+        .returns(60L, ClientStatus::refusedRecordCount)
+        .returns(2940L, ClientStatus::acknowledgedRecordCount)
+        .returns(0L, ClientStatus::pendingRecordCount);
+  }
+
+  @Test
+  void failsSendsOfRefusedSiteOnceRefusedFramesExceedTheBound() {
+    startHosts(1);
+    receiver.responder =
+        frame ->
+            frame.siteId() == 7
+                ? new Refusal(frame.requestId(), RefusalCode.FORBIDDEN_SITE, "")
+                : FakeReceiver.acknowledgeFrame(frame);
+    for (int index = 0; index < 500; index++) {
+      storeFrames(1);
+      simulator.runFor(50);
+    }
+    CompletableFuture<Void> otherSite = new CompletableFuture<>();
+    site.getEnvironment()
+        .getEventLoop()
+        .execute(
+            () ->
+                spool.storeFrame(
+                    new Frame(8, 1, 0, 1, ByteSlice.EMPTY), new FutureListener(otherSite)));
+    simulator.runFor(1000);
+
+    assertThat(otherSite).isCompleted();
+    assertThat(storedSequences.size()).isBetween(50, 200);
+    assertThat(site.callOnEventLoop(spool::getStatus).refusedRecordCount())
+        .isEqualTo(storedSequences.size());
+  }
+
+  @Test
+  void opensAndDrainsOnFullDisk() {
+    startHosts(1);
+    worker.killProcess();
+    storeFrames(40);
+    simulator.runUntil("all frames are stored", 60_000, () -> storedSequences.size() == 40);
+    site.killProcess();
+    // A real file system allocates whole blocks, which covers the state's growth by one counter.
+    site.getDisk().setCapacityBytes(site.getDisk().getUsedBytes() + 128);
+    worker.restartProcess();
+    restartSite();
+
+    assertThat(drainSpool()).isCompleted();
+    assertThat(listReceivedSequences()).containsAll(storedSequences);
+  }
+
+  @Test
+  void reachesWorkersThatAnEarlierProcessLearned() {
+    startHosts(1);
+    Endpoint successor = new Endpoint("successor", 7000);
+    FakeReceiver successorReceiver = new FakeReceiver();
+    simulator
+        .createHost(successor.host())
+        .startProcess(environment -> successorReceiver.listen(environment, successor));
+    receiver.workers = List.of(ENDPOINT, successor);
+    simulator.runFor(1000);
+    worker.killProcess();
+    site.killProcess();
+    restartSite();
+    storeFrames(1);
+
+    assertThat(drainSpool()).isCompleted();
+    assertThat(successorReceiver.frames).hasSize(1);
+  }
+
+  @Test
+  void ignoresEveryTornOrMutatedState() throws IOException {
+    SpoolState state = SpoolState.createEmpty(FakeReceiver.SCHEMA);
+    ByteSlice encoded = SpoolCodec.encodeState(state);
+    assertThat(SpoolCodec.decodeState(encoded)).isEqualTo(state);
+    for (int bitIndex = 0; bitIndex < 8 * encoded.length(); bitIndex++) {
+      byte[] flipped = encoded.toByteArray();
+      flipped[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+      assertThat(SpoolCodec.decodeState(ByteSlice.wrap(flipped))).isNull();
+      assertThat(SpoolCodec.decodeState(encoded.slice(0, bitIndex / 8))).isNull();
+    }
   }
 
   @Test
@@ -129,10 +264,32 @@ class SpoolTest {
 
   @Test
   void refusesFrameOfAnotherSchema() {
-    ByteSlice header = new SpoolCodec(FakeReceiver.SCHEMA).encodeHeader(createFrame(0));
+    ByteSlice payload =
+        new SpoolCodec(FakeReceiver.SCHEMA)
+            .encodeEntry(new SpoolEntry(List.of(createFrame(0)), SpoolEntry.Cursor.NONE, 1, ""));
     assertThatIOException()
-        .isThrownBy(() -> new SpoolCodec(Schema.of(Field.ofInteger("volume"))).decodeFrame(header))
+        .isThrownBy(() -> new SpoolCodec(Schema.of(Field.ofInteger("volume"))).decodeEntry(payload))
         .withMessageContaining("other fields");
+  }
+
+  private SiteMessage acknowledgeAndRecord(DataFrame frame) {
+    acknowledgedIds.add(List.of(frame.streamId(), frame.firstSequence()));
+    return FakeReceiver.acknowledgeFrame(frame);
+  }
+
+  private void storeItems(long streamId, long item) {
+    CompletableFuture<Void> stored = new CompletableFuture<>();
+    var unused =
+        stored.thenRun(
+            () -> {
+              storedItemCount = item + 1;
+              storeItems(streamId, item + 1);
+            });
+    List<Frame> frames =
+        LongStream.of(2 * item, 2 * item + 1)
+            .mapToObj(sequence -> new Frame(7, streamId, sequence, 1, createFrame(sequence).body()))
+            .toList();
+    spool.storeFrames(frames, Long.toString(item + 1), new FutureListener(stored));
   }
 
   private void startHosts(long seed) {

@@ -80,7 +80,9 @@ class StoredSpoolTest {
             "7,1,3,003,1000",
             "7,1,4,004,999",
             "7,1,5,005,1000");
-    assertThat(listFiles(directory)).allSatisfy(file -> assertThat(file).isEmptyFile());
+    assertThat(listFiles(directory))
+        .filteredOn(file -> !SpoolStateFiles.NAMES.contains(file.getFileName().toString()))
+        .allSatisfy(file -> assertThat(file).isEmptyFile());
   }
 
   private static ClientOptions startReceiver(FakeReceiver receiver, ProcessEnvironment environment)

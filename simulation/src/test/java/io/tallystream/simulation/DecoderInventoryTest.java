@@ -55,6 +55,7 @@ class DecoderInventoryTest {
           entry("RangeReader", "DecoderFuzzTest.fuzzesBlocks"),
           entry("RecordHeader", FILES),
           entry("ReduceTask", "DecoderFuzzTest.fuzzesMapSections"),
+          entry("RefusedFrame", COLUMNS),
           entry("RowCodec", "DecoderFuzzTest.fuzzesMapSections"),
           entry("RowMerger", COMMITS),
           entry("RowValidator", COMMITS),

@@ -218,7 +218,8 @@ public final class SiteCodec {
     throw new MalformedDataException("unknown refusal code=%d".formatted(wireValue));
   }
 
-  private static void writeSchema(Schema schema, ByteWriter output) {
+  /** Writes {@code schema} as the welcome holds it. */
+  public static void writeSchema(Schema schema, ByteWriter output) {
     output.writeInt(schema.getFieldCount());
     for (Field field : schema.fields()) {
       writeText(field.name(), output);
@@ -229,7 +230,8 @@ public final class SiteCodec {
     }
   }
 
-  private static Schema readSchema(ByteReader input) {
+  /** Reads what {@link #writeSchema} wrote, or throws {@link MalformedDataException}. */
+  public static Schema readSchema(ByteReader input) {
     long fieldCount = Integer.toUnsignedLong(input.readInt());
     List<Field> fields = new ArrayList<>();
     try {

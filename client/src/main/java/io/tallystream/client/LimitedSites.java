@@ -1,0 +1,109 @@
+package io.tallystream.client;
+
+import io.tallystream.client.PendingFrames.Entry;
+import io.tallystream.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Holds back the frames of sites that are at a limit, so that other sites can use the connection.
+ * After the receiver's delay one frame is released, and each that succeeds releases two more.
+ */
+final class LimitedSites {
+  private static final class SiteQueue {
+    final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    long memoryBytes;
+    boolean releaseScheduled;
+  }
+
+  private final EventLoop eventLoop;
+  private final Consumer<Entry> releaseHandler;
+  private final Runnable transmitAction;
+  private final Map<Long, SiteQueue> queuesBySite = new LinkedHashMap<>(0);
+
+  /**
+   * Creates an empty set.
+   *
+   * @param transmitAction runs after a timer has passed a frame to {@code releaseHandler}
+   */
+  LimitedSites(EventLoop eventLoop, Consumer<Entry> releaseHandler, Runnable transmitAction) {
+    this.eventLoop = eventLoop;
+    this.releaseHandler = releaseHandler;
+    this.transmitAction = transmitAction;
+  }
+
+  /** Holds {@code entry} and returns true if its site is limited. */
+  boolean holdIfLimited(Entry entry) {
+    SiteQueue queue = queuesBySite.isEmpty() ? null : queuesBySite.get(entry.siteId);
+    if (queue != null) {
+      addEntry(queue, entry);
+    }
+    return queue != null;
+  }
+
+  void limitSite(Entry entry, long delayMillis) {
+    SiteQueue queue = queuesBySite.computeIfAbsent(entry.siteId, key -> new SiteQueue());
+    addEntry(queue, entry);
+    if (!queue.releaseScheduled) {
+      queue.releaseScheduled = true;
+      eventLoop.schedule(
+          delayMillis,
+          () -> {
+            queue.releaseScheduled = false;
+            releaseEntry(entry.siteId);
+            transmitAction.run();
+          });
+    }
+  }
+
+  void handleCompletion(Entry entry) {
+    if (entry.released) {
+      releaseEntry(entry.siteId);
+      releaseEntry(entry.siteId);
+    }
+  }
+
+  Map<Long, Long> getMemoryBytesBySite() {
+    Map<Long, Long> bytesBySite = new LinkedHashMap<>();
+    queuesBySite.forEach((siteId, queue) -> bytesBySite.put(siteId, queue.memoryBytes));
+    return bytesBySite;
+  }
+
+  /** Returns each site's next frame. */
+  List<Entry> listFirstEntries() {
+    return queuesBySite.values().stream().map(queue -> queue.entries.element()).toList();
+  }
+
+  List<Entry> removeAll() {
+    List<Entry> entries = new ArrayList<>();
+    queuesBySite.values().forEach(queue -> entries.addAll(queue.entries));
+    queuesBySite.clear();
+    return entries;
+  }
+
+  private static void addEntry(SiteQueue queue, Entry entry) {
+    queue.memoryBytes += entry.memoryBytes;
+    if (entry.released) {
+      queue.entries.addFirst(entry);
+    } else {
+      queue.entries.addLast(entry);
+    }
+  }
+
+  private void releaseEntry(long siteId) {
+    SiteQueue queue = queuesBySite.get(siteId);
+    if (queue != null) {
+      Entry entry = queue.entries.remove();
+      queue.memoryBytes -= entry.memoryBytes;
+      if (queue.entries.isEmpty()) {
+        queuesBySite.remove(siteId);
+      }
+      entry.released = true;
+      releaseHandler.accept(entry);
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package io.tallystream.client;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.client.SpoolState.SyncedFile;
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.log.CorruptDataException;
+import io.tallystream.runtime.log.RecordLocation;
+import io.tallystream.runtime.log.RecordLog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A queue of entries on disk. Its memory grows with its files, not its entries. Calls block, and
+ * must not be concurrent.
+ */
+final class SpoolLog implements Closeable {
+  /** Covers an entry's header, and the end marker and the state of a file that it may begin. */
+  static final int OVERHEAD_BYTES = 160;
+
+  /** The progress of one file. */
+  static final class LogFile {
+    final long id;
+    private long endOffset;
+    private long readOffset;
+    private long recordCount;
+    private int inFlightCount;
+
+    private LogFile(long id) {
+      this.id = id;
+    }
+  }
+
+  /** An entry that was read for sending, and keeps its file until {@link #completeEntry}. */
+  record ReadEntry(LogFile file, SpoolEntry entry) {}
+
+  private record LocatedEntry(RecordLocation location, SpoolEntry entry) {}
+
+  private final String prefix;
+  private final SpoolCodec codec;
+  private final Consumer<String> lossListener;
+  private final NavigableMap<Long, LogFile> filesById = new TreeMap<>();
+  private final RecordLog log;
+
+  /** Recovers the files named {@code prefix}, and passes each entry to {@code entryListener}. */
+  SpoolLog(
+      Disk disk,
+      RecordLog.Options options,
+      long randomSeed,
+      SpoolCodec codec,
+      Consumer<SpoolEntry> entryListener,
+      Consumer<String> lossListener)
+      throws IOException {
+    this.prefix = options.prefix();
+    this.codec = codec;
+    this.lossListener = lossListener;
+    RecordLog.Visitor visitor =
+        new RecordLog.Visitor() {
+          @Override
+          public void visitRecord(RecordLocation location, ByteSlice payload) throws IOException {
+            SpoolEntry entry = codec.decodeEntry(payload);
+            addEntry(location, entry);
+            entryListener.accept(entry);
+          }
+
+          @Override
+          public void handleDamage(RecordLog.Damage damage) {
+            filesById.computeIfAbsent(damage.fileId(), LogFile::new);
+            reportLoss(damage.fileId(), "damaged or truncated");
+          }
+        };
+    log = RecordLog.openLog(disk, options, randomSeed, visitor);
+  }
+
+  /** Reports those of this log's {@code expectedFiles} that recovery did not find whole. */
+  void verifyFiles(List<SyncedFile> expectedFiles) {
+    for (SyncedFile expected : expectedFiles) {
+      if (expected.prefix().equals(prefix)) {
+        LogFile file = filesById.get(expected.fileId());
+        if (file == null) {
+          reportLoss(expected.fileId(), "missing or empty");
+        } else if (file.endOffset < expected.endOffset()) {
+          reportLoss(file.id, "damaged or truncated");
+        }
+      }
+    }
+  }
+
+  boolean matchesListing(List<String> directoryListing) {
+    return log.matchesListing(directoryListing);
+  }
+
+  List<SyncedFile> listSyncedFiles() {
+    return filesById.values().stream()
+        .map(file -> new SyncedFile(prefix, file.id, file.endOffset))
+        .toList();
+  }
+
+  long getByteCount() {
+    return filesById.values().stream().mapToLong(file -> file.endOffset + OVERHEAD_BYTES).sum();
+  }
+
+  long getRecordCount() {
+    return filesById.values().stream().mapToLong(file -> file.recordCount).sum();
+  }
+
+  /** Appends and syncs {@code entries}, whose encodings are {@code payloads}. */
+  void appendEntries(List<SpoolEntry> entries, List<ByteSlice> payloads) throws IOException {
+    List<RecordLocation> locations =
+        log.appendRecords(payloads.stream().map(payload -> new ByteSlice[] {payload}).toList());
+    log.sync();
+    for (int index = 0; index < entries.size(); index++) {
+      addEntry(locations.get(index), entries.get(index));
+    }
+  }
+
+  /** Ends the active file, and returns an id above those of all files with entries. */
+  long sealFiles() throws IOException {
+    log.startNewFile();
+    return log.getActiveFileId();
+  }
+
+  /** Returns the oldest unread entry of the files below {@code endFileId}, or null. */
+  @Nullable ReadEntry readNextEntry(long endFileId) throws IOException {
+    for (LogFile file : filesById.headMap(endFileId).values()) {
+      LocatedEntry next = findEntry(file, file.readOffset);
+      if (next != null) {
+        file.readOffset = next.location().getEndOffset();
+        file.inFlightCount++;
+        return new ReadEntry(file, next.entry());
+      }
+      file.readOffset = file.endOffset;
+    }
+    return null;
+  }
+
+  /** Passes every entry to {@code visitor}, read or not. */
+  void visitEntries(Consumer<SpoolEntry> visitor) throws IOException {
+    for (LogFile file : filesById.values()) {
+      for (LocatedEntry next = findEntry(file, 0);
+          next != null;
+          next = findEntry(file, next.location().getEndOffset())) {
+        visitor.accept(next.entry());
+      }
+    }
+  }
+
+  static void completeEntry(ReadEntry read) {
+    read.file().inFlightCount--;
+    read.file().recordCount -= read.entry().getRecordCount();
+  }
+
+  /**
+   * Forgets the files whose entries are all complete, and returns their ids for {@link
+   * #deleteFiles}. The active file stays while it has fewer than {@code retainedBytes}.
+   */
+  List<Long> takeCompleteFiles(long retainedBytes) {
+    List<Long> fileIds = new ArrayList<>();
+    for (LogFile file : filesById.values()) {
+      boolean retained = file.id == log.getActiveFileId() && file.endOffset < retainedBytes;
+      if (file.readOffset == file.endOffset && file.inFlightCount == 0 && !retained) {
+        fileIds.add(file.id);
+      }
+    }
+    fileIds.forEach(filesById::remove);
+    return fileIds;
+  }
+
+  /** Like {@link #takeCompleteFiles}, for all files below {@code endFileId}. */
+  List<Long> takeFilesBelow(long endFileId) {
+    List<Long> fileIds = List.copyOf(filesById.headMap(endFileId).keySet());
+    fileIds.forEach(filesById::remove);
+    return fileIds;
+  }
+
+  void deleteFiles(List<Long> fileIds) throws IOException {
+    for (long fileId : fileIds) {
+      if (fileId == log.getActiveFileId()) {
+        log.startNewFile();
+      }
+      log.deleteFile(fileId);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    log.close();
+  }
+
+  private void addEntry(RecordLocation location, SpoolEntry entry) {
+    LogFile file = filesById.computeIfAbsent(location.fileId(), LogFile::new);
+    file.endOffset = location.getEndOffset();
+    file.recordCount += entry.getRecordCount();
+  }
+
+  /** Returns the first intact entry from {@code startOffset} on, and reports any before it. */
+  private @Nullable LocatedEntry findEntry(LogFile file, long startOffset) throws IOException {
+    for (long offset = startOffset; offset < file.endOffset; ) {
+      RecordLocation location = log.findRecord(file.id, offset);
+      if (location == null || location.offset() != offset) {
+        reportLoss(file.id, "damaged or truncated");
+      }
+      if (location == null || location.offset() >= file.endOffset) {
+        break;
+      }
+      try {
+        return new LocatedEntry(location, codec.decodeEntry(log.readRecord(location)));
+      } catch (CorruptDataException damaged) {
+        reportLoss(file.id, "damaged or truncated");
+        // A file that was truncated while open may have later entries inside this one's range.
+        offset = location.offset() + 1;
+      }
+    }
+    return null;
+  }
+
+  private void reportLoss(long fileId, String condition) {
+    lossListener.accept(
+        "%s file %d is %s; unacknowledged records in it may be lost"
+            .formatted(prefix, fileId, condition));
+  }
+}

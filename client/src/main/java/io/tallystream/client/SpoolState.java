@@ -1,0 +1,29 @@
+package io.tallystream.client;
+
+import io.tallystream.api.data.Schema;
+import io.tallystream.client.SpoolEntry.Cursor;
+import io.tallystream.runtime.Endpoint;
+import java.util.List;
+
+/**
+ * What a spool knows apart from its entries.
+ *
+ * @param generation grows with each write
+ * @param files the files that must exist
+ * @param losses descriptions of lost data that no flush has reported yet
+ * @param receivers the workers that the cluster announced last
+ */
+record SpoolState(
+    long generation,
+    Schema schema,
+    List<SyncedFile> files,
+    Cursor cursor,
+    List<String> losses,
+    List<Endpoint> receivers) {
+  static SpoolState createEmpty(Schema schema) {
+    return new SpoolState(0, schema, List.of(), Cursor.NONE, List.of(), List.of());
+  }
+
+  /** A file of the log {@code prefix}, whose entries up to {@code endOffset} were synced. */
+  record SyncedFile(String prefix, long fileId, long endOffset) {}
+}

@@ -1,0 +1,327 @@
+package io.tallystream.client;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Schema;
+import io.tallystream.client.SpoolEntry.Cursor;
+import io.tallystream.client.SpoolLog.ReadEntry;
+import io.tallystream.client.SpoolState.SyncedFile;
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.log.RecordLog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of a {@link Spool}: a log of frames to send, a log of refused frames, and a state that
+ * lists the files of both. Calls block, and must not be concurrent.
+ *
+ * <p>The state never claims more than is synced, and it durably drops a file, and takes over its
+ * cursor, before that file is deleted. Whatever recovery does not find was therefore lost.
+ */
+final class SpoolStore implements Closeable {
+  static final String DETACHED_MESSAGE =
+      "the spool's directory, lock or files were deleted or replaced while it was open; it sends"
+          + " what it can still read and stores nothing more: flush, close and connect again";
+
+  private static final Logger LOG = LoggerFactory.getLogger(SpoolStore.class);
+  private static final int FILES_PER_FULL_SPOOL = 32;
+
+  /** Bounds both the rate of file creation and what a healthy site resends after a restart. */
+  private static final int MAX_ACKNOWLEDGED_BYTES = 256 << 10;
+
+  /** An entry and its encoding. */
+  record Write(SpoolEntry entry, ByteSlice payload) {}
+
+  /**
+   * What has happened since the last cycle.
+   *
+   * @param completions entries of which every frame was acknowledged or is among the refusals
+   * @param readBytes the room for more entries in flight
+   * @param flushing whether a flush waits, for which even a small active file is deleted
+   */
+  record Request(
+      List<Write> writes,
+      List<ReadEntry> completions,
+      List<SpoolEntry> refusals,
+      List<Endpoint> receivers,
+      long readBytes,
+      boolean flushing) {}
+
+  /** The outcome of a cycle, which stored the oldest {@code storedCount} waiting writes. */
+  record Result(int storedCount, List<ReadEntry> reads, Summary summary) {}
+
+  /**
+   * The store between two cycles.
+   *
+   * @param losses all that this start knows of
+   * @param detached whether the directory is no longer this store's, so that it writes nothing
+   */
+  record Summary(
+      long recordCount,
+      long byteCount,
+      long refusedRecordCount,
+      long refusedByteCount,
+      Cursor cursor,
+      List<String> losses,
+      boolean detached) {}
+
+  private final Disk disk;
+  private final Schema schema;
+  private final long maxBytes;
+  private final SpoolCodec codec;
+  private final SpoolStateFiles stateFiles;
+  private final SpoolLog mainLog;
+  private final SpoolLog refusedLog;
+  private final List<Closeable> openFiles = new ArrayList<>();
+  private final Deque<Write> waitingWrites = new ArrayDeque<>();
+  private final Set<String> losses = new LinkedHashSet<>();
+  private List<Endpoint> receivers;
+  private Cursor cursor;
+  private long generation;
+  private int reportedLossCount;
+  private int savedLossCount;
+  private boolean version2EntryFound;
+  private boolean detached;
+
+  /** The refused files below this id are sent again. */
+  private long resendEndFileId;
+
+  /** The refused files below this id were passed to the last complete visit. */
+  private long visitedEndFileId;
+
+  SpoolStore(Disk disk, Schema schema, long maxBytes, long randomSeed) throws IOException {
+    this.disk = disk;
+    this.schema = schema;
+    this.maxBytes = maxBytes;
+    codec = new SpoolCodec(schema);
+    try {
+      stateFiles = new SpoolStateFiles(disk);
+      openFiles.add(stateFiles);
+      SpoolState recovered = stateFiles.recoverState();
+      SpoolState state = recovered == null ? SpoolState.createEmpty(schema) : recovered;
+      generation = state.generation();
+      cursor = state.cursor();
+      receivers = state.receivers();
+      state.losses().forEach(this::addLoss);
+      mainLog = openLog("spool", randomSeed, state);
+      refusedLog = openLog("spool_refused", randomSeed + 1, state);
+      if (recovered == null && version2EntryFound) {
+        addLoss("both state files are missing or damaged; records and the cursor may be lost");
+      }
+      resendEndFileId = refusedLog.sealFiles();
+      saveState(true);
+    } catch (IOException | RuntimeException failure) {
+      close();
+      throw failure;
+    }
+  }
+
+  static long estimateMemoryBytes(ReadEntry read) {
+    return SpoolLog.OVERHEAD_BYTES
+        + read.entry().cursor().value().length()
+        + TallyClient.estimateMemoryBytes(read.entry().frames());
+  }
+
+  static long getChargedBytes(Write write) {
+    return write.payload().length() + 2L * SpoolLog.OVERHEAD_BYTES;
+  }
+
+  /** Thread-safe. */
+  Write encodeWrite(SpoolEntry entry) {
+    return new Write(entry, codec.encodeEntry(entry));
+  }
+
+  List<Endpoint> getReceivers() {
+    return receivers;
+  }
+
+  Summary createSummary() {
+    return new Summary(
+        mainLog.getRecordCount(),
+        mainLog.getByteCount(),
+        refusedLog.getRecordCount(),
+        refusedLog.getByteCount(),
+        cursor,
+        List.copyOf(losses),
+        detached);
+  }
+
+  /** Deletes, appends and reads whatever is due. */
+  Result runCycle(Request request) throws IOException {
+    waitingWrites.addAll(request.writes());
+    request.completions().forEach(SpoolLog::completeEntry);
+    int storedCount = 0;
+    if (checkAttached()) {
+      if (!request.refusals().isEmpty()) {
+        appendWrites(refusedLog, request.refusals().stream().map(this::encodeWrite).toList());
+      }
+      boolean retainsActiveFile =
+          !request.flushing()
+              && request.refusals().isEmpty()
+              && (waitingWrites.isEmpty() || hasSpace(mainLog.getByteCount()));
+      deleteFiles(
+          mainLog.takeCompleteFiles(retainsActiveFile ? MAX_ACKNOWLEDGED_BYTES : 0),
+          refusedLog.takeCompleteFiles(0));
+      storedCount = storeWaitingWrites();
+      if (storedCount > 0 || !receivers.equals(request.receivers())) {
+        receivers = request.receivers();
+        saveState(false);
+      }
+    }
+    if (detached) {
+      waitingWrites.clear();
+    }
+    List<ReadEntry> reads = readEntries(request.readBytes());
+    if (losses.size() > savedLossCount && !detached) {
+      saveState(true);
+    }
+    return new Result(storedCount, reads, createSummary());
+  }
+
+  /** Lets the next start forget the first {@code count} losses, which the application has seen. */
+  void markLossesReported(int count) throws IOException {
+    if (count > reportedLossCount && checkAttached()) {
+      reportedLossCount = count;
+      saveState(true);
+    }
+  }
+
+  void visitRefusedFrames(Consumer<RefusedFrame> visitor) throws IOException {
+    visitedEndFileId = 0;
+    long endFileId = checkAttached() ? refusedLog.sealFiles() : 0;
+    refusedLog.visitEntries(
+        entry -> visitor.accept(new RefusedFrame(entry.frames().get(0), entry.refusalReason())));
+    visitedEndFileId = endFileId;
+  }
+
+  void removeVisitedFrames() throws IOException {
+    if (checkAttached()) {
+      deleteFiles(List.of(), refusedLog.takeFilesBelow(visitedEndFileId));
+    }
+  }
+
+  void resendRefusedFrames() throws IOException {
+    if (checkAttached()) {
+      resendEndFileId = refusedLog.sealFiles();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Closeable file : openFiles) {
+      file.close();
+    }
+  }
+
+  private SpoolLog openLog(String prefix, long randomSeed, SpoolState state) throws IOException {
+    SpoolLog log =
+        new SpoolLog(
+            disk,
+            new RecordLog.Options(prefix, maxBytes / FILES_PER_FULL_SPOOL, 0),
+            randomSeed,
+            codec,
+            entry -> {
+              cursor = cursor.selectNewer(entry.cursor());
+              version2EntryFound |= entry.storedMillis() != 0;
+            },
+            this::addLoss);
+    openFiles.add(log);
+    log.verifyFiles(state.files());
+    return log;
+  }
+
+  /**
+   * Returns whether the open files are still the directory's, and no other process has added any.
+   */
+  private boolean checkAttached() throws IOException {
+    if (!detached) {
+      List<String> listing = disk.isLocked() ? disk.listFiles() : List.of();
+      detached =
+          !mainLog.matchesListing(listing)
+              || !refusedLog.matchesListing(listing)
+              || !listing.containsAll(SpoolStateFiles.NAMES);
+      if (detached) {
+        addLoss(DETACHED_MESSAGE);
+      }
+    }
+    return !detached;
+  }
+
+  private boolean hasSpace(long usedBytes) {
+    return usedBytes + getChargedBytes(waitingWrites.element()) <= maxBytes;
+  }
+
+  private int storeWaitingWrites() throws IOException {
+    List<Write> writes = new ArrayList<>();
+    long usedBytes = mainLog.getByteCount();
+    while (!waitingWrites.isEmpty() && hasSpace(usedBytes)) {
+      usedBytes += getChargedBytes(waitingWrites.element());
+      writes.add(waitingWrites.remove());
+    }
+    if (writes.isEmpty()) {
+      return 0;
+    }
+    appendWrites(mainLog, writes);
+    if (!checkAttached()) {
+      return 0;
+    }
+    writes.forEach(write -> cursor = cursor.selectNewer(write.entry().cursor()));
+    return writes.size();
+  }
+
+  private static void appendWrites(SpoolLog log, List<Write> writes) throws IOException {
+    log.appendEntries(
+        writes.stream().map(Write::entry).toList(), writes.stream().map(Write::payload).toList());
+  }
+
+  private void deleteFiles(List<Long> mainFileIds, List<Long> refusedFileIds) throws IOException {
+    if (!mainFileIds.isEmpty() || !refusedFileIds.isEmpty()) {
+      saveState(true);
+      mainLog.deleteFiles(mainFileIds);
+      refusedLog.deleteFiles(refusedFileIds);
+    }
+  }
+
+  private List<ReadEntry> readEntries(long maxReadBytes) throws IOException {
+    List<ReadEntry> reads = new ArrayList<>();
+    for (long readBytes = 0; readBytes < maxReadBytes; ) {
+      ReadEntry read = readNextEntry();
+      if (read == null) {
+        break;
+      }
+      reads.add(read);
+      readBytes += estimateMemoryBytes(read);
+    }
+    return reads;
+  }
+
+  private @Nullable ReadEntry readNextEntry() throws IOException {
+    ReadEntry read = mainLog.readNextEntry(Long.MAX_VALUE);
+    return read != null ? read : refusedLog.readNextEntry(resendEndFileId);
+  }
+
+  private void saveState(boolean durable) throws IOException {
+    List<SyncedFile> files = new ArrayList<>(mainLog.listSyncedFiles());
+    files.addAll(refusedLog.listSyncedFiles());
+    List<String> unreportedLosses = losses.stream().skip(reportedLossCount).toList();
+    stateFiles.writeState(
+        new SpoolState(++generation, schema, files, cursor, unreportedLosses, receivers), durable);
+    savedLossCount = durable ? losses.size() : savedLossCount;
+  }
+
+  private void addLoss(String description) {
+    if (losses.add(description)) {
+      LOG.error("{}", description);
+    }
+  }
+}
