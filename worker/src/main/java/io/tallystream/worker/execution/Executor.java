@@ -3,6 +3,7 @@ package io.tallystream.worker.execution;
 import com.google.protobuf.ByteString;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.CheckpointOrder;
 import io.tallystream.protocol.proto.Envelope;
@@ -30,6 +31,7 @@ public final class Executor {
   private static final long TICK_MILLIS = 1_000;
 
   private final ExecutorContext context;
+  private final WorkerContext worker;
   private final Roster roster;
   private final SiteSteering steering;
   private final long incarnation;
@@ -48,8 +50,10 @@ public final class Executor {
   private long reportNumber;
   private long publishedBatch;
   private boolean advanceScheduled;
+  private boolean replaced;
 
   private Executor(ExecutorContext context, WorkerContext worker, SiteSteering steering) {
+    this.worker = worker;
     roster = worker.roster();
     this.steering = steering;
     this.context = context;
@@ -77,7 +81,7 @@ public final class Executor {
             worker,
             steering);
     executor.registerHandlers(worker.messenger());
-    worker.getEventLoop().scheduleRepeating(TICK_MILLIS, executor::runTick);
+    worker.getEventLoop().schedule(TICK_MILLIS, executor::runTick);
   }
 
   private void registerHandlers(Messenger messenger) {
@@ -122,13 +126,18 @@ public final class Executor {
   private void handlePoll(String sender, WorkerPoll poll) {
     if (poll.getEpoch() < epoch
         || (poll.getEpoch() == epoch && poll.getPollNumber() <= pollNumber)) {
+      answerIgnoredPoll(sender, poll);
+      return;
+    }
+    if (worker.history().applyUpdate(poll.getHistory())) {
+      abandonState();
       return;
     }
     if (poll.getEpoch() > epoch) {
       epoch = poll.getEpoch();
-      leader = sender;
       assignmentVersion = 0;
     }
+    leader = sender;
     pollNumber = poll.getPollNumber();
     boolean publishedMore = poll.getPublishedBatch() > publishedBatch;
     publishedBatch = Math.max(publishedBatch, poll.getPublishedBatch());
@@ -151,11 +160,31 @@ public final class Executor {
     if (poll.getBrief()) {
       sendToLeader(WorkerReport.newBuilder().setBrief(true));
     } else {
-      sendReport(poll.getStorage(), List.of());
+      sendReport(worker.history().filterOrders(poll.getStorage(), poll.getHistory()), List.of());
     }
     if (!poll.getBrief() || poll.getCheckpointOrdersCount() > 0 || publishedMore) {
       scheduleAdvance();
     }
+  }
+
+  /** The poll was delayed or its sender deposed, unless the sender's log was restored. */
+  private void answerIgnoredPoll(String sender, WorkerPoll poll) {
+    worker.history().applyIgnoredUpdate(poll.getHistory());
+    if (!poll.getBrief()) {
+      WorkerReport.Builder report =
+          WorkerReport.newBuilder().setEpoch(epoch).setHistoryMark(worker.history().getMark());
+      if (poll.getHistory().getForked()) {
+        report.setStorage(context.storage().applyOrders(StorageOrders.getDefaultInstance()));
+      }
+      context.messenger().sendMessage(sender, Envelope.newBuilder().setHistoryReport(report));
+    }
+  }
+
+  /** Continues with a new executor, because anything in memory may be of an abandoned history. */
+  private void abandonState() {
+    replaced = true;
+    attempts.applyAssignment(Assignment.getDefaultInstance());
+    start(worker, context.job(), context.storage(), steering);
   }
 
   private void handleLaunch(BatchLaunch launch) {
@@ -168,6 +197,10 @@ public final class Executor {
   }
 
   private void runTick() {
+    if (replaced) {
+      return;
+    }
+    worker.getEventLoop().schedule(TICK_MILLIS, this::runTick);
     long leastAppliedBatch =
         attempts.getAttempts().stream()
             .mapToLong(attempt -> attempt.appliedBatch)
@@ -215,6 +248,7 @@ public final class Executor {
     WorkerReport.Builder report =
         WorkerReport.newBuilder()
             .setReportNumber(++reportNumber)
+            .setHistoryMark(worker.history().getMark())
             .setStorage(context.storage().applyOrders(orders))
             .setAssignmentVersion(assignmentVersion)
             .addAllRecordLookups(lookups)

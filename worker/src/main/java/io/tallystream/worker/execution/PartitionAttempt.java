@@ -1,6 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.engine.PartitionState;
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.SeedRequest;
@@ -23,6 +24,9 @@ final class PartitionAttempt {
 
   boolean busy;
   long appliedBatch;
+
+  /** The branch of the history that planned {@link #appliedBatch}. */
+  int branchId;
 
   /** The last batch that needs no commit from this attempt; -1 until its seed is confirmed. */
   long committedBatch;
@@ -50,6 +54,7 @@ final class PartitionAttempt {
     this.spec = spec;
     partition = spec.getPartition();
     appliedBatch = spec.getCheckpoint().getBatch();
+    branchId = HistoryMarks.getBranchId(spec.getCheckpoint());
     committedBatch = spec.getSeed() ? -1 : Math.max(appliedBatch, spec.getCommitAfterBatch());
   }
 

@@ -1,6 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.engine.PartitionState;
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.EncodedRows;
@@ -119,6 +120,7 @@ final class ReduceRunner {
     long batch = state.getBatch();
     Callable<CheckpointImage> task;
     if (chain != null
+        && HistoryMarks.getBranchId(chain.latest()) == attempt.branchId
         && state.canWriteIncrement()
         && chain.acceptsIncrement(
             batch,
@@ -133,7 +135,9 @@ final class ReduceRunner {
           CheckpointRef.newBuilder()
               .setPartition(attempt.partition)
               .setBatch(batch)
-              .setImageId(context.environment().getRandom().nextLong())
+              .setImageId(
+                  HistoryMarks.createImageId(
+                      attempt.branchId, context.environment().getRandom().nextInt()))
               .build();
       task = () -> new CheckpointImage(checkpoint, 0, state.writeCheckpoint());
     }
@@ -219,6 +223,8 @@ final class ReduceRunner {
           for (int index = 0; index < group.size(); index++) {
             Work work = group.get(index);
             work.attempt().appliedBatch += work.inputs().size();
+            work.attempt().branchId =
+                work.inputs().get(work.inputs().size() - 1).header().getBranchId();
             stageTimer.recordReduce(work.attempt().appliedBatch);
             work.attempt().outputs.addAll(results.get(index));
             context

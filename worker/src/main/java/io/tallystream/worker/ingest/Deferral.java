@@ -13,6 +13,8 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
       new Deferral(1_000, true, "the block log is full; see max_log_bytes and the free disk space");
   static final Deferral LOG_STALLED =
       new Deferral(250, true, "this worker's disk or its replicas do not respond");
+  static final Deferral FORKED =
+      new Deferral(1_000, false, "the cluster's history has forked; see tally cluster status");
   static final Deferral TIMED_OUT =
       new Deferral(250, true, "replication timed out; the records may or may not be stored");
 

@@ -112,6 +112,9 @@ public final class Receiver {
       int delayMillis = membershipObstacle.equals(Roster.UNCONFIRMED) ? 100 : 1_000;
       return new Deferral(delayMillis, true, membershipObstacle);
     }
+    if (context.history().isForked()) {
+      return Deferral.FORKED;
+    }
     BlockLog.Status status = log.getStatus();
     if (status == BlockLog.Status.FULL) {
       return Deferral.LOG_FULL;

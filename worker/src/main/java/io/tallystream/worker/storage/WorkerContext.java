@@ -23,6 +23,7 @@ public record WorkerContext(
     NodeSpec node,
     Messenger messenger,
     Roster roster,
+    HistoryWitness history,
     int hostWorkerCount) {
   /** The number of workers per host for which the default memory and file sizes are chosen. */
   private static final int NOMINAL_HOST_WORKER_COUNT = 8;
@@ -49,6 +50,7 @@ public record WorkerContext(
         node,
         messenger,
         new Roster(cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger)),
+        new HistoryWitness(environment, (int) hostWorkerCount),
         (int) hostWorkerCount);
   }
 
