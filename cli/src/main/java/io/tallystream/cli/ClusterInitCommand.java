@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +32,9 @@ import picocli.CommandLine.Spec;
       "  tally cluster init --directory production --hosts 10.0.0.1,10.0.0.2,10.0.0.3"
     })
 final class ClusterInitCommand implements Callable<Integer> {
+  /** Five survive the loss of one host while another one restarts. */
+  private static final int LARGE_COORDINATOR_COUNT = 5;
+
   @Spec private CommandSpec command;
   @Mixin private DirectoryOption directoryOption;
   @Mixin private NewClusterOptions clusterOptions;
@@ -54,9 +58,14 @@ final class ClusterInitCommand implements Callable<Integer> {
     if (!LocalCluster.hasCluster(directoryOption.directory)) {
       ClusterTemplate template =
           clusterOptions.createTemplate().setTls(true).setHostResolver(this::selectHost);
+      if (!given.hasMatchedOption("--coordinators")
+          && Set.copyOf(hosts).size() >= LARGE_COORDINATOR_COUNT) {
+        template.setCoordinatorCount(LARGE_COORDINATOR_COUNT);
+      }
       ClusterConfig planned = template.createConfig(file);
       LocalCluster.checkNoOrphanedData(planned);
       LocalCluster.createDirectory(directoryOption.directory);
+      SecureClusterSetup.copyInputFiles(planned, template);
       OwnerOnlyFiles.writeText(file, template.formatConfig());
     } else if (given.matchedOptionsSet().size() > 1) {
       throw new ConfigurationException(

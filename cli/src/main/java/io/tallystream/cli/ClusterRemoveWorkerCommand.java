@@ -25,11 +25,14 @@ final class ClusterRemoveWorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     command.commandLine().getErr().printf("Draining %s...%n", workerName);
-    new ClusterResizer(directoryOption.directory).removeWorker(workerName);
+    new ClusterResizer(directoryOption.directory)
+        .removeWorker(workerName, command.commandLine().getErr()::println);
     command
         .commandLine()
         .getErr()
-        .printf("Removed %s; its data directory is no longer needed.%n", workerName);
+        .printf(
+            "Removed %s. If it was running but unreachable, let it reconnect before you delete its data directory.%n",
+            workerName);
     return ExitCode.SUCCESS;
   }
 }

@@ -1,7 +1,10 @@
 package io.tallystream.cli;
 
+import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.LocalCluster;
+import io.tallystream.protocol.config.NodeSpec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,10 +30,26 @@ final class ClusterStopCommand implements Runnable {
   @Override
   public void run() {
     LocalCluster cluster = directoryOption.openCluster();
+    List<String> names =
+        nodeName == null
+            ? cluster.getConfig().spec().nodes().stream().map(NodeSpec::name).toList()
+            : List.of(nodeName);
+    boolean hasLocalProcess =
+        names.stream().anyMatch(name -> cluster.findProcess(name).isPresent());
     if (nodeName == null) {
       cluster.stopCluster();
     } else {
       cluster.stopNode(nodeName);
+    }
+    // A node that this directory started is now known to be stopped, without a query.
+    List<String> unmanaged =
+        hasLocalProcess && (nodeName != null || cluster.isStopped())
+            ? List.of()
+            : cluster.listUnmanagedNodes(names);
+    if (!unmanaged.isEmpty()) {
+      throw new ClusterException(
+          "still running, because they were not started from %s: %s; stop them on their hosts"
+              .formatted(directoryOption.directory, String.join(", ", unmanaged)));
     }
     command
         .commandLine()

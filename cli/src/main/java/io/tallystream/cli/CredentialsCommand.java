@@ -4,9 +4,11 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.cluster.security.RevocationPublisher;
+import io.tallystream.cluster.security.SecureClusterSetup;
 import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,6 +61,11 @@ final class CredentialsCommand {
     List<Principal> principals =
         holders.listPrincipals(name -> CredentialStore.getPrincipal(config.getNode(name)));
     store.issueCredentials(principals, config.spec(), Duration.ofDays(validityDays));
+    if (principals.stream().anyMatch(principal -> principal.kind().isNode())
+        && Files.exists(config.file().resolveSibling(SecureClusterSetup.BUNDLES_DIRECTORY_NAME))) {
+      SecureClusterSetup.createMissingCredentials(config);
+      SecureClusterSetup.writeHostBundles(config);
+    }
     PrintWriter out = command.commandLine().getOut();
     for (Principal principal : principals) {
       Path file = store.getFile(principal);

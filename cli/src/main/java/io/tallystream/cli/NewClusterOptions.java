@@ -25,7 +25,10 @@ final class NewClusterOptions {
   @Option(names = "--workers", paramLabel = "N", description = "Worker count." + DEFAULT)
   private int workerCount = 3;
 
-  @Option(names = "--coordinators", paramLabel = "N", description = "Coordinator count." + DEFAULT)
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "Coordinator count. Default: 3, or 5 on five or more hosts.")
   private int coordinatorCount = 3;
 
   @Option(

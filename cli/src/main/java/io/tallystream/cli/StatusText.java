@@ -6,11 +6,11 @@ import io.tallystream.cluster.LocalClusterStatus;
 import io.tallystream.cluster.LocalClusterStatus.Node;
 import io.tallystream.formats.TextTable;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** Formats a cluster's status for a terminal. */
 final class StatusText {
@@ -40,6 +40,7 @@ final class StatusText {
             status.leader() == null ? "none" : status.leader() + ", epoch " + status.epoch()));
     lines.add(formatLine("Visible batch", Objects.toString(status.visibleBatch(), "unknown")));
     lines.add(formatLine("Fully replicated", status.fullyReplicated() ? "yes" : "no"));
+    status.notes().forEach(note -> lines.add(formatLine("Note", note)));
     if (!leader.isMissingNode()) {
       lines.add(
           formatLine(
@@ -59,16 +60,13 @@ final class StatusText {
   }
 
   private static String formatNodes(LocalClusterStatus status, JsonNode leader) {
-    Set<String> unreachableWorkers = new HashSet<>();
-    for (JsonNode worker : leader.path("workers")) {
-      if (!worker.path("live").asBoolean()) {
-        unreachableWorkers.add(worker.path("name").asText());
-      }
-    }
-    TextTable table = new TextTable(List.of("NODE", "STATE", "PID", "HTTP", "SITE PROTOCOL"));
+    Map<String, JsonNode> members = new HashMap<>();
+    leader.path("workers").forEach(worker -> members.put(worker.path("name").asText(), worker));
+    TextTable table =
+        new TextTable(List.of("NODE", "STATE", "PID", "DOMAIN", "HTTP", "SITE PROTOCOL"));
     int healthyWorkerCount = 0;
     for (Node node : status.nodes()) {
-      String state = describeState(node, status, unreachableWorkers);
+      String state = describeState(node, status, members);
       if (node.role().equals("worker")
           && state.equals(RUNNING)
           && ++healthyWorkerCount > MAX_HEALTHY_WORKER_ROWS) {
@@ -79,6 +77,7 @@ final class StatusText {
               node.name(),
               state,
               Objects.toString(node.pid(), ""),
+              node.domain(),
               node.httpUrl(),
               Objects.toString(node.siteAddress(), "")));
     }
@@ -90,12 +89,19 @@ final class StatusText {
   }
 
   private static String describeState(
-      Node node, LocalClusterStatus status, Set<String> unreachableWorkers) {
+      Node node, LocalClusterStatus status, Map<String, JsonNode> members) {
     if (!node.running()) {
       return "stopped";
     }
-    if (unreachableWorkers.contains(node.name())) {
-      return "unreachable";
+    if (node.role().equals("worker") && !members.isEmpty()) {
+      JsonNode member = members.get(node.name());
+      if (member == null) {
+        return "not a member";
+      }
+      if (!member.path("live").asBoolean()) {
+        return "unreachable";
+      }
+      return member.path("draining").asBoolean() ? "draining" : RUNNING;
     }
     return node.name().equals(status.leader()) ? "leading" : RUNNING;
   }

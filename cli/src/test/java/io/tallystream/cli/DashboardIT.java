@@ -33,7 +33,8 @@ class DashboardIT {
   void showsTheUnhealthyAmongThousandWorkersAndKeepsTextAsText() {
     List<WorkerStatus> workers =
         IntStream.range(0, 1000)
-            .mapToObj(index -> new WorkerStatus("worker-" + index, "rack", index != 987, 1, 5))
+            .mapToObj(
+                index -> new WorkerStatus("worker-" + index, "rack", index != 987, false, 1, 5))
             .toList();
     BatchTimeline running = new BatchTimeline(8, 1000, 50, 0, 5, 40, -1, -1, -1, 2, 1);
     LeaderStatus leader =

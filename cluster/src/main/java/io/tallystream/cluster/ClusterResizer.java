@@ -4,6 +4,7 @@ import static com.typesafe.config.ConfigUtil.quoteString;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.NodeHttpClient.Response;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
@@ -19,9 +20,15 @@ import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -31,6 +38,7 @@ import java.util.stream.IntStream;
  */
 public final class ClusterResizer {
   private static final Duration TIMEOUT = Duration.ofMinutes(15);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(3);
 
   private final Path directory;
 
@@ -95,22 +103,31 @@ public final class ClusterResizer {
     if (node.role() != Role.WORKER) {
       throw new ConfigurationException("name=%s belongs to a node of another role".formatted(name));
     }
-    requestChange(config, name, node, "has not answered the leader");
+    requestChange(config, name, node, "has not answered the leader", () -> {});
   }
 
   /**
    * Drains the worker {@code name}, stops it if it runs here, and deletes its line from the
-   * configuration file.
+   * configuration file. {@code onProgress} receives each new reason for which the drain waits.
    */
-  public void removeWorker(String name) throws IOException {
+  public void removeWorker(String name, Consumer<String> onProgress) throws IOException {
     SpecValidator.checkName("name", name);
     LocalCluster cluster = openCluster();
     ClusterConfig config = cluster.getConfig();
+    Set<List<String>> reportedLists = new HashSet<>();
     requestChange(
         config,
         name,
         Map.of("removed", true),
-        "is still draining, which needs every other worker to be running");
+        "is still draining, which needs every other worker to be running",
+        () -> {
+          List<String> awaited = listAwaitedWorkers(cluster.getStatus(), name);
+          if (!awaited.isEmpty() && reportedLists.add(awaited)) {
+            onProgress.accept(
+                "The drain waits for the unreachable workers %s; start them, or run remove-worker for them too."
+                    .formatted(String.join(", ", awaited)));
+          }
+        });
     if (config.spec().findNode(name).isPresent()) {
       cluster.stopNode(name);
       String nodeLine =
@@ -121,26 +138,54 @@ public final class ClusterResizer {
     }
   }
 
-  /** Restarts each node on this machine in turn, each once all data has its copies again. */
+  /**
+   * Restarts each node on this machine in turn, each once all data has its copies again. The
+   * coordinators go first, because the leader's file must have an edit before a worker's.
+   */
   public void restartNodes(Consumer<String> onRestarted) {
     LocalCluster cluster = openCluster();
-    waitUntilReplicated(cluster);
-    for (NodeSpec node : cluster.getConfig().spec().nodes()) {
-      if (cluster.findProcess(node.name()).isPresent()) {
-        cluster.stopNode(node.name());
-        cluster.startNode(node.name());
-        waitUntilReplicated(cluster);
-        onRestarted.accept(node.name());
+    List<NodeSpec> nodes =
+        cluster.getConfig().spec().nodes().stream()
+            .filter(node -> cluster.findProcess(node.name()).isPresent())
+            .sorted(Comparator.comparing(node -> node.role() != Role.COORDINATOR))
+            .toList();
+    if (nodes.isEmpty()) {
+      throw new ClusterException(
+          "no running node was started from %s; use 'tally cluster start', or restart each node on its own host"
+              .formatted(directory));
+    }
+    waitUntilReplicated(cluster, () -> {});
+    for (NodeSpec node : nodes) {
+      cluster.stopNode(node.name());
+      cluster.startNode(node.name());
+      waitUntilReplicated(cluster, () -> cluster.checkRunning(node));
+      onRestarted.accept(node.name());
+    }
+  }
+
+  private static List<String> listAwaitedWorkers(LocalClusterStatus status, String drainedName) {
+    List<String> names = new ArrayList<>();
+    JsonNode report = Objects.requireNonNullElse(status.leaderReport(), MissingNode.getInstance());
+    for (JsonNode worker : report.at("/leader_status/workers")) {
+      if (!worker.path("live").asBoolean() && !worker.path("draining").asBoolean()) {
+        names.add(worker.path("name").asText());
       }
     }
+    names.remove(drainedName);
+    return names;
   }
 
   private LocalCluster openCluster() {
     return LocalCluster.openCluster(directory, LaunchOptions.DEFAULT);
   }
 
-  private static void waitUntilReplicated(LocalCluster cluster) {
-    if (!Polling.waitUntil(TIMEOUT, () -> cluster.getStatus().fullyReplicated())) {
+  private static void waitUntilReplicated(LocalCluster cluster, Runnable check) {
+    if (!Polling.waitUntil(
+        TIMEOUT,
+        () -> {
+          check.run();
+          return cluster.getStatus().fullyReplicated();
+        })) {
       throw new ClusterException(
           "the cluster is not fully replicated after %d minutes; see tally cluster status"
               .formatted(TIMEOUT.toMinutes()));
@@ -149,10 +194,11 @@ public final class ClusterResizer {
 
   /** Repeats the request to every coordinator until the leader reports it done. */
   private static void requestChange(
-      ClusterConfig config, String name, Object body, String pendingState) {
+      ClusterConfig config, String name, Object body, String pendingState, Runnable onPending) {
     NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.ADMIN);
     List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
 
+    AtomicLong nextProgressNanos = new AtomicLong(System.nanoTime() + PROGRESS_INTERVAL.toNanos());
     boolean done =
         Polling.waitUntil(
             TIMEOUT,
@@ -172,7 +218,14 @@ public final class ClusterResizer {
                     "no coordinator answers; start the cluster, and repeat the command for "
                         + name);
               }
-              return answers.stream().anyMatch(ClusterResizer::isDone);
+              if (answers.stream().anyMatch(ClusterResizer::isDone)) {
+                return true;
+              }
+              if (System.nanoTime() - nextProgressNanos.get() >= 0) {
+                onPending.run();
+                nextProgressNanos.set(System.nanoTime() + PROGRESS_INTERVAL.toNanos());
+              }
+              return false;
             });
     if (!done) {
       throw new ClusterException(

@@ -2,8 +2,13 @@ package io.tallystream.cluster;
 
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.http.HttpServer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Chooses JVM options for the nodes that share one machine; see journal/jvm-options.md.
@@ -29,12 +34,22 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
 
   private static final int RESERVED_DESCRIPTORS = 256;
 
+  /** The HTTP connections and the site connections that a node admits whatever its limit. */
+  private static final int CLIENT_DESCRIPTORS = HttpServer.MAX_CONNECTIONS + 512;
+
+  /** Code, metadata, thread stacks and socket buffers. */
+  private static final long NON_HEAP_BYTES_PER_NODE = 256 * MIB;
+
+  private static final Pattern MAX_HEAP_OPTION =
+      Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)(\\d{1,12})([kmgKMG]?)");
+
   boolean isLean(Role role) {
     return role == Role.WORKER && countNodes(Role.WORKER) >= LEAN_WORKER_COUNT;
   }
 
-  List<String> createOptions(Role role) {
-    long heapMebibytes = computeHeapBytes(role) / MIB;
+  /** Returns the options that precede {@code userOptions}, and fit a heap limit among those. */
+  List<String> createOptions(Role role, List<String> userOptions) {
+    long heapMebibytes = findMaxHeapBytes(userOptions).orElse(computeHeapBytes(role)) / MIB;
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + heapMebibytes + "m");
     options.add("-XX:+ExitOnOutOfMemoryError");
@@ -45,7 +60,8 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
     if (isLean(role)) {
       // The serial collector grows the heap only in full collections.
       long shareMebibytes = machine.memoryBytes() / 4 / MIB / countNodes(role);
-      long initialMebibytes = Math.max(32, Math.min(MIN_HEAP_BYTES / MIB, shareMebibytes));
+      long initialMebibytes =
+          Math.min(heapMebibytes, Math.max(32, Math.min(MIN_HEAP_BYTES / MIB, shareMebibytes)));
       options.addAll(
           List.of(
               "-XX:+UseSerialGC",
@@ -67,6 +83,7 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
       options.addAll(
           List.of(
               "-XX:+UseG1GC",
+              "-XX:ActiveProcessorCount=" + machine.coreCount(),
               "-Xms" + Math.min(heapMebibytes, role == Role.COORDINATOR ? 256 : 512) + "m",
               // The young generation takes the heap's free space, up to a limit. Fresh pages are
               // then
@@ -103,7 +120,7 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
     checkLimit(
         "the open file limit (ulimit -Hn)",
         machine.descriptorLimit(),
-        (long) CONNECTIONS_PER_PEER * clusterNodeCount + RESERVED_DESCRIPTORS);
+        (long) CONNECTIONS_PER_PEER * clusterNodeCount + RESERVED_DESCRIPTORS + CLIENT_DESCRIPTORS);
     checkLimit(
         "the thread limit (kernel.pid_max, kernel.threads-max or the cgroup's pids.max)",
         machine.threadLimit(),
@@ -122,12 +139,31 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
     }
   }
 
-  /** The roles present share 85% of the memory by weight. A maximum is not committed up front. */
+  private static OptionalLong findMaxHeapBytes(List<String> options) {
+    return options.stream()
+        .map(MAX_HEAP_OPTION::matcher)
+        .filter(Matcher::matches)
+        .mapToLong(
+            match ->
+                Long.parseLong(match.group(1))
+                    << (10 * " kmg".indexOf(match.group(2).toLowerCase(Locale.ROOT))))
+        .reduce((earlier, later) -> later);
+  }
+
+  /**
+   * The roles present share, by weight, 85% of the memory, or down to half on a small machine. A
+   * maximum is not committed up front.
+   */
   private long computeHeapBytes(Role role) {
     int totalWeight =
         localNodes.stream().map(NodeSpec::role).distinct().mapToInt(JvmSizing::getHeapWeight).sum();
+    long memoryBytes = machine.memoryBytes();
+    long nonHeapBytes = Math.min(memoryBytes / 2, NON_HEAP_BYTES_PER_NODE * localNodes.size());
     long shareBytes =
-        machine.memoryBytes() / 100 * 85 * getHeapWeight(role) / totalWeight / countNodes(role);
+        Math.min(memoryBytes / 100 * 85, memoryBytes - nonHeapBytes)
+            * getHeapWeight(role)
+            / totalWeight
+            / countNodes(role);
     long maxBytes = role == Role.COORDINATOR ? MAX_COORDINATOR_HEAP_BYTES : MAX_HEAP_BYTES;
     return Math.max(MIN_HEAP_BYTES, Math.min(maxBytes, shareBytes));
   }

@@ -9,10 +9,13 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.node.NodeMain;
 import io.tallystream.cluster.security.SecureClusterSetup;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.worker.storage.Roster;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,6 +149,15 @@ public final class LocalCluster {
         .allMatch(node -> processes.hasPidFile(node.name()) && findProcess(node.name()).isEmpty());
   }
 
+  /** Returns those of {@code names} that answer, but were not started from this directory. */
+  public List<String> listUnmanagedNodes(List<String> names) {
+    return getStatus().nodes().stream()
+        .filter(node -> node.running() && names.contains(node.name()))
+        .map(LocalClusterStatus.Node::name)
+        .filter(name -> findProcess(name).isEmpty())
+        .toList();
+  }
+
   /** Queries the nodes, which takes at most about one second. */
   public LocalClusterStatus getStatus() {
     return statusCollector.collectStatus();
@@ -245,14 +257,23 @@ public final class LocalCluster {
     return nodes.stream().filter(node -> findProcess(node.name()).isPresent() == running).toList();
   }
 
-  private void checkRunning(NodeSpec node) {
+  void checkRunning(NodeSpec node) {
     if (findProcess(node.name()).isEmpty()) {
       throw new ClusterException(processes.describeExit(node.name()));
     }
   }
 
   private boolean isReady(NodeSpec node) {
-    return httpClient.fetchText(node, "/ready").isPresent();
+    // A worker that refuses input for a lasting reason, such as a full log, has started too.
+    return httpClient
+        .fetchResponse(node, "/ready")
+        .filter(
+            answer ->
+                answer.isOk()
+                    || (node.role() == Role.WORKER
+                        && answer.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE
+                        && !answer.body().contains(Roster.UNCONFIRMED)))
+        .isPresent();
   }
 
   private static JvmSizing checkLimits(ClusterConfig config) {

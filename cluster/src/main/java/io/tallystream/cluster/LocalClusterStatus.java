@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The output of {@code tally cluster status}. A null value is unknown.
  *
+ * @param notes where the workers or their domains are not what the file suggests, as sentences
  * @param leaderReport the leader's answer to {@code GET /v1/status}
  */
 public record LocalClusterStatus(
@@ -16,16 +17,19 @@ public record LocalClusterStatus(
     @Nullable Long visibleBatch,
     boolean fullyReplicated,
     List<Node> nodes,
+    List<String> notes,
     @JsonIgnore @Nullable JsonNode leaderReport) {
   /**
    * One node.
    *
+   * @param domain a worker's logged domain if a leader answers, and otherwise the file's
    * @param running whether its process exists, even if paused
    * @param siteAddress a worker's {@code host:port} for the site protocol
    */
   public record Node(
       String name,
       String role,
+      String domain,
       @Nullable Long pid,
       boolean running,
       String dataDirectory,

@@ -40,7 +40,10 @@ public final class NodeCommand {
     command.addAll(
         List.of(
             "-XX:+DisplayVMOutputToStderr", "-Xlog:disable", "-Xlog:all=warning,cds*=off:stderr"));
-    command.addAll(sizing.createOptions(node.role()));
+    List<String> userOptions =
+        new ArrayList<>(config.jvmOptions().getOrDefault(node.role(), List.of()));
+    userOptions.addAll(extraOptions);
+    command.addAll(sizing.createOptions(node.role(), userOptions));
     if (!sizing.isLean(node.role())) {
       command.addAll(
           List.of(
@@ -48,8 +51,7 @@ public final class NodeCommand {
               "-XX:CompilerDirectivesFile=" + writeCompilerDirectives(config)));
     }
     command.addAll(listClassArchiveOptions());
-    command.addAll(config.jvmOptions().getOrDefault(node.role(), List.of()));
-    command.addAll(extraOptions);
+    command.addAll(userOptions);
     command.add(JvmDefaults.CHARSET_OPTION);
     command.addAll(List.of("-cp", getClasspath(), NodeMain.class.getName()));
     command.addAll(List.of(config.file().toString(), node.name()));

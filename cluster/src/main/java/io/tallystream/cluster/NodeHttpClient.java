@@ -117,7 +117,11 @@ public final class NodeHttpClient {
 
   /** Returns the body of a 200 response. */
   public Optional<String> fetchText(NodeSpec node, String path) {
-    return exchangeText(node, path, null).filter(Response::isOk).map(Response::body);
+    return fetchResponse(node, path).filter(Response::isOk).map(Response::body);
+  }
+
+  Optional<Response> fetchResponse(NodeSpec node, String path) {
+    return exchangeText(node, path, null);
   }
 
   private String readAuthorization() {

@@ -64,21 +64,24 @@ final class StatusCollector {
             && leader.at("/leader_status/fully_replicated").asBoolean()
             && shards.size() == getNodes(Role.LEDGER).size()
             && pidsByName.size() == config.spec().nodes().size();
+    WorkerDomains domains = WorkerDomains.fromReport(config.spec(), leader);
     return new LocalClusterStatus(
         leader == null ? null : leader.path("name").asText(),
         leader == null ? null : leader.at("/leader_status/epoch").asLong(),
         visibleBatch,
         fullyReplicated,
         config.spec().nodes().stream()
-            .map(node -> describeNode(node, pidsByName.get(node.name())))
+            .map(node -> describeNode(node, domains.getDomain(node), pidsByName.get(node.name())))
             .toList(),
+        domains.listNotes(),
         leader);
   }
 
-  private LocalClusterStatus.Node describeNode(NodeSpec node, @Nullable Long pid) {
+  private LocalClusterStatus.Node describeNode(NodeSpec node, String domain, @Nullable Long pid) {
     return new LocalClusterStatus.Node(
         node.name(),
         ClusterConfig.formatRole(node.role()),
+        domain,
         pid,
         pid != null,
         config.getDataDirectory(node.name()).toString(),

@@ -48,7 +48,12 @@ public record ClusterStatus(
 
   /** A worker as the leader sees it. */
   public record WorkerStatus(
-      String name, String domain, boolean live, int attemptCount, int logUsagePercent) {}
+      String name,
+      String domain,
+      boolean live,
+      boolean draining,
+      int attemptCount,
+      int logUsagePercent) {}
 
   /**
    * When a batch passed each stage, in milliseconds after its cut; -1 if it has not. The map and

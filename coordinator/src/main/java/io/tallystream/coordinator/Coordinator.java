@@ -85,6 +85,12 @@ public final class Coordinator implements MetadataLog.StateMachine {
     messenger.setHandler(
         Envelope.BodyCase.JAR_REQUEST,
         (sender, envelope) -> coordinator.sendJar(sender, envelope.getJarRequest()));
+    messenger.setHandler(
+        Envelope.BodyCase.NODE_ALARM,
+        (sender, envelope) ->
+            coordinator
+                .getLeader()
+                .ifPresent(leader -> leader.raiseAlarm(envelope.getNodeAlarm())));
     membership.setRequestListener(
         request ->
             coordinator.getLeader().ifPresent(leader -> leader.handleMembershipRequest(request)));

@@ -27,7 +27,7 @@ final class MessagePolicy {
       case HISTORY_REPORT -> sender != Role.LEDGER;
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
       case METRICS_RESPONSE -> sender == Role.LEDGER;
-      case MEMBERSHIP_REQUEST -> true;
+      case MEMBERSHIP_REQUEST, NODE_ALARM -> true;
       case MEMBERSHIP_RESPONSE -> sender != Role.LEDGER;
       // The policy applies to the envelope that the fragments form.
       case FRAGMENT -> true;

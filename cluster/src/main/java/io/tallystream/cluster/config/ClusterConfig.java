@@ -10,7 +10,11 @@ import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.http.AdminSecret;
 import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -81,6 +85,14 @@ public record ClusterConfig(
     try {
       return credentialsDirectory == null ? null : getCredentialStore().readCredential(principal);
     } catch (IOException unusable) {
+      Throwable cause = unusable.getCause();
+      // A host that has just booted may have a wrong clock, which is no configuration error.
+      if (cause instanceof CertificateNotYetValidException
+          || cause instanceof CertificateExpiredException) {
+        throw new UncheckedIOException(
+            new IOException(
+                unusable.getMessage() + "; this host's clock says " + Instant.now(), cause));
+      }
       throw new ConfigurationException(String.valueOf(unusable.getMessage()), unusable);
     }
   }

@@ -33,6 +33,7 @@ public final class ClusterTemplate {
   private boolean singleCopy;
   private boolean tls;
   private boolean forTests;
+  private @Nullable Path baseDirectory;
   private @Nullable Database ledgerDatabase;
   private JobConfig job = new JobConfig(JobConfig.DEFAULT_NAME, Map.of(), List.of());
   private UnaryOperator<String> hostResolver = nodeName -> "127.0.0.1";
@@ -84,6 +85,12 @@ public final class ClusterTemplate {
     return this;
   }
 
+  /** Makes the paths of files inside {@code directory} relative, so that it can be copied. */
+  public ClusterTemplate setBaseDirectory(Path directory) {
+    baseDirectory = directory.toAbsolutePath().normalize();
+    return this;
+  }
+
   /** Puts the ledger into PostgreSQL; null selects the built-in ledger. */
   public ClusterTemplate setLedgerDatabase(@Nullable Database database) {
     ledgerDatabase = database;
@@ -125,7 +132,8 @@ public final class ClusterTemplate {
   public String formatConfig() {
     List<String> lines = new ArrayList<>();
     lines.add("# Tallystream cluster configuration; see docs/configuration.md.");
-    lines.add("# cluster_id, job, job_options, partitions and the ledger shards cannot change.");
+    lines.add(
+        "# cluster_id, job, job_options, partitions, coordinators and ledger shards cannot change.");
     lines.add(
         "cluster_id = "
             + quoteString(forTests ? ClusterConfig.TEST_CLUSTER_ID_PREFIX + clusterId : clusterId));
@@ -133,7 +141,7 @@ public final class ClusterTemplate {
     lines.add(formatObject("job_options", job.options()));
     lines.add(
         job.classpath().stream()
-            .map(path -> quoteString(path.toAbsolutePath().toString()))
+            .map(path -> formatPath(path))
             .collect(Collectors.joining(", ", "job_classpath = [", "]")));
     lines.add("partitions = " + partitionCount);
     lines.add("batch_interval = " + batchInterval.toMillis() + "ms");
@@ -144,8 +152,7 @@ public final class ClusterTemplate {
     if (ledgerDatabase != null) {
       lines.add("ledger.url = " + quoteString(ledgerDatabase.url().text()));
       if (ledgerDatabase.passwordFile() != null) {
-        lines.add(
-            "ledger.password_file = " + quoteString(ledgerDatabase.passwordFile().toString()));
+        lines.add("ledger.password_file = " + formatPath(ledgerDatabase.passwordFile()));
       }
     }
     lines.add(formatObject("settings", settings));
@@ -155,6 +162,15 @@ public final class ClusterTemplate {
     addNodeLines(lines, Role.WORKER, workerCount, port);
     lines.add("]\n");
     return String.join("\n", lines);
+  }
+
+  private String formatPath(Path path) {
+    Path absolute = path.toAbsolutePath();
+    return quoteString(
+        (baseDirectory != null && absolute.normalize().startsWith(baseDirectory)
+                ? baseDirectory.relativize(absolute.normalize())
+                : absolute)
+            .toString());
   }
 
   private static String formatObject(String key, Map<String, ?> entries) {

@@ -4,6 +4,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobFiles;
 import io.tallystream.cluster.monitor.MetricsExporter;
+import io.tallystream.cluster.security.CertificateMonitor;
 import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.cluster.security.RevocationService;
 import io.tallystream.protocol.NetworkMessenger;
@@ -24,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,8 +54,13 @@ public final class NodeMain {
       startNode(config, config.getNode(arguments[1])).getTermination().join();
     } catch (ConfigurationException | NodeRefusedException invalid) {
       exitWithError(invalid, ProcessEnvironment.CONFIGURATION_EXIT_STATUS);
-    } catch (IOException | UncheckedIOException failure) {
+    } catch (IOException failure) {
       exitWithError(failure, START_FAILURE_EXIT_CODE);
+    } catch (UncheckedIOException failure) {
+      Throwable cause = Objects.requireNonNull(failure.getCause());
+      // Without a message of its own, the wrapper only prefixes the cause's class name.
+      exitWithError(
+          cause.toString().equals(failure.getMessage()) ? cause : failure, START_FAILURE_EXIT_CODE);
     }
   }
 
@@ -63,6 +70,11 @@ public final class NodeMain {
     ClusterConfig config = parsedConfig.withJobDefinition();
     Path dataDirectory = config.getDataDirectory(node.name());
     Credential credential = config.readCredential(CredentialStore.getPrincipal(node));
+    if (credential != null && !CredentialStore.namesHost(credential, node.host())) {
+      throw new ConfigurationException(
+          "the certificate of %s does not name host=%s; run 'tally cluster init' with the edited file, and copy the new credential here"
+              .formatted(node.name(), node.host()));
+    }
     ProcessEnvironment environment =
         ProcessEnvironment.createEnvironment(
             new ProcessEnvironment.Options(
@@ -76,7 +88,7 @@ public final class NodeMain {
       throw new ConfigurationException(dataDirectory + ": " + mismatch.getMessage(), mismatch);
     }
     HttpRoutes routes = new HttpRoutes();
-    environment.callOnEventLoop(() -> startRole(config, node, environment, routes));
+    environment.callOnEventLoop(() -> startRole(config, node, environment, routes, credential));
     // Started last, so that no route is missing while the node recovers.
     HttpServer.startServer(environment, node.getHttpEndpoint(), routes, prepareAdminSecret(config));
     LOGGER.info("Started {} with pid={}", node, ProcessHandle.current().pid());
@@ -111,7 +123,11 @@ public final class NodeMain {
   }
 
   private static NodeContext startRole(
-      ClusterConfig config, NodeSpec node, ProcessEnvironment environment, HttpRoutes routes)
+      ClusterConfig config,
+      NodeSpec node,
+      ProcessEnvironment environment,
+      HttpRoutes routes,
+      @Nullable Credential credential)
       throws IOException {
     NodeContext context =
         new NodeContext(
@@ -122,7 +138,9 @@ public final class NodeMain {
             routes,
             ShutdownHook.registerHook(environment));
     TlsContext tls = environment.getTlsContext();
-    if (tls != null) {
+    if (tls != null && credential != null) {
+      new CertificateMonitor(node.name(), credential)
+          .start(environment, config.spec(), context.messenger());
       RevocationService.start(environment, tls, config, context.messenger()).addRoutes(routes);
     }
     HealthRoutes.addRoutes(context, RoleAssembly.startRole(context));
@@ -140,7 +158,7 @@ public final class NodeMain {
     return (int) Math.max(2, Math.min(MAX_COMPUTE_THREADS, share));
   }
 
-  private static void exitWithError(Exception failure, int exitCode) {
+  private static void exitWithError(Throwable failure, int exitCode) {
     boolean messageIsOnlyPath = failure instanceof FileSystemException;
     System.err.println(
         "tally: " + (messageIsOnlyPath ? failure : Objects.toString(failure.getMessage())));

@@ -15,6 +15,7 @@ import io.tallystream.runtime.security.RevocationList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,8 @@ import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -70,15 +73,38 @@ public record CredentialStore(Path directory) {
     revokePrincipals(List.of());
   }
 
-  /** Issues credentials to those {@code principals} that have no file and were never revoked. */
+  /**
+   * Issues credentials to those {@code principals} that were never revoked, and have no file or are
+   * nodes whose host has changed.
+   */
   void issueInitialCredentials(List<Principal> principals, ClusterSpec spec) throws IOException {
     RevocationList revocations = readRevocations(readAuthority().credential().certificate());
-    List<Principal> missing =
-        principals.stream()
-            .filter(principal -> !Files.exists(getFile(principal)))
-            .filter(principal -> !revocations.isRevoked(new Identity(principal, 0)))
-            .toList();
+    List<Principal> missing = new ArrayList<>();
+    for (Principal principal : principals) {
+      NodeSpec node =
+          principal.kind().isNode() ? spec.findNode(principal.name()).orElse(null) : null;
+      boolean usable =
+          Files.exists(getFile(principal))
+              && (node == null || namesHost(Credential.readFile(getFile(principal)), node.host()));
+      if (!usable && !revocations.isRevoked(new Identity(principal, 0))) {
+        missing.add(principal);
+      }
+    }
     issueCredentials(missing, spec, DEFAULT_VALIDITY);
+  }
+
+  /** Returns whether clients accept {@code credential} from a server at {@code host}. */
+  public static boolean namesHost(Credential credential, String host) throws IOException {
+    try {
+      Collection<List<?>> names = credential.certificate().getSubjectAlternativeNames();
+      // The JDK gives an IPv6 address in its long form.
+      String expected = host.contains(":") ? InetAddress.getByName(host).getHostAddress() : host;
+      return names != null
+          && names.stream().anyMatch(name -> expected.equalsIgnoreCase(name.get(1).toString()));
+    } catch (GeneralSecurityException invalid) {
+      throw new IOException(
+          "cannot read the names in %s: %s".formatted(credential, invalid), invalid);
+    }
   }
 
   /** Copies what {@code node} needs, and what {@code cluster status} needs, to {@code target}. */

@@ -6,6 +6,7 @@ import io.tallystream.coordinator.PendingRecords;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.time.SteadyTime;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.MembershipRequest;
@@ -142,6 +143,10 @@ public final class Leader {
 
   public MembershipResult removeWorker(String name) {
     return members.removeWorker(name);
+  }
+
+  public void raiseAlarm(Alarm alarm) {
+    context.alarms.raiseAlarm(alarm);
   }
 
   public void handleMembershipRequest(MembershipRequest request) {

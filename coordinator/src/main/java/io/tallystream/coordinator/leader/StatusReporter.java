@@ -39,8 +39,12 @@ record StatusReporter(
                         .getHeader()
                         .getCutTimeMillis())
             : 0;
+    List<AlarmStatus> alarms = context.alarms.listAlarms();
+    // A node whose file has another domain may be there, so the copies may share a domain.
     boolean fullyReplicated =
         repairer.isComplete()
+            && alarms.stream()
+                .noneMatch(alarm -> alarm.code().equals(ConfigurationPolicy.EDIT_REFUSED.code()))
             && publisher.isLedgerCaughtUp()
             && publisher.isFullyArchived()
             && context.getLogStatus().laggingMembers().isEmpty()
@@ -53,10 +57,10 @@ record StatusReporter(
                         worker.name,
                         worker.domain,
                         worker.live,
+                        worker.draining,
                         worker.attempts.size(),
                         worker.report.getStorage().getLogUsagePercent()))
             .toList();
-    List<AlarmStatus> alarms = context.alarms.listAlarms();
     return new LeaderStatus(
         context.epoch,
         publishedBatch,

@@ -1,0 +1,94 @@
+package io.tallystream.cluster.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.cluster.config.JobConfig;
+import io.tallystream.protocol.proto.Alarm;
+import io.tallystream.runtime.security.Credential;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecureClusterSetupTest {
+  @TempDir Path directory;
+  private Path file;
+
+  @BeforeEach
+  void initializeCluster() throws IOException {
+    file = Files.createDirectory(directory.resolve("cluster")).resolve("cluster.conf");
+    Path jar = Files.writeString(directory.resolve("job.jar"), "code");
+    Path password = Files.writeString(directory.resolve("password"), "secret");
+    ClusterTemplate template =
+        new ClusterTemplate()
+            .setTls(true)
+            .setHostResolver(name -> "host-" + name.charAt(name.length() - 1))
+            .setJob(new JobConfig("com.example.Job", Map.of(), List.of(jar)))
+            .setLedgerDatabase(
+                ClusterConfig.parseDatabase("jdbc:postgresql://127.0.0.1/billing", password));
+    SecureClusterSetup.copyInputFiles(template.createConfig(file), template);
+    Files.writeString(file, template.formatConfig());
+    writeBundles();
+  }
+
+  @Test
+  void bundlesHaveJarAndOnlyLedgerHostHasPassword() {
+    ClusterConfig ledgerHost = readBundle("host-0");
+    ClusterConfig otherHost = readBundle("host-1");
+
+    assertThat(otherHost.job().classpath().get(0))
+        .startsWith(otherHost.file().getParent())
+        .hasContent("code");
+    assertThat(ledgerHost.ledgerDatabase().passwordFile())
+        .startsWith(ledgerHost.file().getParent())
+        .hasContent("secret");
+    assertThat(otherHost.ledgerDatabase().passwordFile()).doesNotExist();
+  }
+
+  @Test
+  void reissuesOnlyCertificatesOfChangedHost() throws IOException {
+    Credential unchanged = readCredential("host-1", "worker-1");
+    Files.writeString(file, Files.readString(file).replace("host-2", "host-9"));
+
+    writeBundles();
+
+    assertThat(CredentialStore.namesHost(readCredential("host-9", "worker-2"), "host-9")).isTrue();
+    assertThat(readCredential("host-1", "worker-1").certificate())
+        .isEqualTo(unchanged.certificate());
+  }
+
+  @Test
+  void raisesAlarmThirtyDaysBeforeExpiry() {
+    Credential credential = readCredential("host-1", "worker-1");
+    CertificateMonitor monitor = new CertificateMonitor("worker-1", credential);
+    Instant expiry = credential.certificate().getNotAfter().toInstant();
+
+    assertThat(monitor.listAlarms(expiry.minus(Duration.ofDays(31)))).isEmpty();
+    assertThat(monitor.listAlarms(expiry.minus(Duration.ofDays(29))))
+        .extracting(Alarm::getCode)
+        .containsExactly("certificate_expiring");
+  }
+
+  private void writeBundles() throws IOException {
+    ClusterConfig config = ClusterConfig.readFile(file);
+    SecureClusterSetup.createMissingCredentials(config);
+    SecureClusterSetup.writeHostBundles(config);
+  }
+
+  private ClusterConfig readBundle(String host) {
+    return ClusterConfig.readFile(file.resolveSibling("hosts/" + host + "/cluster.conf"));
+  }
+
+  private Credential readCredential(String host, String nodeName) {
+    ClusterConfig config = readBundle(host);
+    return config.readCredential(CredentialStore.getPrincipal(config.getNode(nodeName)));
+  }
+}
