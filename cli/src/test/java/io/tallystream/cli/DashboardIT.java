@@ -82,7 +82,8 @@ class DashboardIT {
                 leader,
                 List.of(),
                 Map.of(),
-                Map.of()));
+                Map.of(),
+                Optional.empty()));
     HttpRoutes routes = new HttpRoutes();
     DashboardAssets.addRoutes(routes);
     routes.addRoute(

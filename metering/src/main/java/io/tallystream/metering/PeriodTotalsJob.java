@@ -11,10 +11,11 @@ import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;
 import io.tallystream.api.job.Row;
-import java.time.Duration;
+import io.tallystream.api.job.TimeOptions;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.Optional;
 
 /**
@@ -30,33 +31,32 @@ public final class PeriodTotalsJob implements Job {
   public static final String CLOSED_THROUGH = "closed_through";
 
   /** The parameter that names the zone in which days start, such as {@code Europe/Berlin}. */
-  public static final String TIME_ZONE = "time_zone";
+  public static final String TIME_ZONE = TimeOptions.TIME_ZONE;
 
   private static final String MAX_RECORD_AGE = "max_record_age";
-  private static final String MAX_FUTURE_TIME = "max_future_time";
 
   private static final Field CYCLE_DAY = Field.ofInteger("cycle_day", 0, 31);
   private static final Field BILLING_PERIOD = Field.ofDate("billing_period");
   private static final Field ADJUSTMENT_BATCH =
       Field.ofInteger("adjustment_batch", 0, Long.MAX_VALUE);
 
-  /** The day of the month on which a subscriber's periods start; 0, or no row, means 1. */
+  /**
+   * The day of the month on which a subscriber's periods start, until the first of its {@link
+   * CycleDayChanges}; 0, or no row, means 1.
+   */
   public static final LookupTable CYCLE_DAYS =
       LookupTable.of("cycle_days", SUBSCRIBER_ID, CYCLE_DAY).withDefault(CYCLE_DAY, 1).asOptional();
 
   @Override
   public Pipeline definePipeline(JobParameters parameters) {
-    parameters.checkNames(TIME_ZONE, MAX_RECORD_AGE, MAX_FUTURE_TIME, CLOSED_THROUGH);
-    BillingCalendar calendar = new BillingCalendar(getTimeZone(parameters));
+    parameters.checkNames(TIME_ZONE, MAX_RECORD_AGE, CLOSED_THROUGH);
+    ZoneRules localRules = getTimeZone(parameters).getRules();
     long lastClosedDay = getLastClosedDay(parameters);
     Pipeline totals =
         rejectOutsideLimits(UsageRecord.readBillableRecords(), parameters)
             .join(CYCLE_DAYS)
-            .withLong(
-                BILLING_PERIOD,
-                row ->
-                    calendar.getPeriodStart(
-                        row.getLong(EVENT_TIME), (int) Math.max(1, row.getLong(CYCLE_DAY))))
+            .join(CycleDayChanges.TABLE)
+            .withLong(BILLING_PERIOD, row -> getPeriodStart(row, localRules))
             .withLong(
                 ADJUSTMENT_BATCH,
                 row ->
@@ -90,30 +90,41 @@ public final class PeriodTotalsJob implements Job {
         .orElse(Long.MIN_VALUE);
   }
 
+  /** Uses this JVM's {@code localRules} only for a batch whose plan has none, as under 0.1. */
+  private static long getPeriodStart(Row row, ZoneRules localRules) {
+    long epochDay =
+        BillingCalendar.getEpochDay(
+            row.getLong(EVENT_TIME), row.getBatchContext().zoneRules().orElse(localRules));
+    int cycleDay = (int) Math.max(1, row.getLong(CYCLE_DAY));
+    return epochDay < row.getLong(CycleDayChanges.FIRST_DATE)
+        ? BillingCalendar.getPeriodStart(epochDay, cycleDay)
+        : CycleDayChanges.getPeriodStart(
+            epochDay, cycleDay, row.getString(CycleDayChanges.CHANGES));
+  }
+
   private static RecordStream rejectOutsideLimits(RecordStream records, JobParameters parameters) {
     RecordStream limited = records;
-    Optional<Long> maxAge = parameters.findValue(MAX_RECORD_AGE, PeriodTotalsJob::parseMillis);
+    Optional<Long> maxAge = parameters.findValue(MAX_RECORD_AGE, TimeOptions::parseDurationMillis);
     if (maxAge.isPresent()) {
       long maxAgeMillis = maxAge.get();
-      limited = limited.rejectIf(row -> getAgeMillis(row) > maxAgeMillis, "record_too_old");
+      limited =
+          limited.rejectIf(
+              row ->
+                  row.getBatchContext().earliestArrivalMillis() - row.getLong(EVENT_TIME)
+                      > maxAgeMillis,
+              "record_too_old");
     }
-    Optional<Long> maxLead = parameters.findValue(MAX_FUTURE_TIME, PeriodTotalsJob::parseMillis);
+    // The engine enforces this option, except in a replay of a batch that release 0.1 planned.
+    Optional<Long> maxLead = TimeOptions.parseOptions(parameters).maxFutureTimeMillis();
     if (maxLead.isPresent()) {
       long maxLeadMillis = maxLead.get();
-      limited = limited.rejectIf(row -> -getAgeMillis(row) > maxLeadMillis, "record_in_future");
+      limited =
+          limited.rejectIf(
+              row ->
+                  row.getLong(EVENT_TIME) - row.getBatchContext().latestArrivalMillis()
+                      > maxLeadMillis,
+              "record_in_future");
     }
     return limited;
-  }
-
-  private static long getAgeMillis(Row row) {
-    return row.getBatchContext().planTimeMillis() - row.getLong(EVENT_TIME);
-  }
-
-  private static long parseMillis(String isoDuration) {
-    Duration duration = Duration.parse(isoDuration);
-    if (duration.isNegative()) {
-      throw new IllegalArgumentException("the duration must not be negative");
-    }
-    return duration.toMillis();
   }
 }

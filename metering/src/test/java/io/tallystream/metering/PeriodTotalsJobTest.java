@@ -51,6 +51,73 @@ class PeriodTotalsJobTest {
   }
 
   @Test
+  void billsLateRecordInThePeriodThatTheSubscriberHadThen() {
+    JobTester tester = new JobTester(JOB, MIDNIGHT.plus(Duration.ofDays(40)));
+    tester.loadLookupTable(PeriodTotalsJob.CYCLE_DAYS, List.of(createRow("2", 15)));
+    tester.loadLookupTable(
+        CycleDayChanges.TABLE,
+        List.of(createRow("2", JANUARY, "2027-01-01=1 2027-01-20=1 2027-02-10=25")));
+    for (String day :
+        List.of(
+            "2026-12-20",
+            "2026-12-31",
+            "2027-01-01",
+            "2027-01-25",
+            "2027-02-09",
+            "2027-02-10",
+            "2027-03-01")) {
+      tester.addRecord("2", Instant.parse(day + "T12:00:00Z"), 0, 1, 1);
+    }
+    tester.runBatch();
+
+    assertThat(tester.getLedgerRows())
+        .containsExactlyInAnyOrder(
+            createRow("2", LocalDate.of(2026, 12, 15), 0, 0, 2, 2, 2),
+            createRow("2", JANUARY, 0, 0, 2, 2, 2),
+            createRow("2", FEBRUARY, 0, 0, 1, 1, 1),
+            createRow("2", FEBRUARY.withDayOfMonth(10), 0, 0, 1, 1, 1),
+            createRow("2", FEBRUARY.withDayOfMonth(25), 0, 0, 1, 1, 1));
+  }
+
+  @Test
+  void rejectsTimesThatCannotBeMeantAndNamesTheCause() {
+    JobTester tester = new JobTester(JOB, MIDNIGHT);
+    Instant lastValid = MIDNIGHT.plus(Duration.ofDays(1));
+    for (Instant time :
+        List.of(
+            Instant.ofEpochMilli(1_799_143_200L),
+            Instant.ofEpochMilli(20_270_105_100_000L),
+            Instant.parse("2000-01-01T00:00:07Z"),
+            Instant.parse("2036-02-07T06:28:16Z"),
+            lastValid.plusMillis(1),
+            lastValid,
+            Instant.parse("2001-01-01T00:00:00Z"))) {
+      tester.addRecord("1", time, 0, 1, 1);
+    }
+
+    BatchResult result = tester.runBatch();
+    assertThat(result.processedCount()).isEqualTo(2);
+    assertThat(result.getRejectReasons())
+        .containsExactly(
+            "implausible_time: epoch seconds instead of milliseconds, or a clock reset to 1970",
+            "implausible_time: yyyyMMddHHmmss instead of epoch milliseconds",
+            "implausible_time: before min_event_time; an unset time or a reset clock",
+            "implausible_time: over a day ahead; a clock reset to the NTP rollover of 2036",
+            "implausible_time: over a day ahead; a wrong clock or unit");
+  }
+
+  @Test
+  void optionsWidenTheRangeOfEventTimes() {
+    JobTester tester =
+        new JobTester(
+            JOB, MIDNIGHT, Map.of("min_event_time", "1990-01-01", "max_future_time", "P7D"));
+    tester.addRecord("1", Instant.parse("1995-01-01T00:00:00Z"), 0, 1, 1);
+    tester.addRecord("1", MIDNIGHT.plus(Duration.ofDays(7)), 0, 1, 1);
+
+    assertThat(tester.runBatch().processedCount()).isEqualTo(2);
+  }
+
+  @Test
   void closingKeepsTotalsFinalAndReportsLaterRecordsOnceAsAdjustments() {
     JobTester tester = new JobTester(JOB, MIDNIGHT);
     tester.addRecord("1", IN_JANUARY, 0, 1, 2).addRecord("1", MIDNIGHT, 0, 3, 4).runBatch();
@@ -113,7 +180,9 @@ class PeriodTotalsJobTest {
       expected = expected.minusDays(1);
     }
 
-    assertThat(new BillingCalendar(zone).getPeriodStart(timeMillis, cycleDay))
+    assertThat(
+            BillingCalendar.getPeriodStart(
+                BillingCalendar.getEpochDay(timeMillis, zone.getRules()), cycleDay))
         .isEqualTo(expected.toEpochDay());
   }
 }

@@ -3,6 +3,7 @@ package io.tallystream.cluster.monitor;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.node.NodeContext;
 import io.tallystream.coordinator.ClusterStatus;
+import io.tallystream.coordinator.Coordinator;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Samples a coordinator's status and serves it: {@code GET /v1/status} is this node's report, and
@@ -34,7 +34,7 @@ public final class CoordinatorMonitor {
   private static final int MAX_PENDING_REQUESTS = 64;
 
   private final NodeContext context;
-  private final Supplier<ClusterStatus> statusSource;
+  private final Coordinator coordinator;
   private final EventLoop loop;
   private final Messenger messenger;
   private final TaskExecutor serializer;
@@ -45,9 +45,9 @@ public final class CoordinatorMonitor {
   private long requestNumber;
   private int pendingRequestCount;
 
-  private CoordinatorMonitor(NodeContext context, Supplier<ClusterStatus> statusSource) {
+  private CoordinatorMonitor(NodeContext context, Coordinator coordinator) {
     this.context = context;
-    this.statusSource = statusSource;
+    this.coordinator = coordinator;
     loop = context.environment().getEventLoop();
     messenger = context.messenger();
     serializer = context.environment().createSerialExecutor("monitor");
@@ -55,8 +55,8 @@ public final class CoordinatorMonitor {
     gauges = new LeaderGauges(context.environment().getMetrics());
   }
 
-  public static void start(NodeContext context, Supplier<ClusterStatus> statusSource) {
-    new CoordinatorMonitor(context, statusSource).startServing();
+  public static void start(NodeContext context, Coordinator coordinator) {
+    new CoordinatorMonitor(context, coordinator).startServing();
   }
 
   private void startServing() {
@@ -108,7 +108,7 @@ public final class CoordinatorMonitor {
   }
 
   private void sampleStatus() {
-    ClusterStatus status = statusSource.get();
+    ClusterStatus status = coordinator.getStatus();
     long timeMillis = context.environment().getWallClockMillis();
     gauges.updateGauges(status, timeMillis);
     if (status.leaderStatus().isPresent()) {
@@ -121,7 +121,7 @@ public final class CoordinatorMonitor {
   }
 
   private void fetchLeaderReport(Consumer<String> onReport) {
-    Optional<String> leader = statusSource.get().log().leader();
+    Optional<String> leader = coordinator.getStatus().log().leader();
     if (leader.isEmpty() || leader.get().equals(context.node().name())) {
       formatReport(onReport);
       return;
@@ -155,7 +155,7 @@ public final class CoordinatorMonitor {
   }
 
   private void formatReport(Consumer<String> onReport) {
-    ClusterStatus status = statusSource.get();
+    ClusterStatus status = coordinator.getStatus();
     ClusterSpec spec = context.config().spec();
     boolean leading = status.leaderStatus().isPresent();
     Map<String, Long> ledgerMetrics = new TreeMap<>();
@@ -180,7 +180,8 @@ public final class CoordinatorMonitor {
             status.leaderStatus(),
             leading ? history.listSamples() : List.of(),
             MetricsExporter.readValues(context.environment().getMetrics()),
-            ledgerMetrics);
+            ledgerMetrics,
+            coordinator.findTimeStatus());
     serializer.submitTask(() -> Json.formatJson(report), onReport);
   }
 }

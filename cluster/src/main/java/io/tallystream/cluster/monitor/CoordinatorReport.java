@@ -1,6 +1,7 @@
 package io.tallystream.cluster.monitor;
 
 import io.tallystream.coordinator.ClusterStatus;
+import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.log.MetadataLog;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,8 @@ import java.util.Optional;
 /**
  * A coordinator's answer to {@code GET /v1/status}.
  *
- * @param leaderStatus present only on the leader, as are the samples and the ledger's metrics
+ * @param leaderStatus present only on the leader, as are the time, the samples and the ledger's
+ *     metrics
  * @param samples one per second of this epoch, oldest first
  * @param metrics this node's metrics
  * @param ledgerMetrics the sums of the ledger shards' metrics
@@ -27,7 +29,8 @@ public record CoordinatorReport(
     Optional<ClusterStatus.LeaderStatus> leaderStatus,
     List<Sample> samples,
     Map<String, Long> metrics,
-    Map<String, Long> ledgerMetrics) {
+    Map<String, Long> ledgerMetrics,
+    Optional<TimeStatus> time) {
   /**
    * One point of the charts.
    *

@@ -3,6 +3,7 @@ package io.tallystream.cluster.node;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.job.JobRoutes;
+import io.tallystream.cluster.job.TimeRoutes;
 import io.tallystream.cluster.monitor.CoordinatorMonitor;
 import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.coordinator.Coordinator;
@@ -40,11 +41,12 @@ final class RoleAssembly {
             context.messenger());
     ArchiveHost.start(
         context.environment(), context.config().spec(), context.node().name(), context.messenger());
-    CoordinatorMonitor.start(context, coordinator::getStatus);
+    CoordinatorMonitor.start(context, coordinator);
     DashboardAssets.addRoutes(context.routes());
     PendingRoute.addRoute(context, coordinator);
     MembershipRoutes.addRoutes(context, coordinator);
     JobRoutes.addRoutes(context, coordinator);
+    TimeRoutes.addRoutes(context, coordinator);
     return () -> findLogObstacle(coordinator.getStatus().log());
   }
 

@@ -1,0 +1,107 @@
+package io.tallystream.cluster.job;
+
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.node.NodeContext;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpHandler;
+import io.tallystream.runtime.http.HttpRequest;
+import io.tallystream.runtime.http.HttpResponder;
+import io.tallystream.runtime.http.HttpResponse;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Serves {@code GET /v1/time} and {@code POST /v1/time/accept}, whose body is a {@link
+ * ControlCommand} with only an id, on the leader.
+ */
+public final class TimeRoutes {
+  static final String TIME_PATH = "/v1/time";
+  static final String ACCEPT_PATH = "/v1/time/accept";
+
+  private static final String UNAVAILABLE = "this coordinator does not lead or is busy";
+
+  private final NodeContext context;
+  private final Coordinator coordinator;
+
+  private TimeRoutes(NodeContext context, Coordinator coordinator) {
+    this.context = context;
+    this.coordinator = coordinator;
+  }
+
+  public static void addRoutes(NodeContext context, Coordinator coordinator) {
+    TimeRoutes routes = new TimeRoutes(context, coordinator);
+    context
+        .routes()
+        .addRoute("GET", TIME_PATH, Access.MONITOR, routes.runOnLeader(routes::sendStatus));
+    context
+        .routes()
+        .addRoute("POST", ACCEPT_PATH, Access.ADMIN, routes.runOnLeader(routes::acceptClocks));
+  }
+
+  private HttpHandler runOnLeader(HttpHandler handler) {
+    return (request, responder) ->
+        context
+            .environment()
+            .getEventLoop()
+            .execute(
+                () -> {
+                  if (coordinator.isLeading()) {
+                    handler.handleRequest(request, responder);
+                  } else {
+                    responder.sendResponse(HttpResponse.createUnavailable(UNAVAILABLE));
+                  }
+                });
+  }
+
+  private void sendStatus(HttpRequest unusedRequest, HttpResponder responder) {
+    responder.sendResponse(HttpResponse.createJson(200, Json.formatJson(getStatus())));
+  }
+
+  private void acceptClocks(HttpRequest request, HttpResponder responder) {
+    if (!request.getMediaType().equals(JobRoutes.COMMAND_MEDIA_TYPE)) {
+      responder.sendResponse(
+          HttpResponse.createError(415, "Content-Type must be " + JobRoutes.COMMAND_MEDIA_TYPE));
+      return;
+    }
+    String commandId;
+    try {
+      commandId = ByteStrings.parseMessage(ControlCommand.parser(), request.body()).getId();
+      if (commandId.isEmpty() || commandId.length() > 100) {
+        throw new MalformedDataException("id must have 1 to 100 characters");
+      }
+    } catch (MalformedDataException invalid) {
+      responder.sendResponse(HttpResponse.createError(400, String.valueOf(invalid.getMessage())));
+      return;
+    }
+    if (getStatus().clockMillis() == null) {
+      responder.sendResponse(
+          HttpResponse.createError(
+              409, "no majority of the coordinators' clocks agree; correct them first"));
+      return;
+    }
+    coordinator.submitCommand(
+        ControlCommand.newBuilder().setId(commandId).setType(JobCommands.ACCEPT_CLOCKS).build(),
+        batch -> responder.sendResponse(createResult(batch)));
+  }
+
+  private HttpResponse createResult(OptionalLong batch) {
+    if (batch.isEmpty()) {
+      return HttpResponse.createUnavailable(UNAVAILABLE);
+    }
+    if (coordinator.getMetadata().getLastHeader().getTimes().getAcceptBatch() < batch.getAsLong()) {
+      return HttpResponse.createError(
+          409, "nothing was changed, because the clocks did not agree at the cut; run it again");
+    }
+    return HttpResponse.createJson(200, Json.formatJson(Map.of("batch", batch.getAsLong())));
+  }
+
+  private TimeStatus getStatus() {
+    return coordinator.findTimeStatus().orElseThrow();
+  }
+}
