@@ -7,7 +7,7 @@ import java.util.Arrays;
  *
  * <p>Layout: {@code width} (1 byte: 0 to 56, or 64), {@code base} (unsigned LEB128), then {@code
  * value - base} in {@code width} bits per value, least significant bit first, padded to a byte. The
- * value count is stored by the caller.
+ * value count is stored by the caller. The readers also accept the layout of {@link LengthClasses}.
  */
 public final class BitPacking {
   /** The widest value that one unaligned 8-byte load covers at every bit offset. */
@@ -20,6 +20,12 @@ public final class BitPacking {
 
   /** Writes {@code count} values from index {@code start}. */
   public static void writeColumn(long[] values, int start, int count, ByteWriter output) {
+    writeColumn(values, start, count, false, output);
+  }
+
+  /** Writes {@link LengthClasses} instead if {@code compact} is set and they are smaller. */
+  public static void writeColumn(
+      long[] values, int start, int count, boolean compact, ByteWriter output) {
     int end = start + count;
     long base = count == 0 ? 0 : values[start];
     long maximum = base;
@@ -28,6 +34,9 @@ public final class BitPacking {
       maximum = Math.max(maximum, values[index]);
     }
     int width = Long.SIZE - Long.numberOfLeadingZeros(maximum - base);
+    if (compact && LengthClasses.writeIfSmaller(values, start, count, base, width, output)) {
+      return;
+    }
     width = width > MAX_PACKED_WIDTH ? Long.SIZE : width;
     output.writeByte(width);
     output.writeVarLong(base);
@@ -50,6 +59,10 @@ public final class BitPacking {
   /** Reads {@code count} values into {@code values} from index {@code start}. */
   public static void readColumn(ByteReader input, long[] values, int start, int count) {
     int width = readWidth(input);
+    if (width == LengthClasses.MARKER) {
+      LengthClasses.readColumn(input, values, start, count);
+      return;
+    }
     long base = input.readVarLong();
     if (width == 0) {
       Arrays.fill(values, start, start + count, base);
@@ -80,6 +93,14 @@ public final class BitPacking {
   static void readSelectedValues(
       ByteReader input, int count, int[] indexes, int selectedCount, long[] values, int start) {
     int width = readWidth(input);
+    if (width == LengthClasses.MARKER) {
+      long[] column = new long[count];
+      LengthClasses.readColumn(input, column, 0, count);
+      for (int index = 0; index < selectedCount; index++) {
+        values[start + index] = column[indexes[index]];
+      }
+      return;
+    }
     long base = input.readVarLong();
     byte[] source = input.getArray();
     long firstBitIndex = 8L * input.skip(getByteCount(count, width));
@@ -98,8 +119,15 @@ public final class BitPacking {
   /** Advances {@code input} past a column of {@code count} values, without decoding them. */
   public static Bounds skipColumn(ByteReader input, int count) {
     int width = readWidth(input);
+    if (width == LengthClasses.MARKER) {
+      return LengthClasses.skipColumn(input, count);
+    }
     long base = input.readVarLong();
     input.skip(getByteCount(count, width));
+    return computeBounds(base, width);
+  }
+
+  static Bounds computeBounds(long base, int width) {
     long maximum = base + (1L << width) - 1;
     return width == Long.SIZE || maximum < base
         ? new Bounds(Long.MIN_VALUE, Long.MAX_VALUE)
@@ -127,7 +155,7 @@ public final class BitPacking {
 
   private static int readWidth(ByteReader input) {
     int width = input.readByte();
-    if (width > MAX_PACKED_WIDTH && width != Long.SIZE) {
+    if (width > MAX_PACKED_WIDTH && width != Long.SIZE && width != LengthClasses.MARKER) {
       throw new MalformedDataException("column width=%d must be 0 to 56, or 64".formatted(width));
     }
     return width;

@@ -111,11 +111,19 @@ public final class Columns {
 
   /** Encodes {@code count} rows from {@code firstRow}. The caller stores the row count. */
   public void writeRows(int firstRow, int count, ByteWriter output) {
+    writeRows(firstRow, count, false, output);
+  }
+
+  /**
+   * As {@link #writeRows(int, int, ByteWriter)}; with {@code compact}, columns of skewed numbers
+   * take less space, in a layout that only this class reads.
+   */
+  public void writeRows(int firstRow, int count, boolean compact, ByteWriter output) {
     for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
       if (stringFields[fieldIndex]) {
         writeStrings(fieldIndex, firstRow, count, output);
       } else {
-        BitPacking.writeColumn(values[fieldIndex], firstRow, count, output);
+        BitPacking.writeColumn(values[fieldIndex], firstRow, count, compact, output);
       }
     }
   }
