@@ -11,6 +11,16 @@ public interface Disk {
   /** Opens the file {@code name}, creating it empty if it does not exist. */
   DiskFile openFile(String name) throws IOException;
 
+  /**
+   * As {@link #openFile}, for data that is synced at once and rarely read. The first write starts
+   * at position 0, and each later one where the last ended or at most {@link
+   * DiskFile#MAX_REWRITTEN_BYTES} before. The bytes after a write are undefined, and an unsynced
+   * write may not survive the process.
+   */
+  default DiskFile openUncached(String name) throws IOException {
+    return openFile(name);
+  }
+
   /** Returns the file names in ascending order. */
   List<String> listFiles() throws IOException;
 

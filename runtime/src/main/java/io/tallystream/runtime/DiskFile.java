@@ -7,6 +7,9 @@ import java.util.List;
 
 /** An open file. Power loss may drop or tear any write that no {@link #sync} has followed. */
 public interface DiskFile extends Closeable {
+  /** See {@link Disk#openUncached}. */
+  int MAX_REWRITTEN_BYTES = 64;
+
   long getSize() throws IOException;
 
   /** Reads exactly {@code length} bytes, or throws {@link java.io.EOFException}. */

@@ -37,8 +37,13 @@ public final class RecordLog implements Closeable {
    * @param maxFileBytes the size after which the next record starts a new file
    * @param maxRecycledFiles how many deleted files to keep, since overwriting one is cheaper than
    *     growing a new one
+   * @param uncached whether new files bypass the page cache; see {@link Disk#openUncached}
    */
-  public record Options(String prefix, long maxFileBytes, int maxRecycledFiles) {}
+  public record Options(String prefix, long maxFileBytes, int maxRecycledFiles, boolean uncached) {
+    public Options(String prefix, long maxFileBytes, int maxRecycledFiles) {
+      this(prefix, maxFileBytes, maxRecycledFiles, false);
+    }
+  }
 
   /** A range of a file that once held synced records and is now unreadable or truncated. */
   public record Damage(long fileId, long offset, long length) {}
@@ -334,7 +339,9 @@ public final class RecordLog implements Closeable {
     if (recycledName != null) {
       disk.renameFile(recycledName, name);
     }
-    LogFile file = new LogFile(name, id, salt, disk.openFile(name));
+    LogFile file =
+        new LogFile(
+            name, id, salt, options.uncached() ? disk.openUncached(name) : disk.openFile(name));
     disk.syncDirectory();
     filesById.put(id, file);
     appendOffset = 0;

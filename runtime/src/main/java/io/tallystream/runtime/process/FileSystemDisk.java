@@ -31,6 +31,7 @@ public final class FileSystemDisk implements Disk, Closeable {
   private static final Map<Object, FileChannel> RETAINED_CHANNELS = new HashMap<>();
 
   private final Path directory;
+  private volatile boolean directIoPossible = true;
   private final FileChannel lockFile;
   private final Object lockFileKey;
 
@@ -78,6 +79,21 @@ public final class FileSystemDisk implements Disk, Closeable {
   @Override
   public DiskFile openFile(String name) throws IOException {
     return new FileSystemFile(FileChannel.open(resolveName(name), CREATE, READ, WRITE));
+  }
+
+  @Override
+  public DiskFile openUncached(String name) throws IOException {
+    if (directIoPossible) {
+      try {
+        if (DirectFile.PAGE_BYTES % Files.getFileStore(directory).getBlockSize() == 0) {
+          return new DirectFile(resolveName(name));
+        }
+      } catch (IOException | UnsupportedOperationException noDirectIo) {
+        // Some file systems have none. Any other failure recurs below.
+      }
+      directIoPossible = false;
+    }
+    return openFile(name);
   }
 
   @Override
