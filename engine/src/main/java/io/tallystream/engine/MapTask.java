@@ -13,6 +13,7 @@ import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.Exclusion;
+import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.time.EventTimeLimits;
 import java.util.BitSet;
@@ -108,7 +109,9 @@ final class MapTask implements OperatorContext {
       computePartitions(chain.getOutput(), outputPartitionFields);
       sectionWriter.appendRows(partitions, reader);
     }
-    if (reader.getFirstRecordIndex() != range.getRecordCount()) {
+    if (range.getRejectsOnly()
+        ? reader.getFirstRecordIndex() < range.getRecordCount()
+        : reader.getFirstRecordIndex() != range.getRecordCount()) {
       throw new MalformedDataException(
           "range=%d of batch=%d has %d records, but its plan says record_count=%d"
               .formatted(
@@ -176,13 +179,15 @@ final class MapTask implements OperatorContext {
         selection[selectedCount++] = position++;
       }
       for (; position < Math.min(end, rowCount); position++) {
-        rejectIfConflict(exclusion, position, summary);
+        rejectIfReused(exclusion, position, summary);
       }
       if (end > rowCount) {
         break;
       }
     }
-    if (position > 0) {
+    if (range.getRejectsOnly()) {
+      input.retainSelection(0);
+    } else if (position > 0) {
       while (position < rowCount) {
         selection[selectedCount++] = position++;
       }
@@ -236,15 +241,24 @@ final class MapTask implements OperatorContext {
     input.retainSelection(selectedCount);
   }
 
-  private void rejectIfConflict(Exclusion exclusion, int chunkIndex, BatchSummary summary) {
+  private void rejectIfReused(Exclusion exclusion, int chunkIndex, BatchSummary summary) {
     Columns records = input.getColumns();
-    if (exclusion.hasConflictAfterMillis()
+    boolean unverified = exclusion.getOutcome() == Outcome.UNVERIFIED_DUPLICATE;
+    if (unverified
+        || exclusion.getOutcome() == Outcome.SEQUENCE_CONFLICT
+        || isVersion1Conflict(exclusion, chunkIndex)) {
+      summary.conflictCount++;
+      String reason = unverified ? JobSchemas.UNVERIFIED_REASON : JobSchemas.CONFLICT_REASON;
+      reader.appendReject(records, chunkIndex, reason, summary.getRejects());
+    }
+  }
+
+  private boolean isVersion1Conflict(Exclusion exclusion, int chunkIndex) {
+    return exclusion.hasConflictAfterMillis()
         && eventTimeField >= 0
         && !reader.getPlaceholderRows().get(chunkIndex)
-        && records.getLong(eventTimeField, chunkIndex) > exclusion.getConflictAfterMillis()) {
-      summary.conflictCount++;
-      reader.appendReject(records, chunkIndex, JobSchemas.CONFLICT_REASON, summary.getRejects());
-    }
+        && input.getColumns().getLong(eventTimeField, chunkIndex)
+            > exclusion.getConflictAfterMillis();
   }
 
   private void computePartitions(RowBatch batch, int[] fieldIndexes) {

@@ -33,7 +33,8 @@ class DecoderInventoryTest {
           entry("BinaryRows", "DecoderFuzzTest.fuzzesBinaryRows"),
           entry("BitPacking", COLUMNS),
           entry("Block", "DecoderFuzzTest.fuzzesBlocks"),
-          entry("BlockStore", FILES),
+          entry("BlockFrames", "RecordComparatorTest.comparesOrRefusesMutatedBlocks"),
+          entry("BlockKey", FILES),
           entry("ByteReader", COLUMNS),
           entry("CheckpointStore", FILES),
           entry("Columns", COLUMNS),
@@ -53,6 +54,7 @@ class DecoderInventoryTest {
           entry("Placeholder", "FrameValidatorTest.acceptsOnlyWellFormedPlaceholders"),
           entry("PlanBuilder", "DecoderFuzzTest.fuzzesMetadataEntries"),
           entry("RangeReader", "DecoderFuzzTest.fuzzesBlocks"),
+          entry("RecordComparator", "RecordComparatorTest.comparesOrRefusesMutatedBlocks"),
           entry("RecordHeader", FILES),
           entry("ReduceTask", "DecoderFuzzTest.fuzzesMapSections"),
           entry("RefusedFrame", COLUMNS),
@@ -90,6 +92,8 @@ class DecoderInventoryTest {
     }
     // It reads only the unlinked, checksummed file that the same process has just written.
     decoders.remove("ChunkSpool");
+    // It decodes only what it has encoded in memory.
+    decoders.remove("FrameIndex");
     assertThat(decoders).isNotEmpty().allMatch(FUZZ_TESTS_BY_DECODER::containsKey);
     assertThat(FUZZ_TESTS_BY_DECODER.values()).allMatch(testMethods::contains);
   }

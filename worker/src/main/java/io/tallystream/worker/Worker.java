@@ -38,6 +38,7 @@ public final class Worker {
       CompiledJob job) {
     WorkerContext context = WorkerContext.createContext(environment, cluster, nodeName, messenger);
     StorageService storage = StorageService.start(context);
+    storage.serveComparisons(job.getInputSchema());
     context
         .roster()
         .start(() -> storage.applyOrders(StorageOrders.getDefaultInstance()).getBlocksList());

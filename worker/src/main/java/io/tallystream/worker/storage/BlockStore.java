@@ -1,8 +1,6 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.ByteWriter;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.SegmentId;
@@ -11,6 +9,7 @@ import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.worker.storage.WorkerStorage.Reader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,23 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's own blocks and its replicas of other workers' blocks, in one log. */
 final class BlockStore implements RecordStore.Owner {
-  private record BlockKey(SegmentId segment, long index) {
-    static final int BYTES = 3 * Long.BYTES;
-
-    static BlockKey decodeKey(ByteSlice encoded) {
-      ByteReader input = new ByteReader(encoded);
-      return new BlockKey(new SegmentId(input.readLong(), input.readLong()), input.readLong());
-    }
-
-    ByteSlice encodeKey() {
-      ByteWriter output = new ByteWriter(BYTES);
-      output.writeLong(segment.high());
-      output.writeLong(segment.low());
-      output.writeLong(index);
-      return output.asSlice();
-    }
-  }
-
   private static final class SegmentBlocks {
     /** Includes the blocks that are not synced yet. */
     final NavigableMap<Long, StoredRecord> recordsByIndex = new TreeMap<>();
@@ -54,6 +36,8 @@ final class BlockStore implements RecordStore.Owner {
   private final BoundedCache<StoredRecord, ByteSlice> blockCache;
   private final BoundedCache<StoredRecord, ByteSlice> runCache;
   private final RecordStore store;
+  private final RetainedBlocks retainedBlocks;
+  private final UnindexedBlocks unindexedBlocks = new UnindexedBlocks();
 
   /** Recovers the log. Only blocks of {@code ownSegment} are cached. */
   BlockStore(WorkerContext context, SegmentId ownSegment) throws IOException {
@@ -64,7 +48,9 @@ final class BlockStore implements RecordStore.Owner {
     runCache = createCache(cacheBytes / 8, RUN_CACHE_AGE_MILLIS);
     long syncDelayMillis = context.getSetting(StorageSettings.SYNC_DELAY_MILLIS);
     store = new RecordStore(context, "block", BlockKey.BYTES, syncDelayMillis, this);
+    retainedBlocks = new RetainedBlocks(context, store);
     store.replayRecords();
+    releaseBlocks(RetainedBlocks.readList(context.environment().getDisk()));
   }
 
   RecordStore getStore() {
@@ -95,9 +81,10 @@ final class BlockStore implements RecordStore.Owner {
     }
     store.runAfterSync(
         () -> {
-          if (!record.deleted) {
+          if (!record.deleted && !record.released) {
             blocks.syncedIndexes.addInterval(index, index + 1);
           }
+          unindexedBlocks.addBlock(record, segment.equals(ownSegment));
           onSynced.run();
         });
     // Each interval brings one block from this worker and one from each of its two predecessors.
@@ -117,14 +104,35 @@ final class BlockStore implements RecordStore.Owner {
     return ByteSlice.wrap(Block.decodeBlock(block).encodedRuns().toByteArray());
   }
 
-  void deleteBlocks(SegmentId segment, long start, long end) {
+  RetainedBlocks getRetainedBlocks() {
+    return retainedBlocks;
+  }
+
+  UnindexedBlocks getUnindexedBlocks() {
+    return unindexedBlocks;
+  }
+
+  /** Moves blocks from the inventory to the {@link RetainedBlocks}. */
+  void releaseBlocks(List<BlockInterval> intervals) {
+    Map<StoredRecord, BlockKey> released =
+        new TreeMap<>(Comparator.comparingLong(record -> record.ordinal));
+    for (BlockInterval interval : intervals) {
+      SegmentId segment = SegmentId.fromProto(interval.getSegment());
+      removeBlocks(segment, interval.getStart(), interval.getEnd())
+          .forEach((index, record) -> released.put(record, new BlockKey(segment, index)));
+    }
+    released.forEach((record, key) -> retainedBlocks.addBlock(key, record));
+  }
+
+  /** Removes blocks from the inventory, and returns their records by block index. */
+  private Map<Long, StoredRecord> removeBlocks(SegmentId segment, long start, long end) {
     SegmentBlocks blocks = segments.get(segment);
     if (blocks == null || start >= end) {
-      return;
+      return Map.of();
     }
     Map<Long, StoredRecord> records = blocks.recordsByIndex.subMap(start, end);
+    Map<Long, StoredRecord> removed = new TreeMap<>(records);
     for (StoredRecord record : records.values()) {
-      store.deleteRecord(record);
       blockCache.removeValue(record);
       runCache.removeValue(record);
     }
@@ -133,6 +141,7 @@ final class BlockStore implements RecordStore.Owner {
     if (blocks.recordsByIndex.isEmpty()) {
       segments.remove(segment);
     }
+    return removed;
   }
 
   List<BlockInterval> listSyncedBlocks() {
@@ -185,6 +194,15 @@ final class BlockStore implements RecordStore.Owner {
     };
   }
 
+  /** Returns a reader of one block, which may be released and retained. */
+  Reader createReader(BlockKey key) {
+    StoredRecord retained = retainedBlocks.findRecord(key);
+    return retained != null
+        ? createReader(List.of(retained))
+        : createReader(
+            new IntervalSet.Interval(key.index(), key.index() + 1).toBlockInterval(key.segment()));
+  }
+
   Reader createReader(Iterable<StoredRecord> records) {
     StoredRecordReader reader = new StoredRecordReader(store);
     records.forEach(record -> reader.addRecord(record, blockCache.findValue(record)));
@@ -200,11 +218,18 @@ final class BlockStore implements RecordStore.Owner {
       store.deleteRecord(earlierCopy);
     }
     blocks.syncedIndexes.addInterval(key.index(), key.index() + 1);
+    unindexedBlocks.addBlock(record, false);
   }
 
   @Override
   public void handleDamage(StoredRecord record) {
     BlockKey key = BlockKey.decodeKey(record.key);
-    deleteBlocks(key.segment(), key.index(), key.index() + 1);
+    if (record.released) {
+      retainedBlocks.deleteBlock(key);
+    } else {
+      removeBlocks(key.segment(), key.index(), key.index() + 1)
+          .values()
+          .forEach(store::deleteRecord);
+    }
   }
 }

@@ -63,7 +63,7 @@ final class DiskSpace {
   }
 
   boolean canAcceptInput() {
-    return getInputHeadroomBytes() > 0;
+    return getInputHeadroomBytes(0) > 0;
   }
 
   /** Allows a margin past the input bound, so that blocks already admitted can become durable. */
@@ -85,16 +85,27 @@ final class DiskSpace {
     return getFreeBytes() <= checkpointReserveBytes + 2 * reserveBytes;
   }
 
+  /**
+   * Returns how many bytes of released blocks this worker may keep: three quarters of its share of
+   * the space that nothing else needs. It reaches 0 before the disk is near the reserve.
+   */
+  long getSpareBytes() {
+    long freeBytes = getFreeBytes() - checkpointReserveBytes - 2 * reserveBytes;
+    return freeBytes <= 0
+        ? 0
+        : (freeBytes / context.hostWorkerCount() + blockLog.getReleasedBytes()) / 4 * 3;
+  }
+
   int getUsagePercent() {
-    long headroomBytes = getInputHeadroomBytes();
+    long headroomBytes = canAcceptInput() ? getInputHeadroomBytes(blockLog.getReleasedBytes()) : 0;
     long logBytes = blockLog.getLiveBytes();
     return headroomBytes <= 0 ? 100 : (int) (100 * logBytes / (logBytes + headroomBytes));
   }
 
-  private long getInputHeadroomBytes() {
+  private long getInputHeadroomBytes(long reclaimableBytes) {
     return Math.min(
         maxLogBytes - blockLog.getLiveBytes(),
-        getFreeBytes() - checkpointReserveBytes - reserveBytes);
+        getFreeBytes() + reclaimableBytes - checkpointReserveBytes - reserveBytes);
   }
 
   private long getFreeBytes() {
@@ -111,7 +122,9 @@ final class DiskSpace {
   private void applyMeasurement(long measuredBytes, long writtenBytes) {
     long usableBytes = Math.min(measuredBytes, Long.MAX_VALUE / 4);
     writeLimitBytes = usableBytes + writtenBytes;
-    long capacityBytes = usableBytes + blockLog.getLiveBytes() * context.hostWorkerCount();
+    long capacityBytes =
+        usableBytes
+            + (blockLog.getLiveBytes() + blockLog.getReleasedBytes()) * context.hostWorkerCount();
     reserveBytes = Math.min(maxReserveBytes, Math.max(MIN_RESERVE_BYTES, capacityBytes / 4));
     checkpointReserveBytes = checkpoints.getFullImageBytes() * context.hostWorkerCount();
     logBytesGauge.set(blockLog.getLiveBytes());

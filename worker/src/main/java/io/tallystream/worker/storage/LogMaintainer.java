@@ -124,7 +124,7 @@ final class LogMaintainer {
       StoredRecord record = scrubRecords.poll();
       if (record == null) {
         scrubRecords.addAll(store.getFiles().listRecords(scrubFileIds.remove()));
-      } else if (!record.deleted) {
+      } else if (!record.deleted && !record.released) {
         records.add(record);
         scrubCreditBytes -= record.getStoredBytes();
         scrubbedBytes.add(record.getStoredBytes());

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +80,8 @@ final class RecordStore {
 
   private boolean deletingFile;
   private long liveBytes;
+  private long releasedBytes;
+  private long nextOrdinal;
 
   /** Recovers the log {@code name}, whose keys have {@code keyBytes} bytes. */
   RecordStore(WorkerContext context, String name, int keyBytes, long syncDelayMillis, Owner owner)
@@ -111,7 +114,7 @@ final class RecordStore {
   void replayRecords() {
     for (long fileId : files.listFileIds()) {
       for (StoredRecord record : files.listRecords(fileId)) {
-        liveBytes += record.getStoredBytes();
+        addLiveRecord(record);
         owner.recoverRecord(record);
       }
     }
@@ -125,6 +128,11 @@ final class RecordStore {
     return files;
   }
 
+  long getReleasedBytes() {
+    return releasedBytes;
+  }
+
+  /** Returns the bytes of the records that are neither deleted nor released. */
   long getLiveBytes() {
     return liveBytes;
   }
@@ -146,7 +154,7 @@ final class RecordStore {
 
   StoredRecord appendRecord(ByteSlice key, ByteSlice payload) {
     StoredRecord record = new StoredRecord(key, payload.length());
-    liveBytes += record.getStoredBytes();
+    addLiveRecord(record);
     rewriteRecord(record, payload);
     return record;
   }
@@ -177,10 +185,21 @@ final class RecordStore {
     }
   }
 
+  /** Keeps a live record readable, but counts it apart. */
+  void releaseRecord(StoredRecord record) {
+    record.released = true;
+    liveBytes -= record.getStoredBytes();
+    releasedBytes += record.getStoredBytes();
+  }
+
   void deleteRecord(StoredRecord record) {
     if (!record.deleted) {
       record.deleted = true;
-      liveBytes -= record.getStoredBytes();
+      if (record.released) {
+        releasedBytes -= record.getStoredBytes();
+      } else {
+        liveBytes -= record.getStoredBytes();
+      }
       files.removeRecord(record);
     }
   }
@@ -235,14 +254,19 @@ final class RecordStore {
   /** Starts to write a {@link FileSummary} for each finished file that has none. */
   void writeSummaries() {
     for (Map.Entry<Long, FileSummary> summary : files.takeNewSummaries().entrySet()) {
-      String fileName = FileSummary.getNamePrefix(name) + summary.getKey();
-      writeExecutor.submitTask(
-          () -> {
-            AtomicFiles.writeFile(disk, fileName, summary.getValue().encodeSummary());
-            return fileName;
-          },
-          written -> {});
+      writeFile(
+          FileSummary.getNamePrefix(name) + summary.getKey(), summary.getValue()::encodeSummary);
     }
+  }
+
+  /** Starts to replace a file beside the log, after the earlier writes. */
+  void writeFile(String fileName, Supplier<ByteSlice> content) {
+    writeExecutor.submitTask(
+        () -> {
+          AtomicFiles.writeFile(disk, fileName, content.get());
+          return fileName;
+        },
+        written -> {});
   }
 
   /** Returns the space of the recycled files to the file system, then runs {@code callback}. */
@@ -253,6 +277,11 @@ final class RecordStore {
           return callback;
         },
         Runnable::run);
+  }
+
+  private void addLiveRecord(StoredRecord record) {
+    record.ordinal = nextOrdinal++;
+    liveBytes += record.getStoredBytes();
   }
 
   private void reportDamage(StoredRecord record, RecordLocation location, IOException failure) {

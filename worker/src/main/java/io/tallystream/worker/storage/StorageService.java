@@ -1,5 +1,7 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockInterval;
@@ -9,6 +11,7 @@ import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.protocol.proto.StorageOrders;
 import java.io.IOException;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -71,6 +74,22 @@ public final class StorageService implements WorkerStorage {
     return service;
   }
 
+  /** Starts to compare resends, whose records have {@code inputSchema}, with their originals. */
+  public void serveComparisons(Schema inputSchema) {
+    CopyFinder finder = new CopyFinder(context, blocks);
+    ComparisonRunner runner = new ComparisonRunner(context, blocks, inputSchema);
+    Messenger messenger = context.messenger();
+    messenger.setHandler(
+        Envelope.BodyCase.COPY_QUERY,
+        (sender, envelope) -> finder.handleQuery(sender, envelope.getCopyQuery()));
+    messenger.setHandler(
+        Envelope.BodyCase.COMPARISON_ORDER,
+        (sender, envelope) -> runner.forwardResends(sender, envelope.getComparisonOrder()));
+    messenger.setHandler(
+        Envelope.BodyCase.FORWARDED_COMPARISONS,
+        (sender, envelope) -> runner.compareResends(envelope.getForwardedComparisons()));
+  }
+
   public BlockLog getBlockLog() {
     return replicator;
   }
@@ -97,10 +116,7 @@ public final class StorageService implements WorkerStorage {
 
   @Override
   public StorageInventory applyOrders(StorageOrders orders) {
-    for (BlockInterval released : orders.getReleasedBlocksList()) {
-      blocks.deleteBlocks(
-          SegmentId.fromProto(released.getSegment()), released.getStart(), released.getEnd());
-    }
+    blocks.releaseBlocks(orders.getReleasedBlocksList());
     for (CheckpointRef obsolete : orders.getObsoleteCheckpointsList()) {
       checkpointTransfers.cancelTransfer(obsolete);
       checkpoints.deleteCheckpoint(obsolete);
@@ -154,6 +170,7 @@ public final class StorageService implements WorkerStorage {
 
   private void runMaintenance() {
     diskSpace.measureFreeSpace();
+    blocks.getRetainedBlocks().runMaintenance(diskSpace.getSpareBytes());
     maintainers.forEach(maintainer -> maintainer.runStep(diskSpace));
     outbox.repeatOffers();
   }

@@ -19,6 +19,20 @@ public final class StorageSettings {
           0,
           1L << 50,
           "Free disk space that input leaves for repair, on top of the space for checkpoints.");
+  public static final Setting RETAINED_BLOCK_BYTES =
+      new Setting(
+          "retained_block_bytes",
+          16L << 30,
+          0,
+          1L << 50,
+          "Released blocks that a worker keeps, to compare resends with; less if the disk is short.");
+  public static final Setting RESEND_INDEX_BYTES =
+      new Setting(
+          "resend_index_bytes",
+          256 << 20,
+          1 << 10,
+          1L << 40,
+          "Heap for a worker's indexes of retained blocks and their frames, which it also bounds.");
   public static final Setting LOG_FILE_BYTES =
       new Setting(
           "log_file_bytes",
@@ -86,6 +100,8 @@ public final class StorageSettings {
       List.of(
           MAX_LOG_BYTES,
           DISK_RESERVE_BYTES,
+          RETAINED_BLOCK_BYTES,
+          RESEND_INDEX_BYTES,
           LOG_FILE_BYTES,
           SYNC_DELAY_MILLIS,
           MAX_UNSYNCED_BYTES,

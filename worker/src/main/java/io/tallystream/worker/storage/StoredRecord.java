@@ -14,6 +14,12 @@ final class StoredRecord {
 
   boolean deleted;
 
+  /** Whether no guarantee depends on the record any more, so that it needs no scrub. */
+  boolean released;
+
+  /** Grows in the order of the log. Set when the store first learns of the record. */
+  long ordinal;
+
   StoredRecord(ByteSlice key, int payloadLength) {
     this.key = key;
     this.payloadLength = payloadLength;
@@ -22,5 +28,10 @@ final class StoredRecord {
   /** Returns the bytes that this record takes in a file, without the log's own header. */
   long getStoredBytes() {
     return (long) key.length() + payloadLength;
+  }
+
+  /** Returns whether the record is synced and not deleted. Any thread may call. */
+  boolean isReadable() {
+    return location != null;
   }
 }

@@ -58,7 +58,12 @@ class BlockStorageTest {
   @ParameterizedTest
   @ValueSource(strings = {"summary", "block"})
   void recoversFromSummariesAndSurvivesDamageTo(String filePrefix) {
-    TestWorkers cluster = new TestWorkers(1, "a", Map.of(StorageSettings.LOG_FILE_BYTES, 40_000));
+    TestWorkers cluster =
+        new TestWorkers(
+            1,
+            "a",
+            Map.of(
+                StorageSettings.LOG_FILE_BYTES, 40_000, StorageSettings.RETAINED_BLOCK_BYTES, 0));
     TestSite site = cluster.connectSite(0);
     site.sendAcknowledgedFrames(20, 2_000);
     cluster.simulator.runFor(1_000);
@@ -175,5 +180,53 @@ class BlockStorageTest {
     assertThat(replica.getMetric("block_log_damage_total")).isEqualTo(1);
     assertThat(site.acknowledgedRows).containsAll(replica.readAllRows().subList(0, 10));
     assertThat(replica.readAllRows()).hasSize(18_000);
+  }
+
+  @Test
+  void retainsReleasedBlocksWithinBudgetAndAcrossRestartWithoutRefusingInput() {
+    TestWorkers cluster =
+        new TestWorkers(
+            1,
+            "a",
+            Map.of(
+                StorageSettings.MAX_LOG_BYTES, 50_000,
+                StorageSettings.RETAINED_BLOCK_BYTES, 200_000,
+                StorageSettings.LOG_FILE_BYTES, 8_192));
+    TestWorker worker = cluster.getWorker(0);
+    TestSite site = cluster.connectSite(0);
+    for (int round = 0; round < 20; round++) {
+      site.sendAcknowledgedFrames(10, 200);
+      worker.releaseAllBlocks();
+    }
+    cluster.simulator.runFor(3_000);
+    assertThat(worker.getMetric("retained_block_bytes")).isBetween(195_000L, 200_000L);
+    assertThat(worker.getMetric("block_log_deleted_files_total")).isGreaterThan(10);
+
+    worker.host.cutPower();
+    worker.restartProcess();
+    cluster.simulator.runFor(1_000);
+    assertThat(worker.getMetric("retained_block_bytes")).isBetween(195_000L, 200_000L);
+    cluster.connectSite(0).sendAcknowledgedFrames(10, 200);
+  }
+
+  @Test
+  void deletesRetainedBlocksWhenTheDiskFills() {
+    TestWorkers cluster =
+        new TestWorkers(
+            1,
+            "a",
+            Map.of(
+                StorageSettings.DISK_RESERVE_BYTES, 50_000, StorageSettings.LOG_FILE_BYTES, 8_192));
+    TestWorker worker = cluster.getWorker(0);
+    worker.host.getDisk().setCapacityBytes(500_000);
+    TestSite site = cluster.connectSite(0);
+    for (int round = 0; round < 100; round++) {
+      site.sendAcknowledgedFrames(10, 200);
+      worker.releaseAllBlocks();
+      cluster.simulator.runFor(500);
+    }
+
+    assertThat(worker.getMetric("retained_block_bytes")).isBetween(100_000L, 300_000L);
+    assertThat(worker.getMetric("ingest_log_full_deferrals_total")).isZero();
   }
 }

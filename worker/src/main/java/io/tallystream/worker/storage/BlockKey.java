@@ -1,0 +1,24 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.protocol.SegmentId;
+
+/** Names a block, and is its key in the block log. */
+record BlockKey(SegmentId segment, long index) {
+  static final int BYTES = 3 * Long.BYTES;
+
+  static BlockKey decodeKey(ByteSlice encoded) {
+    ByteReader input = new ByteReader(encoded);
+    return new BlockKey(new SegmentId(input.readLong(), input.readLong()), input.readLong());
+  }
+
+  ByteSlice encodeKey() {
+    ByteWriter output = new ByteWriter(BYTES);
+    output.writeLong(segment.high());
+    output.writeLong(segment.low());
+    output.writeLong(index);
+    return output.asSlice();
+  }
+}

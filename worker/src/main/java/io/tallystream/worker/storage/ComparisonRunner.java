@@ -1,0 +1,177 @@
+package io.tallystream.worker.storage;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.Messenger.Lane;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.Comparison;
+import io.tallystream.protocol.proto.ComparisonOrder;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.RecordRange;
+import io.tallystream.protocol.proto.ResendReport;
+import io.tallystream.protocol.proto.Verdict;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a worker's two steps of a {@link ComparisonOrder}: it reads and forwards the resends, and it
+ * compares forwarded resends with their originals. A step skips the blocks that it cannot read and
+ * whatever exceeds its limits, and the leader orders those records again.
+ */
+final class ComparisonRunner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ComparisonRunner.class);
+  private static final long MAX_MESSAGE_BYTES = 2 << 20;
+  private static final long MAX_READ_BYTES = 64 << 20;
+  private static final int MAX_PENDING_COUNT = 4096;
+
+  /** The comparisons whose resends, or whose originals, are in one block. */
+  private record BlockGroup(WorkerStorage.Reader reader, List<Comparison> comparisons) {}
+
+  private interface Step {
+    /** Handles one comparison, and returns the bytes that it added to the outgoing message. */
+    long runStep(Comparison comparison, ByteSlice storedBody);
+  }
+
+  private final WorkerContext context;
+  private final BlockStore blocks;
+  private final Schema schema;
+  private int pendingCount;
+
+  ComparisonRunner(WorkerContext context, BlockStore blocks, Schema schema) {
+    this.context = context;
+    this.blocks = blocks;
+    this.schema = schema;
+  }
+
+  void forwardResends(String leader, ComparisonOrder order) {
+    List<BlockGroup> groups = groupByBlock(order.getComparisonsList(), Comparison::getResend);
+    submitTask(
+        order.getOriginalHolder(),
+        Lane.BULK,
+        () -> {
+          ComparisonOrder.Builder forwarded =
+              order.toBuilder().setLeader(leader).clearComparisons();
+          runSteps(
+              groups,
+              Comparison::getResend,
+              (comparison, body) -> {
+                // A copy, so that the message does not retain every block that was read.
+                forwarded.addComparisons(
+                    comparison.toBuilder().setResendBody(ByteString.copyFrom(body.asByteBuffer())));
+                return body.length();
+              });
+          return Envelope.newBuilder().setForwardedComparisons(forwarded).build();
+        });
+  }
+
+  void compareResends(ComparisonOrder order) {
+    Map<Boolean, List<Comparison>> byHasOriginal =
+        order.getComparisonsList().stream()
+            .collect(Collectors.partitioningBy(Comparison::hasOriginal));
+    List<BlockGroup> groups =
+        groupByBlock(byHasOriginal.getOrDefault(true, List.of()), Comparison::getOriginal);
+    submitTask(
+        order.getLeader(),
+        Lane.DEFAULT,
+        () -> {
+          RecordComparator comparator = new RecordComparator(schema);
+          ResendReport.Builder report =
+              ResendReport.newBuilder().setRequestId(order.getRequestId());
+          for (Comparison comparison : byHasOriginal.getOrDefault(false, List.of())) {
+            addVerdicts(comparator, comparison, null, report);
+          }
+          runSteps(
+              groups,
+              Comparison::getOriginal,
+              (comparison, body) -> addVerdicts(comparator, comparison, body, report));
+          return Envelope.newBuilder().setResendReport(report).build();
+        });
+  }
+
+  private static long addVerdicts(
+      RecordComparator comparator,
+      Comparison comparison,
+      @Nullable ByteSlice acceptedBody,
+      ResendReport.Builder report) {
+    List<Verdict> verdicts =
+        comparator.compareRecords(
+            FrameRange.fromProto(comparison.getResend()),
+            ByteStrings.toSlice(comparison.getResendBody()),
+            acceptedBody);
+    report.addAllVerdicts(verdicts);
+    return verdicts.stream().mapToLong(Verdict::getSerializedSize).sum();
+  }
+
+  private List<BlockGroup> groupByBlock(
+      List<Comparison> comparisons, Function<Comparison, RecordRange> side) {
+    Map<BlockKey, BlockGroup> groups = new LinkedHashMap<>();
+    for (Comparison comparison : comparisons) {
+      RecordRange records = side.apply(comparison);
+      groups
+          .computeIfAbsent(
+              new BlockKey(SegmentId.fromProto(records.getSegment()), records.getBlockIndex()),
+              key -> new BlockGroup(blocks.createReader(key), new ArrayList<>()))
+          .comparisons()
+          .add(comparison);
+    }
+    return List.copyOf(groups.values());
+  }
+
+  private void runSteps(
+      List<BlockGroup> groups, Function<Comparison, RecordRange> side, Step step) {
+    long messageBytes = 0;
+    long readBytes = 0;
+    for (BlockGroup group : groups) {
+      ByteSlice block;
+      try {
+        block = group.reader().readAll().get(0);
+      } catch (IOException unreadable) {
+        continue;
+      }
+      BlockFrames frames = new BlockFrames(schema, block);
+      for (Comparison comparison : group.comparisons()) {
+        messageBytes +=
+            step.runStep(comparison, frames.readBody(FrameRange.fromProto(side.apply(comparison))));
+        if (messageBytes >= MAX_MESSAGE_BYTES) {
+          return;
+        }
+      }
+      readBytes += block.length();
+      if (readBytes >= MAX_READ_BYTES) {
+        return;
+      }
+    }
+  }
+
+  private void submitTask(String recipient, Lane lane, Callable<Envelope> task) {
+    if (pendingCount >= MAX_PENDING_COUNT) {
+      return;
+    }
+    pendingCount++;
+    context
+        .environment()
+        .getComputeExecutor()
+        .submitTask(
+            task,
+            envelope -> {
+              pendingCount--;
+              context.messenger().sendMessage(recipient, lane, envelope);
+            },
+            failure -> {
+              pendingCount--;
+              LOGGER.warn("Comparison of resends failed: {}", failure.toString());
+            });
+  }
+}

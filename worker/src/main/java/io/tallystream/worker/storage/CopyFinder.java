@@ -1,0 +1,105 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.Block;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.CopyQuery;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.ResendReport;
+import io.tallystream.runtime.Metrics.Metric;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the leader's queries for the frames that have given ids. Only a query indexes blocks, and
+ * only an exhaustive one indexes replicas, so a cluster without resends does no work here.
+ */
+final class CopyFinder {
+  private static final long PAGE_BYTES = 32 << 20;
+  private static final int MAX_REPORTED_COPIES = 1 << 17;
+
+  private record Source(StoredRecord block, @Nullable ByteSlice cachedRuns) {}
+
+  private record Request(String leader, CopyQuery query) {}
+
+  private final WorkerContext context;
+  private final BlockStore blocks;
+  private final Metric indexBytesGauge;
+
+  /** Used by one compute task at a time. */
+  private final FrameIndex index;
+
+  private boolean searching;
+  private @Nullable Request nextRequest;
+
+  CopyFinder(WorkerContext context, BlockStore blocks) {
+    this.context = context;
+    this.blocks = blocks;
+    index = new FrameIndex(context.getScaledSetting(StorageSettings.RESEND_INDEX_BYTES) / 2);
+    indexBytesGauge = context.getMetric("frame_index_bytes", "Heap of the index of stored frames.");
+  }
+
+  /** A query that arrives during a search replaces any other that waits. */
+  void handleQuery(String leader, CopyQuery query) {
+    nextRequest = new Request(leader, query);
+    startSearch();
+  }
+
+  private void startSearch() {
+    Request request = nextRequest;
+    if (searching || request == null) {
+      return;
+    }
+    nextRequest = null;
+    searching = true;
+    CopyQuery query = request.query();
+    UnindexedBlocks unindexed = blocks.getUnindexedBlocks();
+    List<Source> page =
+        unindexed.takePage(query.getExhaustive(), PAGE_BYTES).stream()
+            .map(block -> new Source(block, blocks.findCachedRuns(block)))
+            .toList();
+    boolean indexing = unindexed.hasBlocks(query.getExhaustive());
+    context
+        .environment()
+        .getComputeExecutor()
+        .submitTask(
+            () -> {
+              page.forEach(this::indexBlock);
+              return findCopies(query).setIndexing(indexing).build();
+            },
+            report -> {
+              searching = false;
+              indexBytesGauge.set(index.estimateHeapBytes());
+              context
+                  .messenger()
+                  .sendMessage(request.leader(), Envelope.newBuilder().setResendReport(report));
+              startSearch();
+            });
+  }
+
+  private void indexBlock(Source source) {
+    if (!index.acceptsBlock(source.block())) {
+      return;
+    }
+    try {
+      ByteSlice runs = source.cachedRuns();
+      if (runs == null) {
+        runs = Block.decodeBlock(blocks.getStore().readPayload(source.block())).encodedRuns();
+      }
+      index.addBlock(source.block(), runs);
+    } catch (IOException ignored) {
+      // The block was deleted, or the store has reported it as damaged.
+    }
+  }
+
+  private ResendReport.Builder findCopies(CopyQuery query) {
+    List<FrameRange> copies =
+        index.findFrames(RunList.decodeRuns(query.getRuns()), MAX_REPORTED_COPIES);
+    return ResendReport.newBuilder()
+        .setRequestId(query.getRequestId())
+        .addAllCopies(copies.stream().map(FrameRange::toProto).toList())
+        .setTruncated(copies.size() == MAX_REPORTED_COPIES);
+  }
+}

@@ -1,0 +1,198 @@
+package io.tallystream.worker.storage;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.RunList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds stored frames by record id. Each stream has a list of about 6 bytes per frame: the block's
+ * ordinal and the first sequence as differences from the previous frame, the record count, and the
+ * first record's index in the block, all as varints. Not thread-safe.
+ */
+final class FrameIndex {
+  private static final int HEAP_BYTES_PER_STREAM = 160;
+  private static final int HEAP_BYTES_PER_BLOCK = 64;
+  private static final long MIN_COMPACTION_BYTES = 1 << 20;
+
+  private record StreamKey(long siteId, long streamId) {}
+
+  private interface FrameVisitor {
+    void visitFrame(long ordinal, int recordIndex, long firstSequence, int count);
+  }
+
+  private static final class FrameList implements FrameVisitor {
+    final ByteWriter encoded = new ByteWriter(16);
+    private long lastOrdinal;
+    private long nextSequence;
+
+    /** Appends the frame. */
+    @Override
+    public void visitFrame(long ordinal, int recordIndex, long firstSequence, int count) {
+      encoded.writeVarLong(CodedOutputStream.encodeZigZag64(ordinal - lastOrdinal));
+      encoded.writeVarLong(CodedOutputStream.encodeZigZag64(firstSequence - nextSequence));
+      encoded.writeVarLong(count);
+      encoded.writeVarLong(recordIndex);
+      lastOrdinal = ordinal;
+      nextSequence = firstSequence + count;
+    }
+
+    void visitFrames(FrameVisitor visitor) {
+      ByteReader input = new ByteReader(encoded.asSlice());
+      long ordinal = 0;
+      long sequence = 0;
+      while (input.getRemaining() > 0) {
+        ordinal += CodedInputStream.decodeZigZag64(input.readVarLong());
+        sequence += CodedInputStream.decodeZigZag64(input.readVarLong());
+        int count = (int) input.readVarLong();
+        visitor.visitFrame(ordinal, (int) input.readVarLong(), sequence, count);
+        sequence += count;
+      }
+    }
+  }
+
+  private final long maxBytes;
+  private final Map<StreamKey, FrameList> framesByStream = new HashMap<>();
+  private final Long2ObjectMap<StoredRecord> blocksByOrdinal = new Long2ObjectOpenHashMap<>();
+  private final RunList runs = new RunList();
+  private long frameBytes;
+  private long compactionBytes;
+
+  /** Older blocks were dropped to stay within {@link #maxBytes}. */
+  private long minOrdinal;
+
+  FrameIndex(long maxBytes) {
+    this.maxBytes = maxBytes;
+    compactionBytes = Math.min(maxBytes, MIN_COMPACTION_BYTES);
+  }
+
+  /** Returns whether the block is newer than any that the index had no room for. */
+  boolean acceptsBlock(StoredRecord block) {
+    return block.ordinal >= minOrdinal;
+  }
+
+  void addBlock(StoredRecord block, ByteSlice encodedRuns) {
+    runs.clear();
+    runs.readRuns(new ByteReader(encodedRuns));
+    blocksByOrdinal.put(block.ordinal, block);
+    int recordIndex = 0;
+    for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
+      FrameList frames =
+          framesByStream.computeIfAbsent(getKey(runs, runIndex), key -> new FrameList());
+      int count = Math.toIntExact(runs.getCount(runIndex));
+      frameBytes -= frames.encoded.getLength();
+      frames.visitFrame(block.ordinal, recordIndex, runs.getFirstSequence(runIndex), count);
+      frameBytes += frames.encoded.getLength();
+      recordIndex += count;
+    }
+    if (estimateHeapBytes() > compactionBytes) {
+      compactIndex();
+    }
+  }
+
+  /**
+   * Returns up to {@code maxCount} frames that have any of {@code ids}, in which the runs of a
+   * stream are adjacent, ascending and disjoint.
+   */
+  List<FrameRange> findFrames(RunList ids, int maxCount) {
+    List<FrameRange> found = new ArrayList<>();
+    int runIndex = 0;
+    while (runIndex < ids.getRunCount()) {
+      StreamKey stream = getKey(ids, runIndex);
+      int firstRun = runIndex;
+      while (runIndex < ids.getRunCount() && stream.equals(getKey(ids, runIndex))) {
+        runIndex++;
+      }
+      int endRun = runIndex;
+      FrameList frames = framesByStream.get(stream);
+      if (frames == null) {
+        continue;
+      }
+      frames.visitFrames(
+          (ordinal, recordIndex, firstSequence, count) -> {
+            if (found.size() < maxCount
+                && overlapsRuns(ids, firstRun, endRun, firstSequence, firstSequence + count - 1)
+                && blocksByOrdinal.get(ordinal).isReadable()) {
+              BlockKey key = BlockKey.decodeKey(blocksByOrdinal.get(ordinal).key);
+              found.add(
+                  new FrameRange(
+                      key.segment(),
+                      key.index(),
+                      recordIndex,
+                      count,
+                      stream.siteId(),
+                      stream.streamId(),
+                      firstSequence));
+            }
+          });
+    }
+    return found;
+  }
+
+  /** A list's array is on average a third empty. */
+  long estimateHeapBytes() {
+    return frameBytes * 3 / 2
+        + (long) HEAP_BYTES_PER_STREAM * framesByStream.size()
+        + (long) HEAP_BYTES_PER_BLOCK * blocksByOrdinal.size();
+  }
+
+  private static boolean overlapsRuns(
+      RunList ids, int firstRun, int endRun, long first, long last) {
+    int low = firstRun;
+    int high = endRun;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (ids.getFirstSequence(middle) > last) {
+        high = middle;
+      } else if (ids.getFirstSequence(middle) + (ids.getCount(middle) - 1) < first) {
+        low = middle + 1;
+      } else {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Drops the deleted blocks, and then the oldest until a quarter of the limit is free. */
+  private void compactIndex() {
+    removeDroppedBlocks();
+    while (!blocksByOrdinal.isEmpty() && estimateHeapBytes() > maxBytes / 4 * 3) {
+      long[] ordinals = blocksByOrdinal.keySet().longStream().sorted().toArray();
+      minOrdinal = ordinals[ordinals.length / 4] + 1;
+      removeDroppedBlocks();
+    }
+    compactionBytes = Math.min(maxBytes, Math.max(MIN_COMPACTION_BYTES, 2 * estimateHeapBytes()));
+  }
+
+  private void removeDroppedBlocks() {
+    if (!blocksByOrdinal.values().removeIf(block -> !block.isReadable() || !acceptsBlock(block))) {
+      return;
+    }
+    framesByStream.replaceAll(
+        (stream, frames) -> {
+          FrameList remaining = new FrameList();
+          frames.visitFrames(
+              (ordinal, recordIndex, firstSequence, count) -> {
+                if (blocksByOrdinal.containsKey(ordinal)) {
+                  remaining.visitFrame(ordinal, recordIndex, firstSequence, count);
+                }
+              });
+          frameBytes += remaining.encoded.getLength() - frames.encoded.getLength();
+          return remaining;
+        });
+    framesByStream.values().removeIf(frames -> frames.encoded.getLength() == 0);
+  }
+
+  private static StreamKey getKey(RunList runs, int runIndex) {
+    return new StreamKey(runs.getSiteId(runIndex), runs.getStreamId(runIndex));
+  }
+}

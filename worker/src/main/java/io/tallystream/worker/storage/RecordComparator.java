@@ -1,0 +1,116 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.Outcome;
+import io.tallystream.protocol.proto.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the outcome of excluded records from their values. Not thread-safe. */
+final class RecordComparator {
+  private final Columns resentRows;
+  private final Columns acceptedRows;
+
+  RecordComparator(Schema schema) {
+    resentRows = new Columns(schema, 0);
+    acceptedRows = new Columns(schema, 0);
+  }
+
+  /**
+   * Returns verdicts that cover {@code records} in order. Both bodies hold exactly their ids, and
+   * {@code acceptedBody} is null if the original is not retained.
+   */
+  List<Verdict> compareRecords(
+      FrameRange records, ByteSlice resentBody, @Nullable ByteSlice acceptedBody) {
+    if (acceptedBody != null && resentBody.asByteBuffer().equals(acceptedBody.asByteBuffer())) {
+      return List.of(createVerdict(records, Outcome.DUPLICATE).build());
+    }
+    ByteReader resentInput = new ByteReader(resentBody);
+    Placeholder resent = Placeholder.readIfPresent(resentInput);
+    if (resent != null && resent.reason().isEmpty()) {
+      return List.of(createVerdict(records, Outcome.NO_RECORD).build());
+    }
+    if (acceptedBody == null) {
+      return List.of(createVerdict(records, Outcome.UNVERIFIED_DUPLICATE).build());
+    }
+    ByteReader acceptedInput = new ByteReader(acceptedBody);
+    Placeholder accepted = Placeholder.readIfPresent(acceptedInput);
+    if (accepted != null) {
+      // The source failed to read this id both times, and may have worded the reason differently.
+      boolean rejectedBefore = resent != null && !accepted.reason().isEmpty();
+      return List.of(
+          createVerdict(records, rejectedBefore ? Outcome.DUPLICATE : Outcome.SEQUENCE_CONFLICT)
+              .build());
+    }
+    acceptedRows.clear();
+    acceptedRows.readRows(acceptedInput, records.count());
+    if (resent != null) {
+      return List.of(createConflict(records, 0, records.count()));
+    }
+    resentRows.clear();
+    resentRows.readRows(resentInput, records.count());
+    return compareRows(records);
+  }
+
+  private List<Verdict> compareRows(FrameRange records) {
+    List<Verdict> verdicts = new ArrayList<>(1);
+    int start = 0;
+    while (start < records.count()) {
+      boolean equal = isRowEqual(start);
+      int end = start + 1;
+      while (end < records.count() && isRowEqual(end) == equal) {
+        end++;
+      }
+      verdicts.add(
+          equal
+              ? createVerdict(records.sliceRecords(start, end - start), Outcome.DUPLICATE).build()
+              : createConflict(records, start, end - start));
+      start = end;
+    }
+    return verdicts;
+  }
+
+  private boolean isRowEqual(int rowIndex) {
+    Schema schema = resentRows.getSchema();
+    for (int field = 0; field < schema.getFieldCount(); field++) {
+      boolean equal =
+          schema.getField(field).type() == FieldType.STRING
+              ? isTextEqual(
+                  resentRows.getUtf8(field, rowIndex), acceptedRows.getUtf8(field, rowIndex))
+              : resentRows.getLong(field, rowIndex) == acceptedRows.getLong(field, rowIndex);
+      if (!equal) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isTextEqual(ByteSlice text, ByteSlice other) {
+    return text.asByteBuffer().equals(other.asByteBuffer());
+  }
+
+  private Verdict createConflict(FrameRange records, int firstRow, int count) {
+    ByteWriter output = new ByteWriter(64);
+    acceptedRows.writeRows(firstRow, count, output);
+    return createVerdict(records.sliceRecords(firstRow, count), Outcome.SEQUENCE_CONFLICT)
+        .setAcceptedRows(
+            EncodedRows.newBuilder()
+                .setRowCount(count)
+                .setColumns(ByteStrings.wrapSlice(output.asSlice())))
+        .build();
+  }
+
+  private static Verdict.Builder createVerdict(FrameRange records, Outcome outcome) {
+    return Verdict.newBuilder().setRecords(records.toProto()).setOutcome(outcome);
+  }
+}

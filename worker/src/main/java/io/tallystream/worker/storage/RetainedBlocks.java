@@ -1,0 +1,120 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.RetainedBlockList;
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.runtime.log.AtomicFiles;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Released blocks that stay in the block log, as originals to compare resends with. The oldest are
+ * deleted first. They are in no inventory, and are neither scrubbed nor repaired.
+ */
+final class RetainedBlocks {
+  /**
+   * Lists the retained blocks, so that after a start they do not count against the bound on input
+   * until a leader releases them again.
+   */
+  private static final String FILE_NAME = "retained-blocks";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetainedBlocks.class);
+
+  /** The heap that the log's and this class's indexes take for one block. */
+  private static final int HEAP_BYTES_PER_BLOCK = 320;
+
+  private final WorkerContext context;
+  private final RecordStore store;
+  private final long maxBytes;
+  private final long maxBlockCount;
+  private final long maxUnlistedBytes;
+  private final Metric bytesGauge;
+  private final Map<BlockKey, StoredRecord> recordsByKey = new LinkedHashMap<>();
+  private final Map<SegmentId, IntervalSet> indexesBySegment = new TreeMap<>();
+  private long unlistedBytes;
+
+  RetainedBlocks(WorkerContext context, RecordStore store) {
+    this.context = context;
+    this.store = store;
+    maxBytes = context.getScaledSetting(StorageSettings.RETAINED_BLOCK_BYTES);
+    maxBlockCount =
+        context.getScaledSetting(StorageSettings.RESEND_INDEX_BYTES) / 2 / HEAP_BYTES_PER_BLOCK;
+    maxUnlistedBytes = context.getSetting(StorageSettings.MAX_LOG_BYTES) / 32;
+    bytesGauge =
+        context.getMetric("retained_block_bytes", "Released blocks kept to compare resends with.");
+  }
+
+  /** Returns the blocks that an earlier start listed. Blocks. */
+  static List<BlockInterval> readList(Disk disk) {
+    try {
+      ByteSlice encoded = AtomicFiles.readFile(disk, FILE_NAME).orElse(ByteSlice.EMPTY);
+      return ByteStrings.parseMessage(RetainedBlockList.parser(), encoded).getBlocksList();
+    } catch (IOException | MalformedDataException failure) {
+      LOGGER.warn(
+          "Ignoring {}, which the leader's releases replace: {}", FILE_NAME, failure.toString());
+      return List.of();
+    }
+  }
+
+  void addBlock(BlockKey key, StoredRecord record) {
+    if (recordsByKey.putIfAbsent(key, record) != null) {
+      store.deleteRecord(record);
+      return;
+    }
+    store.releaseRecord(record);
+    indexesBySegment
+        .computeIfAbsent(key.segment(), id -> new IntervalSet())
+        .addInterval(key.index(), key.index() + 1);
+    unlistedBytes += record.getStoredBytes();
+  }
+
+  @Nullable StoredRecord findRecord(BlockKey key) {
+    return recordsByKey.get(key);
+  }
+
+  void deleteBlock(BlockKey key) {
+    store.deleteRecord(Objects.requireNonNull(recordsByKey.remove(key)));
+    IntervalSet indexes = Objects.requireNonNull(indexesBySegment.get(key.segment()));
+    indexes.removeInterval(key.index(), key.index() + 1);
+    if (indexes.isEmpty()) {
+      indexesBySegment.remove(key.segment());
+    }
+  }
+
+  /** Deletes the oldest blocks until the rest fit the settings and {@code spareDiskBytes}. */
+  void runMaintenance(long spareDiskBytes) {
+    while (!recordsByKey.isEmpty()
+        && (store.getReleasedBytes() > Math.min(maxBytes, spareDiskBytes)
+            || recordsByKey.size() > maxBlockCount)) {
+      deleteBlock(recordsByKey.keySet().iterator().next());
+    }
+    bytesGauge.set(store.getReleasedBytes());
+    if (Math.min(unlistedBytes, store.getReleasedBytes()) > maxUnlistedBytes) {
+      writeList();
+    }
+  }
+
+  private void writeList() {
+    RetainedBlockList.Builder list = RetainedBlockList.newBuilder();
+    indexesBySegment.forEach(
+        (segment, indexes) ->
+            indexes
+                .listIntervals()
+                .forEach(blocks -> list.addBlocks(blocks.toBlockInterval(segment))));
+    unlistedBytes = 0;
+    store.writeFile(FILE_NAME, () -> ByteSlice.wrap(list.build().toByteArray()));
+  }
+}
