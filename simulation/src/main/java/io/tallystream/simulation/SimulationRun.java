@@ -69,6 +69,7 @@ public final class SimulationRun {
 
   /** Injects random faults, ends them, and then calls {@link #finishRun}. */
   public void runWithRandomFaults() {
+    workload.enableSpools();
     FaultInjector injector = new FaultInjector(cluster, faults, checker::auditRepairedState);
     long faultCount = simulator.drawLogUniform(MIN_FAULT_COUNT, 4L * MIN_FAULT_COUNT);
     simulator.runAtMost(

@@ -11,14 +11,16 @@ import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A cell site with two production clients, so that a resend can take another receiver; some sites
- * also use HTTP. Its records survive its process, as a spool would, and are resent in differently
- * cut frames after a restart.
+ * also use HTTP or a spool. Records outside the spool survive its process too, and are resent in
+ * differently cut frames after a restart.
  */
 final class SimulatedSite {
   /** The records of one stream, in sequence order. */
@@ -34,7 +36,10 @@ final class SimulatedSite {
   private final List<SiteClient> clients = new ArrayList<>();
   private final List<Stream> streams = new ArrayList<>();
   private final List<Stream> reusableStreams = new ArrayList<>();
+  private final Set<SentRecord> spooledRecords = new HashSet<>();
+  private final SimulatedSpool spool;
   private Stream currentStream;
+  private boolean usesSpool;
 
   SimulatedSite(
       SimulatedCluster cluster, RecordHistory history, ClientOptions options, int siteIndex) {
@@ -46,11 +51,15 @@ final class SimulatedSite {
     this.httpSender = new HttpSender(cluster, host, history);
     this.siteId = random.nextBoolean() ? siteIndex : Long.MAX_VALUE - siteIndex;
     this.currentStream = createStream();
+    this.spool = new SimulatedSpool(simulator, host, history, options);
     host.startProcess(
         environment -> {
           clients.clear();
           clients.add(new SiteClient(environment, options, siteIndex));
           clients.add(new SiteClient(environment, options, siteIndex + 1L));
+          if (usesSpool) {
+            spool.openSpool(environment);
+          }
           environment.getEventLoop().execute(this::resendUnacknowledged);
         });
   }
@@ -59,14 +68,26 @@ final class SimulatedSite {
     return host;
   }
 
+  /** Restarts the site, which then sends its new, undelayed frames through a spool. */
+  void enableSpool() {
+    usesSpool = true;
+    host.killProcess();
+    host.restartProcess();
+  }
+
   int getPendingFrameCount() {
-    return clients.stream().mapToInt(SiteClient::getPendingFrameCount).sum();
+    return clients.stream().mapToInt(SiteClient::getPendingFrameCount).sum()
+        + spool.getPendingFrameCount();
   }
 
   /** Appends records to the current stream and sends them as one frame after the delay. */
   void produceFrame(List<SentRecord.Usage> usages, long delayMillis) {
     List<SentRecord> frameRecords = appendRecords(currentStream, usages, null);
-    if (delayMillis == 0) {
+    if (delayMillis == 0 && usesSpool && host.isRunning()) {
+      frameRecords.forEach(SentRecord::markSent);
+      spooledRecords.addAll(frameRecords);
+      spool.sendRecords(frameRecords);
+    } else if (delayMillis == 0) {
       sendRecords(0, frameRecords);
     } else {
       simulator.schedule(delayMillis, () -> sendRecords(random.nextInt(2), frameRecords));
@@ -193,10 +214,11 @@ final class SimulatedSite {
     for (Stream stream : streams) {
       List<SentRecord> frameRecords = new ArrayList<>();
       for (SentRecord record : stream.records) {
-        if (!record.isAcknowledged()) {
+        boolean needsResend = !record.isAcknowledged() && !spooledRecords.contains(record);
+        if (needsResend) {
           frameRecords.add(record);
         }
-        if (record.isAcknowledged() || simulator.drawChance(0.05)) {
+        if (!needsResend || simulator.drawChance(0.05)) {
           sendRecords(0, frameRecords);
           frameRecords = new ArrayList<>();
         }

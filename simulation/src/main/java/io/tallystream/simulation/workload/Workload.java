@@ -56,6 +56,11 @@ public final class Workload {
     return sites.stream().map(SimulatedSite::getHost).toList();
   }
 
+  /** Gives a random third of the sites a spool, with crashes of their own. */
+  public void enableSpools() {
+    sites.stream().filter(site -> random.nextInt(3) == 0).forEach(SimulatedSite::enableSpool);
+  }
+
   /** Starts or stops the production of new frames. Pending ones are still resent. */
   public void setProducing(boolean newProducing) {
     producing = newProducing;
