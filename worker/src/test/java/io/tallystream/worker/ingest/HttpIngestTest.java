@@ -25,13 +25,13 @@ class HttpIngestTest {
   @Test
   void acknowledgesUnorderedRecordsOfSeveralSitesOnceDurable() {
     String csv =
-        HEADER + "2,1,8,01,0,28\n1,1,6,01,0,16\n2,1,7,01,0,27\n1,1,4,01,0,14\n1,1,4,01,0,9";
+        HEADER + "2,1,8,01,0,28\n1,1,6,01,0,16\n2,1,7,01,0,27\n1,1,4,01,0,14\n1,1,4,01,0,14";
     HttpResponse response = postRecords("text/csv; charset=utf-8", csv, Principal.LOCAL);
     assertThat(getText(response)).isEqualTo("200 {\"acknowledged\": 5}");
     assertThat(cluster.getWorker(1).readAllRows())
         .containsExactly(
             new StoredRow(1, 1, 4, 14),
-            new StoredRow(1, 1, 4, 9),
+            new StoredRow(1, 1, 4, 14),
             new StoredRow(1, 1, 6, 16),
             new StoredRow(2, 1, 7, 27),
             new StoredRow(2, 1, 8, 28));
@@ -56,6 +56,9 @@ class HttpIngestTest {
     assertThat(getText(postRecords("text/csv", csv + "1,1,2,01,0,lots\n", Principal.LOCAL)))
         .startsWith("400")
         .contains("line 4", "volume", "lots");
+    assertThat(getText(postRecords("text/csv", csv + "1,1,0,01,0,700\n", Principal.LOCAL)))
+        .startsWith("400")
+        .contains("line 4", "line 2");
     assertThat(getText(postRecords("text/csv", csv, new Principal(Principal.Kind.SITE, "1"))))
         .startsWith("403")
         .contains("site_id=2");
