@@ -33,4 +33,13 @@ final class JobClientOptions {
   void printResult(Object result, String text) {
     command.commandLine().getOut().println(json ? Json.formatJson(result) : text);
   }
+
+  boolean isJson() {
+    return json;
+  }
+
+  /** Prints a line on standard error. */
+  void printNote(String text) {
+    command.commandLine().getErr().println(text);
+  }
 }

@@ -5,7 +5,12 @@ import io.tallystream.cli.send.InputFile;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobClient;
 import io.tallystream.cluster.job.JobStatus;
+import io.tallystream.cluster.job.LookupTableReader;
 import io.tallystream.cluster.job.LookupTableUpload;
+import io.tallystream.formats.RowWriter;
+import io.tallystream.formats.TextFormat;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +29,12 @@ import picocli.CommandLine.Parameters;
     name = "job",
     description = "Show or change a running cluster's job.",
     footer = "  tally job status --directory my-cluster",
-    subcommands = {JobCommand.Status.class, JobCommand.Upgrade.class, JobCommand.Load.class})
+    subcommands = {
+      JobCommand.Status.class,
+      JobCommand.Upgrade.class,
+      JobCommand.Load.class,
+      JobCommand.Export.class
+    })
 final class JobCommand {
   private JobCommand() {}
 
@@ -44,6 +54,11 @@ final class JobCommand {
                   table.name(),
                   table.toDefinition().getSchema().fields().stream().map(Field::name).toList(),
                   table.version() == 0 ? "never loaded" : "loaded in batch " + table.version()));
+    }
+    for (JobStatus.Table table : status.unjoinedTables()) {
+      lines.add(
+          "lookup table %s: loaded in batch %d, not joined by this version"
+              .formatted(table.name(), table.version()));
     }
     options.printResult(status, String.join("\n", lines));
   }
@@ -84,14 +99,25 @@ final class JobCommand {
         description = "Set an option, or remove it with an empty value. The others stay.")
     private Map<String, String> parameterChanges = new TreeMap<>();
 
+    @Option(
+        names = "--drop-table",
+        paramLabel = "TABLE",
+        description =
+            "Delete a lookup table that the new version does not join. Otherwise it is kept.")
+    private List<String> droppedTableNames = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
-      if (jarFile == null && jobName == null && parameterChanges.isEmpty()) {
-        throw new ConfigurationException("give --job-jar, --job or --job-option");
+      if (jarFile == null
+          && jobName == null
+          && parameterChanges.isEmpty()
+          && droppedTableNames.isEmpty()) {
+        throw new ConfigurationException("give --job-jar, --job, --job-option or --drop-table");
       }
       JobClient client = options.createClient();
       client.waitUntilVisible(
-          client.upgradeJob(client.getStatus(), jobName, jarFile, parameterChanges));
+          client.upgradeJob(
+              client.getStatus(), jobName, jarFile, parameterChanges, droppedTableNames));
       printStatus(client.getStatus(), options);
       return ExitCode.SUCCESS;
     }
@@ -116,8 +142,20 @@ final class JobCommand {
     @Option(names = "--merge", description = "Keep the keys that the file does not list.")
     private boolean merge;
 
+    @Option(
+        names = "--allow-shrink",
+        description = "Replace the table even if the file has fewer rows, or none.")
+    private boolean allowShrink;
+
     @Override
     public Integer call() throws IOException {
+      if (merge && allowShrink) {
+        throw new ConfigurationException("give either --merge or --allow-shrink");
+      }
+      LookupTableUpload.Mode replaceMode =
+          allowShrink
+              ? LookupTableUpload.Mode.REPLACE_ALLOWING_SHRINK
+              : LookupTableUpload.Mode.REPLACE;
       JobClient client = options.createClient();
       LookupTableUpload.Result result;
       try (InputFile input = new InputFile(file)) {
@@ -125,13 +163,43 @@ final class JobCommand {
         result =
             upload.uploadRows(
                 input.detectFormat().openReader(input.getContent(), upload.getTable().getSchema()),
-                merge);
+                merge ? LookupTableUpload.Mode.MERGE : replaceMode);
       }
       client.waitUntilVisible(result.version());
       options.printResult(
           result,
           "Loaded %d rows into %s, in effect from batch %d."
               .formatted(result.rowCount(), result.table(), result.version()));
+      return ExitCode.SUCCESS;
+    }
+  }
+
+  @Command(
+      name = "export",
+      description =
+          "Print a lookup table in the form that 'job load' reads: CSV, or JSON Lines with --json.",
+      footer = "  tally job export cycle_days --directory my-cluster > cycle-days.csv")
+  static final class Export implements Callable<Integer> {
+    @Mixin private JobClientOptions options;
+
+    @Parameters(paramLabel = "TABLE", description = "The table's name in the job.")
+    private String tableName;
+
+    @Override
+    public Integer call() throws IOException {
+      LookupTableReader reader = options.createClient().openTable(tableName);
+      RowWriter writer =
+          (options.isJson() ? TextFormat.JSON_LINES : TextFormat.CSV)
+              .openWriter(
+                  new FileOutputStream(FileDescriptor.out),
+                  reader.getTable().toDefinition().getSchema());
+      long rowCount = reader.readRows(writer::writeRows);
+      writer.flush();
+      options.printNote(
+          reader.getTable().version() == 0
+              ? "%s was never loaded.".formatted(tableName)
+              : "Exported %d rows of %s, in effect from batch %d."
+                  .formatted(rowCount, tableName, reader.getTable().version()));
       return ExitCode.SUCCESS;
     }
   }

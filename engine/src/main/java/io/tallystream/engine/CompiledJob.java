@@ -3,6 +3,7 @@ package io.tallystream.engine;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.PlanRange;
 import java.util.BitSet;
 import java.util.List;
@@ -38,5 +39,21 @@ public interface CompiledJob {
    * Returns the input records at {@code recordIndexes} of a range, in an opaque form for {@link
    * ReduceResult#completeOutput}.
    */
-  ByteSlice extractRecords(List<ByteSlice> blocks, List<Integer> recordIndexes);
+  default ByteSlice extractRecords(List<ByteSlice> blocks, List<Integer> recordIndexes) {
+    return extractRecordGroups(blocks, List.of(recordIndexes)).get(0);
+  }
+
+  /** Returns {@link #extractRecords} for each of {@code groups}, and decodes the blocks once. */
+  List<ByteSlice> extractRecordGroups(List<ByteSlice> blocks, List<List<Integer>> groups);
+
+  /**
+   * Returns whether the batch's code comes from a JAR, so that JVMs should compare their results.
+   */
+  boolean isSampled(BatchHeader header);
+
+  /** Returns some records of {@code blocks} with this JVM's result for them. */
+  JobSample createSample(BatchHeader header, List<ByteSlice> blocks);
+
+  /** Returns this JVM's result for the records of {@code sample}. It changes no state. */
+  long computeSampleDigest(JobSample sample);
 }

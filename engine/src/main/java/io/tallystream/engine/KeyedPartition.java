@@ -2,12 +2,14 @@ package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.table.RowStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** One partition's tables, driven by whichever version of the job each batch names. */
 final class KeyedPartition implements PartitionState {
@@ -74,8 +76,27 @@ final class KeyedPartition implements PartitionState {
   public List<EncodedRows> exportRows() {
     StateLayout layout = job.getInitialProgram().layout;
     RowStore rows = state.table.getRows();
+    return encodeChunks(rows, layout.outputSchema, rowIndex -> layout.hasOutput(rows, rowIndex));
+  }
+
+  @Override
+  public int getLookupRowCount(String tableName) {
+    StateTables.Lookup lookup = state.lookups.get(tableName);
+    return lookup == null ? 0 : lookup.current().getRowCount();
+  }
+
+  @Override
+  public List<EncodedRows> exportLookupRows(String tableName) {
+    StateTables.Lookup lookup = state.lookups.get(tableName);
+    return lookup == null
+        ? List.of()
+        : encodeChunks(lookup.current().getRows(), lookup.current().getSchema(), rowIndex -> true);
+  }
+
+  private static List<EncodedRows> encodeChunks(
+      RowStore rows, Schema schema, IntPredicate includesRow) {
     List<EncodedRows> chunks = new ArrayList<>();
-    Columns chunk = new Columns(layout.outputSchema, 0);
+    Columns chunk = new Columns(schema, 0);
     long chunkBytes = 0;
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
       if (chunkBytes >= MAX_EXPORT_CHUNK_BYTES) {
@@ -83,7 +104,7 @@ final class KeyedPartition implements PartitionState {
         chunk.clear();
         chunkBytes = 0;
       }
-      if (layout.hasOutput(rows, rowIndex)) {
+      if (includesRow.test(rowIndex)) {
         rows.exportRows(rowIndex, 1, chunk);
         chunkBytes += rows.getRowBytes(rowIndex);
       }
@@ -104,9 +125,12 @@ final class KeyedPartition implements PartitionState {
                   header.getBatch(),
                   sections.size()));
     }
-    Program program = job.getProgram(header);
-    state.updateLookups(program, header);
-    return program.reduceTasks.callWithInstance(
-        task -> task.reduceBatch(state, header, sections, encodeRows));
+    return job.callWithProgram(
+        header,
+        program -> {
+          state.updateLookups(program, header);
+          return program.reduceTasks.callWithInstance(
+              task -> task.reduceBatch(state, header, sections, encodeRows));
+        });
   }
 }

@@ -18,10 +18,14 @@ public final class LookupChunks {
 
   private LookupChunks() {}
 
-  /** Throws {@link MalformedDataException} unless every row is valid and in its key's partition. */
+  /**
+   * Throws {@link MalformedDataException} unless every row is valid, has its own key and is in that
+   * key's partition.
+   */
   public static void checkChunk(LookupChunk chunk, LookupTable table, int partitionCount) {
     Columns rows = new Columns(table.getSchema(), 0);
     long rowCount = 0;
+    DistinctKeys keys = new DistinctKeys(table);
     for (LookupChunk.PartitionRows part : chunk.getPartitionsList()) {
       rowCount += Integer.toUnsignedLong(part.getRows().getRowCount());
       if (rowCount > MAX_ROW_COUNT) {
@@ -30,6 +34,10 @@ public final class LookupChunks {
       rows.clear();
       RowCodec.appendRows(part.getRows(), rows);
       checkValues(rows);
+      if (keys.addKeys(rows) >= 0) {
+        throw new MalformedDataException(
+            "partition=%d lists a key twice".formatted(part.getPartition()));
+      }
       if (IntStream.of(computePartitions(table, rows, partitionCount))
           .anyMatch(partition -> partition != part.getPartition())) {
         throw new MalformedDataException(

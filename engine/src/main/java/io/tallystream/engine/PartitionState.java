@@ -44,4 +44,10 @@ public interface PartitionState {
 
   /** Returns the latest output row of every key in the state, as one or more chunks. */
   List<EncodedRows> exportRows();
+
+  /** Returns the number of this partition's rows of a lookup table; 0 if it has no such table. */
+  int getLookupRowCount(String tableName);
+
+  /** Returns this partition's rows of a lookup table, in chunks. */
+  List<EncodedRows> exportLookupRows(String tableName);
 }

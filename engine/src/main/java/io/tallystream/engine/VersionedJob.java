@@ -4,16 +4,22 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.PlanRange;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each batch with the version of the job that its header names. */
@@ -21,9 +27,16 @@ final class VersionedJob implements CompiledJob {
   private static final int MAX_CACHED_VERSION_COUNT = 4;
   private static final int MAX_CACHED_JAR_COUNT = 16;
 
+  private record ProgramKey(long versionNumber, PlanRules rules) {}
+
+  /** A program, and the context class loader of its functions if they come from a JAR. */
+  private record LoadedProgram(Program program, Optional<ClassLoader> classLoader) {}
+
   private final Program initial;
   private final JobResolver resolver;
-  private final TreeMap<Long, Program> programs = new TreeMap<>();
+
+  /** In access order. */
+  private final Map<ProgramKey, LoadedProgram> programs = new LinkedHashMap<>(16, 0.75f, true);
 
   /** In access order. It has its own lock, so that the event loop never waits for a class load. */
   private final Map<String, ByteSlice> jarsByHash = new LinkedHashMap<>(16, 0.75f, true);
@@ -57,9 +70,33 @@ final class VersionedJob implements CompiledJob {
   @Override
   public ByteSlice[] mapRange(
       BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet partitions) {
-    return getProgram(header)
-        .mapTasks
-        .callWithInstance(task -> task.mapRange(header, range, blocks, partitions));
+    return callWithProgram(
+        header,
+        program ->
+            program.mapTasks.callWithInstance(
+                task -> task.mapRange(header, range, blocks, partitions)));
+  }
+
+  @Override
+  public boolean isSampled(BatchHeader header) {
+    return resolver.isLoadedFromJar(header.getJobVersion());
+  }
+
+  @Override
+  public JobSample createSample(BatchHeader header, List<ByteSlice> blocks) {
+    JobSample sample =
+        JobSample.newBuilder()
+            .setHeader(header.toBuilder().clearCommands())
+            .setRecords(SampleTask.selectRecords(getInputSchema(), blocks))
+            .build();
+    return sample.toBuilder().setDigest(computeSampleDigest(sample)).build();
+  }
+
+  @Override
+  public long computeSampleDigest(JobSample sample) {
+    return callWithProgram(
+        sample.getHeader(),
+        program -> new SampleTask(program, sample.getHeader()).computeDigest(sample.getRecords()));
   }
 
   @Override
@@ -73,9 +110,11 @@ final class VersionedJob implements CompiledJob {
   }
 
   @Override
-  public ByteSlice extractRecords(List<ByteSlice> blocks, List<Integer> recordIndexes) {
+  public List<ByteSlice> extractRecordGroups(List<ByteSlice> blocks, List<List<Integer>> groups) {
+    int[] recordIndexes =
+        groups.stream().flatMap(List::stream).mapToInt(Integer::intValue).sorted().toArray();
     Columns records = new Columns(getInputSchema(), 0);
-    Columns rejects = new Columns(initial.schemas.getRejectSchema(), recordIndexes.size());
+    Columns rejects = new Columns(initial.rejectSchema, recordIndexes.length);
     RangeReader reader = new RangeReader();
     reader.openRange(blocks);
     for (int recordIndex : recordIndexes) {
@@ -87,9 +126,18 @@ final class VersionedJob implements CompiledJob {
       }
       reader.appendReject(records, recordIndex - reader.getFirstRecordIndex(), "", rejects);
     }
-    ByteWriter output = new ByteWriter(256);
-    rejects.writeRows(0, rejects.getRowCount(), output);
-    return output.asSlice();
+    List<ByteSlice> encodedGroups = new ArrayList<>();
+    Columns selected = new Columns(initial.rejectSchema, 0);
+    for (List<Integer> group : groups) {
+      selected.clear();
+      group.forEach(
+          recordIndex ->
+              selected.appendRow(rejects, Arrays.binarySearch(recordIndexes, recordIndex)));
+      ByteWriter output = new ByteWriter(256);
+      selected.writeRows(0, selected.getRowCount(), output);
+      encodedGroups.add(output.asSlice());
+    }
+    return encodedGroups;
   }
 
   /** Returns version 0, whose schemas and state layout every later version shares. */
@@ -97,10 +145,12 @@ final class VersionedJob implements CompiledJob {
     return initial;
   }
 
-  Program getProgram(BatchHeader header) {
-    return header.getJobVersion().getNumber() == 0
-        ? initial
-        : resolveProgram(header.getJobVersion());
+  <T> T callWithProgram(BatchHeader header, Function<Program, T> function) {
+    LoadedProgram loaded = resolveProgram(header);
+    return loaded.classLoader().isEmpty()
+        ? function.apply(loaded.program())
+        : ContextClassLoaders.callWithLoader(
+            loaded.classLoader().get(), () -> function.apply(loaded.program()));
   }
 
   private @Nullable ByteSlice findJar(String jarHash) {
@@ -114,23 +164,41 @@ final class VersionedJob implements CompiledJob {
         findJar(version.getJarHash()), () -> "no JAR for job version=" + version.getNumber());
   }
 
-  private synchronized Program resolveProgram(JobVersion version) {
-    Program program = programs.get(version.getNumber());
-    if (program == null) {
-      program =
-          new Program(
-              resolver.resolvePipeline(version, getJar(version)),
-              version.getNumber(),
-              initial.partitionCount);
-      if (!program.layout.tableSchema.equals(initial.layout.tableSchema)
-          || !program.schemas.equals(initial.schemas)) {
-        throw new IllegalStateException(
-            "job version=%d has other schemas than version 0".formatted(version.getNumber()));
-      }
+  private synchronized LoadedProgram resolveProgram(BatchHeader header) {
+    ProgramKey key =
+        new ProgramKey(header.getJobVersion().getNumber(), PlanRules.forHeader(header));
+    LoadedProgram loaded = programs.get(key);
+    if (loaded == null) {
+      loaded = loadProgram(header.getJobVersion(), key.rules());
       if (programs.size() == MAX_CACHED_VERSION_COUNT) {
-        programs.pollFirstEntry();
+        programs.remove(programs.keySet().iterator().next());
       }
-      programs.put(version.getNumber(), program);
+      programs.put(key, loaded);
+    }
+    return loaded;
+  }
+
+  private LoadedProgram loadProgram(JobVersion version, PlanRules rules) {
+    ByteSlice jar = getJar(version);
+    if (rules == PlanRules.VERSION_1) {
+      Optional<Pipeline> pipeline = resolver.resolveVersion1Pipeline(version, jar);
+      if (pipeline.isPresent()) {
+        return new LoadedProgram(createProgram(pipeline.get(), version), Optional.empty());
+      }
+    }
+    return new LoadedProgram(
+        version.getNumber() == 0
+            ? initial
+            : createProgram(resolver.resolvePipeline(version, jar), version),
+        resolver.findClassLoader(jar));
+  }
+
+  private Program createProgram(Pipeline pipeline, JobVersion version) {
+    Program program = new Program(pipeline, version.getNumber(), initial.partitionCount);
+    if (!program.layout.tableSchema.equals(initial.layout.tableSchema)
+        || !program.schemas.equals(initial.schemas)) {
+      throw new IllegalStateException(
+          "job version=%d has other schemas than version 0".formatted(version.getNumber()));
     }
     return program;
   }

@@ -24,6 +24,9 @@ public final class JobCommands {
   /** The limit on a payload, which must fit one entry of the metadata log. */
   public static final int MAX_PAYLOAD_BYTES = 8 << 20;
 
+  /** The path at which a worker serves its partitions of a lookup table. */
+  public static final String LOOKUP_TABLE_PATH = "/v1/lookup-table";
+
   private JobCommands() {}
 
   public static ControlCommand createUpgrade(String commandId, JobUpgrade upgrade) {

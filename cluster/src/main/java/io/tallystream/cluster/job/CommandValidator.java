@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.proto.LookupTableState;
 import java.util.List;
 
 /** Checks a command before it is planned, because a planned batch must run on every worker. */
@@ -53,11 +54,16 @@ final class CommandValidator {
    *
    * @throws RuntimeException whose message says why the command is invalid
    */
-  ControlCommand validateCommand(ControlCommand command, JobVersion version, ByteSlice jar) {
+  ControlCommand validateCommand(
+      ControlCommand command,
+      JobVersion version,
+      ByteSlice jar,
+      List<LookupTableState> loadedTables) {
     LoadedJob current = loader.loadVersion(version, jar);
     if (command.getType().equals(JobCommands.UPGRADE)) {
       JobUpgrade upgrade = JobCommands.parseUpgrade(command);
-      return JobCommands.createUpgrade(command.getId(), validateUpgrade(upgrade, current, jar));
+      return JobCommands.createUpgrade(
+          command.getId(), validateUpgrade(upgrade, current, jar, loadedTables));
     }
     LookupChunk chunk = JobCommands.parseLookupChunk(command);
     List<LookupTable> tables = current.pipeline().getLookupTables();
@@ -76,7 +82,11 @@ final class CommandValidator {
                         .formatted(name, tables.stream().map(LookupTable::name).toList())));
   }
 
-  private JobUpgrade validateUpgrade(JobUpgrade upgrade, LoadedJob current, ByteSlice currentJar) {
+  private JobUpgrade validateUpgrade(
+      JobUpgrade upgrade,
+      LoadedJob current,
+      ByteSlice currentJar,
+      List<LookupTableState> loadedTables) {
     JobVersion version = upgrade.getVersion();
     if (version.getSerializedSize() > MAX_VERSION_BYTES) {
       throw new ConfigurationException(
@@ -90,13 +100,49 @@ final class CommandValidator {
       throw new MalformedDataException("jar_hash is not the SHA-256 of the JAR");
     }
     LoadedJob next = loader.loadVersion(version, jar);
-    DeterminismScanner.checkJob(next);
+    if (upgrade.getJar().isEmpty() && next.name().equals(current.name())) {
+      DeterminismScanner.checkInstalledJob(next);
+    } else {
+      DeterminismScanner.checkJob(next);
+    }
+    checkTables(upgrade, next.pipeline().getLookupTables(), loadedTables);
     JobVersions.checkCompatible(current.pipeline(), next.pipeline());
     next.job().checkParameterChange(current.parameters(), next.parameters());
     return upgrade.toBuilder()
+        .clearPreviousTables()
+        .addAllPreviousTables(
+            current.pipeline().getLookupTables().stream()
+                .map(JobStatus.Table::formatState)
+                .toList())
         .clearLookupTableNames()
         .addAllLookupTableNames(
             next.pipeline().getLookupTables().stream().map(LookupTable::name).toList())
         .build();
+  }
+
+  /** A loaded table outlasts the versions that join it, so a later join must have its fields. */
+  private static void checkTables(
+      JobUpgrade upgrade, List<LookupTable> joinedTables, List<LookupTableState> loadedTables) {
+    List<String> loadedNames = loadedTables.stream().map(LookupTableState::getTableName).toList();
+    for (String name : upgrade.getDroppedTableNamesList()) {
+      if (!loadedNames.contains(name)
+          || joinedTables.stream().anyMatch(table -> table.name().equals(name))) {
+        throw new ConfigurationException(
+            "the table to drop, \"%s\", must be one of the loaded tables %s that the new version does not join"
+                .formatted(name, loadedNames));
+      }
+    }
+    for (LookupTableState state : loadedTables) {
+      for (LookupTable table : joinedTables) {
+        if (table.name().equals(state.getTableName())
+            && !state.getDefinition().isEmpty()
+            && !JobStatus.Table.parseState(state)
+                .equals(JobStatus.Table.describeTable(table, state.getVersionBatch()))) {
+          throw new ConfigurationException(
+              "incompatible upgrade: lookup table \"%s\" was loaded with other fields; rename it, or first delete it with --drop-table in a version that does not join it"
+                  .formatted(table.name()));
+        }
+      }
+    }
   }
 }

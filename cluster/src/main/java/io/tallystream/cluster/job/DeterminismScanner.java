@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.objectweb.asm.Handle;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.ClassNode;
 
 /**
  * Refuses a job whose bytecode reads a clock, a random source or its machine's environment, or uses
@@ -47,6 +50,7 @@ public final class DeterminismScanner {
   private final ClassLoader loader;
   private final String packagePrefix;
   private final Set<String> seenClasses = new HashSet<>();
+  private final List<ClassNode> scannedClasses = new ArrayList<>();
   private final Deque<String> pendingClasses = new ArrayDeque<>();
 
   private DeterminismScanner(Class<?> jobClass) {
@@ -56,12 +60,26 @@ public final class DeterminismScanner {
     enqueueClass(internalName);
   }
 
-  /** Throws a {@link ConfigurationException} that names the first such call. */
+  /**
+   * Checks new code, and throws a {@link ConfigurationException} that names the first such call or
+   * use of a {@link HashOrderAnalysis JVM's hash order}.
+   */
   public static void checkJob(LoadedJob loaded) {
+    DeterminismScanner scanner = scanJob(loaded);
+    HashOrderAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
+  }
+
+  /** Checks only what release 0.1 did, so that a cluster can start with code that it accepted. */
+  static void checkInstalledJob(LoadedJob loaded) {
+    scanJob(loaded);
+  }
+
+  private static DeterminismScanner scanJob(LoadedJob loaded) {
     DeterminismScanner scanner = new DeterminismScanner(loaded.job().getClass());
     while (!scanner.pendingClasses.isEmpty()) {
       scanner.scanClass(scanner.pendingClasses.removeFirst());
     }
+    return scanner;
   }
 
   private void enqueueClass(@Nullable String internalName) {
@@ -77,6 +95,9 @@ public final class DeterminismScanner {
     try (InputStream bytecode = loader.getResourceAsStream(internalName + ".class")) {
       if (bytecode != null) {
         ClassReader reader = new ClassReader(bytecode);
+        ClassNode node = new ClassNode();
+        reader.accept(node, ClassReader.SKIP_FRAMES);
+        scannedClasses.add(node);
         enqueueClass(reader.getSuperName());
         for (String interfaceName : reader.getInterfaces()) {
           enqueueClass(interfaceName);

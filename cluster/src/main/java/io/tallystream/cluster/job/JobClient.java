@@ -64,8 +64,19 @@ public final class JobClient {
       @Nullable Path jarFile,
       Map<String, String> parameterChanges)
       throws IOException {
+    return upgradeJob(current, jobName, jarFile, parameterChanges, List.of());
+  }
+
+  /** Plans the next version, and with it deletes the content of {@code droppedTableNames}. */
+  public long upgradeJob(
+      JobStatus current,
+      @Nullable String jobName,
+      @Nullable Path jarFile,
+      Map<String, String> parameterChanges,
+      List<String> droppedTableNames)
+      throws IOException {
     String name = jobName == null ? current.job() : jobName;
-    JobUpgrade.Builder upgrade = JobUpgrade.newBuilder();
+    JobUpgrade.Builder upgrade = JobUpgrade.newBuilder().addAllDroppedTableNames(droppedTableNames);
     String jarHash = BuiltInJobs.NAMES.contains(name) ? "" : current.jarHash();
     if (jarFile != null) {
       byte[] jar = readJar(jarFile, name);
@@ -87,6 +98,11 @@ public final class JobClient {
           "the change is planned in batch %d and takes effect once all earlier batches are published, but that batch was not visible within %d s; see 'tally cluster status'"
               .formatted(batch, timeout.toSeconds()));
     }
+  }
+
+  /** Returns a reader of the current content of a table that is joined or loaded. */
+  public LookupTableReader openTable(String tableName) {
+    return new LookupTableReader(this, config, timeout, tableName);
   }
 
   int getPartitionCount() {
@@ -118,7 +134,7 @@ public final class JobClient {
         .orElse(0L);
   }
 
-  private JsonNode callLeader(String path, byte @Nullable [] body) {
+  JsonNode callLeader(String path, byte @Nullable [] body) {
     List<JsonNode> answers = new ArrayList<>();
     List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
     if (!Polling.waitUntil(

@@ -4,37 +4,51 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.TimeOptions;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.ContextClassLoaders;
 import io.tallystream.engine.JobCompiler;
+import io.tallystream.engine.JobResolver;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.metering.BuiltInJobs;
+import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.JobVersion;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Instantiates the configured job and its later versions. Every method throws {@link
  * ConfigurationException} for a job that cannot be loaded or whose pipeline is invalid.
  */
-public final class JobLoader {
+public final class JobLoader implements JobResolver {
+  private static final int MAX_CACHED_LOADER_COUNT = 4;
+
+  private final JobConfig config;
+
   /** Stays open for as long as the job runs. */
   private final ClassLoader configuredLoader;
 
-  private final String configuredSource;
   private final LoadedJob configuredJob;
 
+  /** In access order. */
+  private final Map<String, ClassLoader> loadersByJarHash = new LinkedHashMap<>(16, 0.75f, true);
+
   public JobLoader(JobConfig config) {
-    URL[] urls = config.classpath().stream().map(JobLoader::toUrl).toArray(URL[]::new);
-    configuredLoader = new URLClassLoader(urls, Job.class.getClassLoader());
-    configuredSource = "job_classpath=" + config.classpath();
+    this.config = config;
+    configuredLoader =
+        config.classpath().isEmpty()
+            ? Job.class.getClassLoader()
+            : new JobClassLoader(config.classpath().stream().map(JobArchive::openPath).toList());
     configuredJob =
-        defineJob(
-            config.name(), new JobParameters(config.options()), configuredLoader, configuredSource);
+        defineVersion(JobVersion.getDefaultInstance(), ByteSlice.EMPTY, configuredLoader);
   }
 
   /** Returns version 0, whose schemas every later version shares. */
@@ -47,27 +61,72 @@ public final class JobLoader {
   }
 
   public CompiledJob compileJob(int partitionCount) {
-    return JobCompiler.compileVersions(
-        configuredJob.pipeline(),
-        (version, jar) -> loadVersion(version, jar).pipeline(),
-        partitionCount);
+    return JobCompiler.compileVersions(configuredJob.pipeline(), this, partitionCount);
+  }
+
+  @Override
+  public Pipeline resolvePipeline(JobVersion version, ByteSlice jar) {
+    return loadVersion(version, jar).pipeline();
+  }
+
+  @Override
+  public boolean isLoadedFromJar(JobVersion version) {
+    return !version.getJarHash().isEmpty() || !config.classpath().isEmpty();
+  }
+
+  @Override
+  public Optional<ClassLoader> findClassLoader(ByteSlice jar) {
+    return Optional.of(getClassLoader(jar));
+  }
+
+  @Override
+  public Optional<Pipeline> resolveVersion1Pipeline(JobVersion version, ByteSlice jar) {
+    if (!isLoadedFromJar(version)) {
+      return Optional.empty();
+    }
+    ClassLoader loader =
+        jar.length() > 0
+            ? new Version1ClassLoader(jar)
+            : new URLClassLoader(
+                config.classpath().stream().map(JobLoader::toUrl).toArray(URL[]::new),
+                Job.class.getClassLoader());
+    return Optional.of(defineJob(version, jar, loader).pipeline());
   }
 
   /** Loads {@code version} from {@code jar} or, if that is empty, from the configured code. */
   LoadedJob loadVersion(JobVersion version, ByteSlice jar) {
-    if (version.getNumber() == 0) {
-      return configuredJob;
-    }
-    JobParameters parameters = JobVersions.getParameters(version);
-    return jar.length() == 0
-        ? defineJob(version.getJobName(), parameters, configuredLoader, configuredSource)
-        : defineJob(version.getJobName(), parameters, new JarClassLoader(jar), "the JAR");
+    return version.getNumber() == 0
+        ? configuredJob
+        : defineVersion(version, jar, getClassLoader(jar));
   }
 
-  private static LoadedJob defineJob(
-      String name, JobParameters parameters, ClassLoader loader, String source) {
+  private synchronized ClassLoader getClassLoader(ByteSlice jar) {
+    if (jar.length() == 0) {
+      return configuredLoader;
+    }
+    ClassLoader loader =
+        loadersByJarHash.computeIfAbsent(
+            JobCommands.computeJarHash(jar),
+            jarHash -> new JobClassLoader(List.of(JobArchive.expandJar(jar))));
+    if (loadersByJarHash.size() > MAX_CACHED_LOADER_COUNT) {
+      loadersByJarHash.remove(loadersByJarHash.keySet().iterator().next());
+    }
+    return loader;
+  }
+
+  private LoadedJob defineVersion(JobVersion version, ByteSlice jar, ClassLoader loader) {
+    return ContextClassLoaders.callWithLoader(loader, () -> defineJob(version, jar, loader));
+  }
+
+  private LoadedJob defineJob(JobVersion version, ByteSlice jar, ClassLoader loader) {
+    boolean configured = version.getNumber() == 0;
+    String name = configured ? config.name() : version.getJobName();
+    JobParameters parameters =
+        configured ? new JobParameters(config.options()) : JobVersions.getParameters(version);
+    String source = jar.length() == 0 ? "job_classpath=" + config.classpath() : "the JAR";
     Job job = BuiltInJobs.findJob(name).orElseGet(() -> instantiateClass(name, loader, source));
     try {
+      TimeOptions.parseOptions(parameters);
       Pipeline pipeline = job.definePipeline(parameters);
       JobCompiler.checkPipeline(pipeline);
       return new LoadedJob(name, job, parameters, pipeline);
@@ -99,9 +158,7 @@ public final class JobLoader {
   }
 
   private static URL toUrl(Path file) {
-    if (!Files.exists(file)) {
-      throw new ConfigurationException("job_classpath: %s does not exist".formatted(file));
-    }
+
     try {
       return file.toUri().toURL();
     } catch (MalformedURLException impossible) {

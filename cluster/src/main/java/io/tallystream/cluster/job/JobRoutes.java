@@ -2,6 +2,7 @@ package io.tallystream.cluster.job;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.job.LookupTable;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.node.NodeContext;
 import io.tallystream.coordinator.Coordinator;
@@ -10,12 +11,14 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.http.Access;
 import io.tallystream.runtime.http.HttpHandler;
 import io.tallystream.runtime.http.HttpRequest;
 import io.tallystream.runtime.http.HttpResponder;
 import io.tallystream.runtime.http.HttpResponse;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -50,7 +53,7 @@ public final class JobRoutes {
 
   public static void addRoutes(NodeContext context, Coordinator coordinator) {
     JobRoutes routes = new JobRoutes(context, coordinator);
-    DeterminismScanner.checkJob(routes.loader.getConfiguredJob());
+    DeterminismScanner.checkInstalledJob(routes.loader.getConfiguredJob());
     context
         .routes()
         .addRoute("GET", JOB_PATH, Access.ADMIN, routes.runOnLeader(routes::sendStatus));
@@ -77,10 +80,12 @@ public final class JobRoutes {
     JobRegistry registry = coordinator.getMetadata().getJobRegistry();
     JobVersion version = registry.getVersion();
     long firstBatch = registry.getFirstBatch();
+    List<LookupTableState> loadedTables = registry.listLoadedTables();
     ByteSlice jar = getJar(version);
     runJobCode(
         () -> loader.loadVersion(version, jar),
         loaded -> {
+          List<LookupTable> joinedTables = loaded.pipeline().getLookupTables();
           JobStatus status =
               new JobStatus(
                   version.getNumber(),
@@ -88,14 +93,18 @@ public final class JobRoutes {
                   version.getJarHash(),
                   loaded.parameters().values(),
                   firstBatch,
-                  loaded.pipeline().getLookupTables().stream()
+                  joinedTables.stream()
                       .map(
                           table ->
-                              new JobStatus.Table(
-                                  table.name(),
-                                  table.keyFields(),
-                                  table.valueFields(),
-                                  registry.getTableState(table.name()).getVersionBatch()))
+                              JobStatus.Table.describeTable(
+                                  table, registry.getTableState(table.name()).getVersionBatch()))
+                      .toList(),
+                  loadedTables.stream()
+                      .filter(
+                          state ->
+                              joinedTables.stream()
+                                  .noneMatch(table -> table.name().equals(state.getTableName())))
+                      .map(JobStatus.Table::parseState)
                       .toList());
           responder.sendResponse(HttpResponse.createJson(200, Json.formatJson(status)));
         },
@@ -130,8 +139,10 @@ public final class JobRoutes {
       responder.sendResponse(createStallRefusal(jobStall.get()));
     } else {
       ByteSlice jar = getJar(version);
+      List<LookupTableState> loadedTables =
+          coordinator.getMetadata().getJobRegistry().listLoadedTables();
       runJobCode(
-          () -> validator.validateCommand(command, version, jar),
+          () -> validator.validateCommand(command, version, jar, loadedTables),
           valid ->
               coordinator.submitCommand(
                   valid, batch -> responder.sendResponse(createResult(batch))),
@@ -171,7 +182,7 @@ public final class JobRoutes {
     return batch.getAsLong() == JobCommands.REFUSED_BATCH
         ? HttpResponse.createError(
             409, "another upgrade or load of the same table came first; run the command again")
-        : HttpResponse.createJson(200, "{\"batch\": %d}".formatted(batch.getAsLong()));
+        : HttpResponse.createJson(200, "{\"batch\": " + batch.getAsLong() + "}");
   }
 
   private static HttpResponse createStallRefusal(String stall) {

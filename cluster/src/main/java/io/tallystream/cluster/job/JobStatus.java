@@ -2,6 +2,10 @@ package io.tallystream.cluster.job;
 
 import io.tallystream.api.data.Field;
 import io.tallystream.api.job.LookupTable;
+import io.tallystream.cluster.Json;
+import io.tallystream.protocol.proto.LookupTableState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +14,7 @@ import java.util.Map;
  *
  * @param jarHash empty if the code is built in or comes from the configuration
  * @param firstBatch the first batch that this version processes
+ * @param unjoinedTables the tables that an earlier version loaded and this one does not join
  */
 public record JobStatus(
     long version,
@@ -17,15 +22,38 @@ public record JobStatus(
     String jarHash,
     Map<String, String> parameters,
     long firstBatch,
-    List<Table> lookupTables) {
+    List<Table> lookupTables,
+    List<Table> unjoinedTables) {
   /**
-   * A lookup table that the job joins.
+   * A lookup table.
    *
    * @param version the batch in which its content took effect; 0 if it was never loaded
    */
   public record Table(String name, List<Field> keyFields, List<Field> valueFields, long version) {
     public LookupTable toDefinition() {
-      return new LookupTable(name, keyFields, valueFields);
+      return LookupTable.of(name, keyFields, valueFields);
+    }
+
+    static Table describeTable(LookupTable table, long version) {
+      return new Table(table.name(), table.keyFields(), table.valueFields(), version);
+    }
+
+    /** Returns the name and the definition under which the metadata log keeps {@code table}. */
+    static LookupTableState formatState(LookupTable table) {
+      return LookupTableState.newBuilder()
+          .setTableName(table.name())
+          .setDefinition(Json.formatJson(describeTable(table, 0)))
+          .build();
+    }
+
+    static Table parseState(LookupTableState state) {
+      try {
+        return describeTable(
+            Json.convertJson(Json.parseJson(state.getDefinition()), Table.class).toDefinition(),
+            state.getVersionBatch());
+      } catch (IOException invalid) {
+        throw new UncheckedIOException(invalid);
+      }
     }
   }
 }

@@ -2,13 +2,18 @@ package io.tallystream.cluster.job;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.LookupTable;
+import io.tallystream.engine.DistinctKeys;
 import io.tallystream.engine.LookupChunks;
+import io.tallystream.formats.FieldValues;
 import io.tallystream.formats.RowReader;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.LookupChunk;
 import java.io.IOException;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Streams one version of a lookup table to a cluster. Nothing takes effect before the last chunk,
@@ -21,6 +26,16 @@ public final class LookupTableUpload {
    * @param version the batch in which the content takes effect
    */
   public record Result(String table, long rowCount, long version) {}
+
+  /** What becomes of the table's present rows. */
+  public enum Mode {
+    /** Keeps those whose key is not loaded. */
+    MERGE,
+    /** Deletes them, unless fewer rows or none are loaded. */
+    REPLACE,
+    /** Deletes them, however few rows are loaded. */
+    REPLACE_ALLOWING_SHRINK
+  }
 
   private static final int TARGET_CHUNK_BYTES = 4 << 20;
 
@@ -45,27 +60,63 @@ public final class LookupTableUpload {
     return table;
   }
 
-  /** Sends all rows of {@code reader}; unless {@code merge} is set, they replace the table. */
-  public Result uploadRows(RowReader reader, boolean merge) throws IOException {
+  /**
+   * Sends all rows of {@code reader}.
+   *
+   * @throws MalformedDataException if a key is listed twice, or {@code mode} forbids so few rows
+   */
+  public Result uploadRows(RowReader reader, Mode mode) throws IOException {
+    DistinctKeys keys = new DistinctKeys(table);
     String loadId = UUID.randomUUID().toString();
     Columns rows = new Columns(table.getSchema(), 0);
     long rowCount = 0;
     for (int chunkIndex = 0; ; chunkIndex++) {
       boolean last = readChunk(reader, rows);
+      int repeatedRow = keys.addKeys(rows);
+      if (repeatedRow >= 0) {
+        throw new MalformedDataException(
+            "row %d repeats the key %s; list each key once"
+                .formatted(rowCount + repeatedRow + 1, formatKey(rows, repeatedRow)));
+      }
       rowCount += rows.getRowCount();
+      if (last) {
+        checkRowCount(rowCount, mode);
+      }
       LookupChunk chunk =
           LookupChunks.encodeChunk(table, rows, client.getPartitionCount())
               .setJobVersionNumber(jobVersionNumber)
               .setLoadId(loadId)
               .setChunkIndex(chunkIndex)
               .setLast(last)
-              .setMerge(merge)
+              .setMerge(mode == Mode.MERGE)
               .build();
       long batch = client.submitCommand(JobCommands.createLookupChunk(chunk));
       if (last) {
         return new Result(table.name(), rowCount, batch);
       }
     }
+  }
+
+  private void checkRowCount(long rowCount, Mode mode) {
+    if (mode == Mode.REPLACE_ALLOWING_SHRINK || (mode == Mode.MERGE && rowCount > 0)) {
+      return;
+    }
+    long presentCount = client.openTable(table.name()).countRows();
+    if (mode == Mode.MERGE ? presentCount == 0 : rowCount == 0 || rowCount < presentCount) {
+      throw new MalformedDataException(
+          "nothing was changed, because lookup table \"%s\" has %d rows and the load would leave it with %d; use --merge to add or change rows, or --allow-shrink to replace them"
+              .formatted(table.name(), presentCount, rowCount));
+    }
+  }
+
+  private String formatKey(Columns rows, int rowIndex) {
+    return IntStream.range(0, table.keyFields().size())
+        .mapToObj(
+            fieldIndex ->
+                table.keyFields().get(fieldIndex).name()
+                    + "="
+                    + FieldValues.formatCell(rows, fieldIndex, rowIndex))
+        .collect(Collectors.joining(", "));
   }
 
   /** Replaces {@code rows} by the next chunk, and returns whether the input has ended. */

@@ -7,15 +7,21 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.Field;
 import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.LookupTable;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
 import io.tallystream.metering.PeriodTotalsJob;
+import io.tallystream.metering.UsageRecord;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.proto.LookupTableState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -54,8 +60,39 @@ class CommandValidatorTest {
         .hasMessageContaining("nor a class in the JAR");
   }
 
+  @Test
+  void refusesAKeyThatAChunkListsTwice() {
+    Columns rows = new Columns(PeriodTotalsJob.CYCLE_DAYS.getSchema(), 2);
+    rows.addRows(2);
+    Arrays.fill(rows.getColumn(0), Digits.encodeDigits("262010000000001"));
+    Arrays.fill(rows.getColumn(1), 15);
+    LookupChunk chunk =
+        LookupChunks.encodeChunk(PeriodTotalsJob.CYCLE_DAYS, rows, PARTITION_COUNT).build();
+
+    assertThatThrownBy(() -> validateCommand(JobCommands.createLookupChunk(chunk)))
+        .hasMessageContaining("lists a key twice");
+  }
+
+  @Test
+  void refusesToJoinAKeptTableWithOtherFields() {
+    LookupTable kept =
+        LookupTable.of("cycle_days", UsageRecord.SUBSCRIBER_ID, Field.ofString("plan"));
+    List<LookupTableState> loaded =
+        List.of(JobStatus.Table.formatState(kept).toBuilder().setVersionBatch(1).build());
+
+    assertThatThrownBy(
+            () ->
+                validator.validateCommand(
+                    createUpgrade(PeriodTotalsJob.NAME, Map.of(), ""),
+                    JobVersion.getDefaultInstance(),
+                    ByteSlice.EMPTY,
+                    loaded))
+        .hasMessageContaining("\"cycle_days\" was loaded with other fields");
+  }
+
   private ControlCommand validateCommand(ControlCommand command) {
-    return validator.validateCommand(command, JobVersion.getDefaultInstance(), ByteSlice.EMPTY);
+    return validator.validateCommand(
+        command, JobVersion.getDefaultInstance(), ByteSlice.EMPTY, List.of());
   }
 
   private static ControlCommand createChunk(long cycleDay, int partitionCount) {

@@ -11,8 +11,17 @@ import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Row;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.metering.PeriodTotalsJob;
+import io.tallystream.metering.UsageTotalsJob;
+import java.time.DayOfWeek;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +68,88 @@ class DeterminismScannerTest {
     }
   }
 
+  private static final class MapOrderJob extends FilterJob {
+    private static final Map<String, Long> CENTS_BY_PREFIX = Map.of("44", 2L, "447", 15L);
+
+    @Override
+    boolean keepRow(Row row) {
+      return findCents(CENTS_BY_PREFIX, Long.toString(row.getLong(KEY))) > 10;
+    }
+
+    private static long findCents(Map<String, Long> centsByPrefix, String number) {
+      for (Map.Entry<String, Long> entry : centsByPrefix.entrySet()) {
+        if (number.startsWith(entry.getKey())) {
+          return entry.getValue();
+        }
+      }
+      return 0;
+    }
+  }
+
+  private static final class EnumHashJob extends FilterJob {
+    @Override
+    boolean keepRow(Row row) {
+      return Objects.hash(row.getLong(KEY), DayOfWeek.MONDAY) > 0;
+    }
+  }
+
+  private static final class RecordHashJob extends FilterJob {
+    private record Tariff(long account, DayOfWeek day) {}
+
+    @Override
+    boolean keepRow(Row row) {
+      return new Tariff(row.getLong(KEY), DayOfWeek.MONDAY).hashCode() > 0;
+    }
+  }
+
+  private static final class EnumTableJob extends FilterJob {
+    private final Map<DayOfWeek, Long> limits = new HashMap<>();
+
+    @Override
+    boolean keepRow(Row row) {
+      return row.getLong(KEY) > limits.values().stream().findFirst().orElse(0L);
+    }
+  }
+
+  private static final class OrderIndependentJob extends FilterJob {
+    private static final Map<String, Long> CENTS = Map.of("44", 2L, "447", 15L);
+    private static final Map<String, Long> SORTED_CENTS = new TreeMap<>(CENTS);
+
+    @Override
+    boolean keepRow(Row row) {
+      String number = Long.toString(row.getLong(KEY));
+      long cents = CENTS.getOrDefault(number, 0L) + SORTED_CENTS.values().iterator().next();
+      return CENTS.keySet().stream().anyMatch(number::startsWith)
+          && CENTS.keySet().stream().sorted().findFirst().isPresent()
+          && Objects.hash(cents, DayOfWeek.MONDAY.name()) > Arrays.hashCode(new long[] {cents});
+    }
+  }
+
+  @Test
+  void refusesTheIterationOrderOfAJvmInNewCodeOnly() {
+    assertThatThrownBy(() -> checkJob(new MapOrderJob()))
+        .hasMessageContainingAll("MapOrderJob.findCents (line ", "iterates over Map.of");
+    assertThatThrownBy(() -> checkJob(new EnumTableJob())).hasMessageContaining("enum keys");
+    assertThatCode(() -> DeterminismScanner.checkInstalledJob(loadJob(new MapOrderJob())))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesTheHashCodeOfAnEnum() {
+    for (Job job : List.of(new EnumHashJob(), new RecordHashJob())) {
+      assertThatThrownBy(() -> checkJob(job))
+          .hasMessageContainingAll("keepRow (line ", "hash code of an enum");
+    }
+  }
+
+  @Test
+  void acceptsLookupsAndOrderIndependentOperations() {
+    for (Job job :
+        List.of(new OrderIndependentJob(), new PeriodTotalsJob(), new UsageTotalsJob())) {
+      assertThatCode(() -> checkJob(job)).doesNotThrowAnyException();
+    }
+  }
+
   @Test
   void acceptsASeededGeneratorBesideOtherJobs() {
     assertThatCode(() -> checkJob(new SeededJob())).doesNotThrowAnyException();
@@ -78,7 +169,10 @@ class DeterminismScannerTest {
   }
 
   private static void checkJob(Job job) {
-    DeterminismScanner.checkJob(
-        new LoadedJob("test", job, JobParameters.EMPTY, job.definePipeline(JobParameters.EMPTY)));
+    DeterminismScanner.checkJob(loadJob(job));
+  }
+
+  private static LoadedJob loadJob(Job job) {
+    return new LoadedJob("test", job, JobParameters.EMPTY, job.definePipeline(JobParameters.EMPTY));
   }
 }

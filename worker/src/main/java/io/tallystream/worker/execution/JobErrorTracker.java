@@ -1,11 +1,22 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.runtime.EventLoop;
+import java.util.Objects;
+import java.util.function.Supplier;
 
-/** Remembers the latest {@link Error} of a task, for the leader's alarm. */
+/** Remembers the latest failure of the job or the engine in a task, for the leader's alarm. */
 final class JobErrorTracker {
   /** Longer than the leader's delay between two retries. */
   private static final long RETENTION_MILLIS = 10_000;
+
+  /** An exception of the engine, which every retry of the task would throw again. */
+  private static final class EngineException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    EngineException(RuntimeException cause) {
+      super(cause);
+    }
+  }
 
   private final EventLoop eventLoop;
   private String description = "";
@@ -15,12 +26,26 @@ final class JobErrorTracker {
     this.eventLoop = eventLoop;
   }
 
-  /** Ignores an exception, which comes from storage: those of the job's functions are rejects. */
+  /**
+   * Calls {@code computation}, which does no I/O, so that {@link #recordFailure} reports what it
+   * throws.
+   */
+  static <T> T callEngine(Supplier<T> computation) {
+    try {
+      return computation.get();
+    } catch (RuntimeException failure) {
+      throw new EngineException(failure);
+    }
+  }
+
+  /** Ignores any other exception than that of {@link #callEngine}: it comes from storage. */
   void recordFailure(Throwable failure) {
-    if (failure instanceof Error) {
+    if (failure instanceof Error || failure instanceof EngineException) {
+      Throwable origin =
+          failure instanceof Error ? failure : Objects.requireNonNull(failure.getCause());
       // The message may quote a record.
-      StackTraceElement[] frames = failure.getStackTrace();
-      description = failure.getClass().getName() + (frames.length == 0 ? "" : " at " + frames[0]);
+      StackTraceElement[] frames = origin.getStackTrace();
+      description = origin.getClass().getName() + (frames.length == 0 ? "" : " at " + frames[0]);
       failureMillis = eventLoop.getMonotonicMillis();
     }
   }

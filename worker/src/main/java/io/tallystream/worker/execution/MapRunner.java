@@ -68,12 +68,19 @@ final class MapRunner {
         () -> {
           List<ByteSlice> blocks = reader.readAll();
           RecordLookup.Builder answer = lookup.toBuilder().clearItems();
-          for (RecordLookup.Item item : lookup.getItemsList()) {
+          List<ByteSlice> groups =
+              context
+                  .job()
+                  .extractRecordGroups(
+                      blocks,
+                      lookup.getItemsList().stream()
+                          .map(RecordLookup.Item::getRecordIndexesList)
+                          .toList());
+          for (int index = 0; index < groups.size(); index++) {
             answer.addItems(
-                item.toBuilder()
-                    .setRecords(
-                        ByteStrings.wrapSlice(
-                            context.job().extractRecords(blocks, item.getRecordIndexesList()))));
+                lookup.getItems(index).toBuilder()
+                    .clearRecordIndexes()
+                    .setRecords(ByteStrings.wrapSlice(groups.get(index))));
           }
           return List.of(
               new Outgoing(
@@ -93,7 +100,8 @@ final class MapRunner {
           ByteSlice[] sections = source.call();
           return new MapResult(
               new MapOutput(partitions, Arrays.asList(sections)),
-              targets.createMessages(launch, rangeIndex, sections));
+              JobErrorTracker.callEngine(
+                  () -> targets.createMessages(launch, rangeIndex, sections)));
         },
         result -> {
           sendMessages(result.messages());
@@ -114,7 +122,11 @@ final class MapRunner {
       return () -> retained.sections().toArray(ByteSlice[]::new);
     }
     WorkerStorage.Reader reader = context.storage().createBlockReader(range.getBlocks());
-    return () -> context.job().mapRange(header, range, reader.readAll(), partitions);
+    return () -> {
+      List<ByteSlice> blocks = reader.readAll();
+      return JobErrorTracker.callEngine(
+          () -> context.job().mapRange(header, range, blocks, partitions));
+    };
   }
 
   private void sendMessages(List<Outgoing> messages) {

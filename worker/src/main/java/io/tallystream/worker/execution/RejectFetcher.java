@@ -9,7 +9,10 @@ import java.util.Map;
 
 /** Fetches the fields of records that a reducer rejected, which the shuffle does not carry. */
 final class RejectFetcher {
+  /** Doubles with each retry, because a retry adds to the load that delayed the answer. */
   private static final long TIMEOUT_MILLIS = 500;
+
+  private static final int MAX_DOUBLING_COUNT = 3;
 
   private record RangeKey(long batch, int rangeIndex) {}
 
@@ -25,7 +28,8 @@ final class RejectFetcher {
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       for (UncommittedOutput pending : attempt.outputs) {
         if (pending.getOutput() == null && pending.dueMillis <= nowMillis) {
-          pending.dueMillis = nowMillis + TIMEOUT_MILLIS;
+          pending.dueMillis =
+              nowMillis + (TIMEOUT_MILLIS << Math.min(pending.lookupCount++, MAX_DOUBLING_COUNT));
           pending
               .getMissingRecords()
               .forEach(

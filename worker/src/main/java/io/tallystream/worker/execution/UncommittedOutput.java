@@ -17,6 +17,7 @@ final class UncommittedOutput {
   long dueMillis = Long.MIN_VALUE;
 
   int sendCount;
+  int lookupCount;
 
   private final ReduceResult result;
   private final SortedMap<Integer, List<Integer>> missingRecords;

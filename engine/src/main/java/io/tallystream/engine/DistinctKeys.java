@@ -1,0 +1,30 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.protocol.table.KeyedTable;
+
+/** Refuses a key that one load of a lookup table lists twice. */
+public final class DistinctKeys {
+  private final KeyedTable keys;
+
+  public DistinctKeys(LookupTable table) {
+    keys = new KeyedTable(new Schema(table.keyFields()), table.keyFields().size());
+  }
+
+  /**
+   * Adds the keys of {@code rows}, and returns the index of the first row that repeats one, or -1.
+   */
+  public int addKeys(Columns rows) {
+    int firstNewRow = keys.getRowCount();
+    int[] rowIndexes = new int[rows.getRowCount()];
+    keys.findOrAddRows(rows, rowIndexes);
+    for (int index = 0; index < rowIndexes.length; index++) {
+      if (rowIndexes[index] != firstNewRow + index) {
+        return index;
+      }
+    }
+    return -1;
+  }
+}

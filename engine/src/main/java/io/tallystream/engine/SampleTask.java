@@ -1,0 +1,135 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.BatchContext;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.engine.operator.OperatorChain;
+import io.tallystream.engine.operator.OperatorContext;
+import io.tallystream.engine.operator.Rejections;
+import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.engine.operator.RowDigest;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.table.KeyedTable;
+import java.util.List;
+
+/**
+ * Runs every step of a job on a few records and an empty state, so that two JVMs can compare their
+ * results. No worker has all of a lookup table, so each key joins the valid values nearest to 1.
+ */
+final class SampleTask implements OperatorContext {
+  private static final int MAX_RECORD_COUNT = 256;
+
+  private final Program program;
+  private final BatchHeader header;
+  private final BatchContext context;
+  private final OperatorChain mapChain;
+  private final OperatorChain reduceChain;
+
+  SampleTask(Program program, BatchHeader header) {
+    this.program = program;
+    this.header = header;
+    context = Program.createBatchContext(header);
+    mapChain = program.createMapChain();
+    reduceChain = program.createReduceChain();
+  }
+
+  /** Returns the first records of {@code blocks}. */
+  static EncodedRows selectRecords(Schema inputSchema, List<ByteSlice> blocks) {
+    RangeReader reader = new RangeReader();
+    RowBatch records = new RowBatch(inputSchema);
+    reader.openRange(blocks);
+    reader.readRecords(records.getColumns());
+    records.retainRows(
+        rowIndex -> rowIndex < MAX_RECORD_COUNT && !reader.getPlaceholderRows().get(rowIndex));
+    return RowCodec.encodeRows(records.getColumns());
+  }
+
+  /** Returns a hash of the shuffled rows, the state, the final rows and the rejects. */
+  long computeDigest(EncodedRows records) {
+    if (Integer.compareUnsigned(records.getRowCount(), MAX_RECORD_COUNT) > 0) {
+      throw new MalformedDataException(
+          "a sample has row_count=%d, expected at most %d"
+              .formatted(records.getRowCount(), MAX_RECORD_COUNT));
+    }
+    Rejections rejections = new Rejections();
+    RowCodec.appendRows(records, mapChain.getInput().getColumns());
+    mapChain.getInput().resetOrigins();
+    mapChain.run(this, rejections, origin -> {});
+
+    Columns mapped = mapChain.getOutput().getColumns();
+    RowBatch shuffled = reduceChain.getInput();
+    RowBatch.appendProjection(
+        mapped,
+        Program.getFieldIndexes(mapped.getSchema(), program.shuffleSchema.fields()),
+        shuffled.getColumns());
+    System.arraycopy(
+        mapChain.getOutput().getOrigins(), 0, shuffled.getOrigins(), 0, mapped.getRowCount());
+    long digest = RowDigest.computeDigest(shuffled.getColumns());
+    reduceChain.run(this, rejections, origin -> {});
+
+    StateTables state = StateTables.createEmpty(program, 0);
+    Expiry expiry = Expiry.advanceExpiry(state, program, this);
+    BatchChanges changes = new BatchChanges(program);
+    new StateUpdater(program, reduceChain.getOutput(), changes)
+        .updateState(state.table, this, expiry, rejections);
+    changes.finishBatch(state, 0, this, expiry);
+    Columns stateRows = new Columns(program.layout.tableSchema, 0);
+    state.table.getRows().exportRows(0, state.table.getRowCount(), stateRows);
+    digest = KeyHash.combineHash(digest, RowDigest.computeDigest(stateRows));
+    digest = KeyHash.combineHash(digest, RowDigest.computeDigest(changes.getFinalOutput()));
+    return KeyHash.combineHash(digest, rejections.getReasons().hashCode());
+  }
+
+  @Override
+  public BatchHeader getHeader() {
+    return header;
+  }
+
+  @Override
+  public BatchContext getBatchContext() {
+    return context;
+  }
+
+  @Override
+  public void writeRecordId(int origin, Columns target, int firstField, int rowIndex) {
+    target.setLong(firstField, rowIndex, 1);
+    target.setLong(firstField + 1, rowIndex, 1);
+    target.setLong(firstField + 2, rowIndex, origin);
+  }
+
+  @Override
+  public KeyedTable getLookupTable(String name) {
+    LookupTable definition =
+        program.lookupTables.stream()
+            .filter(table -> table.name().equals(name))
+            .findFirst()
+            .orElseThrow();
+    KeyedTable table = new KeyedTable(definition.getSchema(), definition.keyFields().size());
+    Columns keys = reduceChain.getInput().getColumns();
+    table.findOrAddRows(keys, new int[keys.getRowCount()]);
+    for (int fieldIndex = table.getKeyFieldCount();
+        fieldIndex < table.getSchema().getFieldCount();
+        fieldIndex++) {
+      Field field = table.getSchema().getField(fieldIndex);
+      long value =
+          switch (field.type()) {
+            case STRING -> 0;
+            case DIGITS -> Digits.encodeDigits("1");
+            case INTEGER, TIMESTAMP, DATE ->
+                Math.max(field.minimum(), Math.min(field.maximum(), 1));
+          };
+      for (int rowIndex = 0; rowIndex < table.getRowCount(); rowIndex++) {
+        table.getRows().setLong(fieldIndex, rowIndex, value);
+      }
+    }
+    return table;
+  }
+}

@@ -1,0 +1,99 @@
+package io.tallystream.worker.execution;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.engine.PartitionState;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.LookupTablePage;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpRequest;
+import io.tallystream.runtime.http.HttpResponder;
+import io.tallystream.runtime.http.HttpResponse;
+import io.tallystream.runtime.http.HttpRoutes;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Serves {@code GET /v1/lookup-table?name=NAME}, a {@link LookupTablePage} of row counts, and with
+ * {@code &partition=P} that partition's rows. A partition that a task is using is left out.
+ */
+final class LookupTableRoutes {
+  private final ExecutorContext context;
+  private final AttemptSet attempts;
+  private final Runnable onIdle;
+
+  /** {@code onIdle} runs when a read has released a partition's state. */
+  LookupTableRoutes(ExecutorContext context, AttemptSet attempts, Runnable onIdle) {
+    this.context = context;
+    this.attempts = attempts;
+    this.onIdle = onIdle;
+  }
+
+  void addRoutes(HttpRoutes routes) {
+    routes.addRoute(
+        "GET",
+        JobCommands.LOOKUP_TABLE_PATH,
+        Access.ADMIN,
+        (request, responder) ->
+            context.environment().getEventLoop().execute(() -> handleRequest(request, responder)));
+  }
+
+  private void handleRequest(HttpRequest request, HttpResponder responder) {
+    Optional<String> name = request.findQueryParameter("name");
+    Optional<String> partition = request.findQueryParameter("partition");
+    if (name.isEmpty() || !partition.orElse("0").matches("[0-9]{1,9}")) {
+      responder.sendResponse(
+          HttpResponse.createError(400, "name is required, and partition must be a number"));
+    } else if (partition.isPresent()) {
+      sendRows(name.get(), Integer.parseInt(partition.get()), responder);
+    } else {
+      LookupTablePage.Builder page = LookupTablePage.newBuilder();
+      for (PartitionAttempt attempt : attempts.getAttempts()) {
+        if (!attempt.busy && attempt.state != null) {
+          page.addPartitions(describePartition(attempt.partition, attempt.state, name.get()));
+        }
+      }
+      responder.sendResponse(createResponse(page));
+    }
+  }
+
+  private void sendRows(String name, int partition, HttpResponder responder) {
+    PartitionAttempt attempt = attempts.findAttempt(partition);
+    if (attempt == null || attempt.busy || attempt.state == null) {
+      responder.sendResponse(createResponse(LookupTablePage.newBuilder()));
+      return;
+    }
+    PartitionState state = attempt.state;
+    Consumer<HttpResponse> finishRead =
+        response -> {
+          attempt.busy = false;
+          responder.sendResponse(response);
+          onIdle.run();
+        };
+    attempt.busy = true;
+    context
+        .environment()
+        .getComputeExecutor()
+        .submitTask(
+            () ->
+                createResponse(
+                    LookupTablePage.newBuilder()
+                        .addPartitions(
+                            describePartition(partition, state, name)
+                                .addAllRows(state.exportLookupRows(name)))),
+            finishRead,
+            failure -> finishRead.accept(HttpResponse.createError(500, failure.toString())));
+  }
+
+  private static LookupTablePage.Partition.Builder describePartition(
+      int partition, PartitionState state, String name) {
+    return LookupTablePage.Partition.newBuilder()
+        .setPartition(partition)
+        .setBatch(state.getBatch())
+        .setRowCount(state.getLookupRowCount(name));
+  }
+
+  private static HttpResponse createResponse(LookupTablePage.Builder page) {
+    return HttpResponse.createBytes(
+        200, "application/x-protobuf", ByteSlice.wrap(page.build().toByteArray()));
+  }
+}
