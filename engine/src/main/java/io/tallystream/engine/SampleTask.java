@@ -36,7 +36,7 @@ final class SampleTask implements OperatorContext {
   SampleTask(Program program, BatchHeader header) {
     this.program = program;
     this.header = header;
-    context = Program.createBatchContext(header);
+    context = new BatchContexts(program.pipeline.window()).createContext(header);
     mapChain = program.createMapChain();
     reduceChain = program.createReduceChain();
   }

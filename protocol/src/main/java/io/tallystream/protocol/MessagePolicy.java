@@ -13,6 +13,7 @@ final class MessagePolicy {
           sender == Role.COORDINATOR;
       case STORAGE,
           JAR_REQUEST,
+          JOB_SAMPLE,
           WORKER_REPORT,
           SLICE,
           RELAY_SLICE,

@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.LookupTableState;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,7 +24,7 @@ import java.util.TreeMap;
  */
 public final class JobRegistry {
   private final SortedMap<String, ByteString> jarsByHash = new TreeMap<>();
-  private final SortedMap<String, LookupTableState> tablesByName = new TreeMap<>();
+  private final NavigableMap<String, LookupTableState> tablesByName = new TreeMap<>();
   private JobVersion version = JobVersion.getDefaultInstance();
   private long firstBatch = 1;
 

@@ -4,13 +4,14 @@ import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Utf8;
 import io.tallystream.api.job.RecordRejectedException;
 import java.nio.charset.StandardCharsets;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The first reason for which each origin of a batch of rows was rejected. */
 public final class Rejections {
   private final SortedMap<Integer, String> reasons = new TreeMap<>();
-  private final SortedMap<Integer, String> partialReasons = new TreeMap<>();
+  private final NavigableMap<Integer, String> partialReasons = new TreeMap<>();
 
   public void rejectOrigin(int origin, String reason) {
     // A job's reason can hold an unpaired surrogate, for example where it was truncated.

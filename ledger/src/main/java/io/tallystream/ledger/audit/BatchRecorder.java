@@ -16,11 +16,13 @@ import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.CommitDetails;
 import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionRows;
 import java.io.IOException;
@@ -77,12 +79,14 @@ final class BatchRecorder {
     List<ControlTotals> totals = new ArrayList<>();
     List<Integer> finalRowPartitions = new ArrayList<>();
     List<Integer> rejectPartitions = new ArrayList<>();
+    Map<Integer, EncodedRows> splitRecords = new TreeMap<>();
     for (CommitSummary commit : published.commits()) {
       int partition = commit.head().partition();
       CommitDetails details = ByteStrings.parseMessage(CommitDetails.parser(), commit.details());
       appendValues(
           partitions, partition, details.getEpoch(), details.getAttempt(), details.getRowCount());
       totals.add(details.getTotals());
+      splitRecords.put(partition, details.getSplitRecords());
       if (details.getFinalRowCount() > 0) {
         finalRowPartitions.add(partition);
       }
@@ -94,6 +98,8 @@ final class BatchRecorder {
             details.getFilteredSiteIds(index), Counter.FILTERED, details.getFilteredCounts(index));
       }
     }
+    SplitRecords.settleRecords(splitRecords)
+        .forEach((siteId, outcomes) -> totals.add(countOutcomes(siteId, outcomes)));
     Manifest manifest = ByteStrings.parseMessage(Manifest.parser(), published.manifest());
     ConflictOriginals originals = ConflictOriginals.readManifest(manifest, spec.schemas());
     if (!copyRows(
@@ -128,6 +134,17 @@ final class BatchRecorder {
             .addAllDismissals(RejectFilters.listDismissals(manifest.getHeader()))
             .setUnverifiedCount(manifest.getUnverifiedCount())
             .build());
+  }
+
+  /** Counts a site's settled split records, and returns the change to the control totals. */
+  private ControlTotals countOutcomes(long siteId, SplitRecords.Outcomes outcomes) {
+    addCount(siteId, Counter.REJECTED, outcomes.rejectedCount());
+    addCount(siteId, Counter.FILTERED, outcomes.filteredCount());
+    return ControlTotals.newBuilder()
+        .setProcessed(-outcomes.rejectedCount() - outcomes.filteredCount())
+        .setRejected(outcomes.rejectedCount())
+        .setFiltered(outcomes.filteredCount())
+        .build();
   }
 
   private boolean copyRows(

@@ -14,6 +14,7 @@ import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.CommitDetails;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.PartitionCommit;
@@ -46,7 +47,7 @@ final class RowValidator {
         RowMerger.overlayRows(schemas, changedRows, finalRows).stream()
             .mapToInt(PackedRows::rowCount)
             .sum();
-    CommitDetails details =
+    CommitDetails.Builder details =
         CommitDetails.newBuilder()
             .setEpoch(epoch)
             .setAttempt(commit.getAttempt())
@@ -55,12 +56,17 @@ final class RowValidator {
             .setRejectCount(rejectRows.rowCount())
             .setTotals(output.getTotals())
             .addAllFilteredSiteIds(output.getFilteredSiteIdsList())
-            .addAllFilteredCounts(output.getFilteredCountsList())
-            .build();
+            .addAllFilteredCounts(output.getFilteredCountsList());
+    if (output.hasSplitRecords()) {
+      Columns parts = new Columns(SplitRecords.SCHEMA, 0);
+      EncodedRowsCodec.toPacked(output.getSplitRecords()).decodeInto(parts);
+      checkValues(parts);
+      details.setSplitRecords(output.getSplitRecords());
+    }
     PartitionHead head =
         new PartitionHead(output.getPartition(), output.getBatch(), output.getOutputHash());
     return new Commit(
-        new CommitSummary(head, ByteSlice.wrap(details.toByteArray())),
+        new CommitSummary(head, ByteSlice.wrap(details.build().toByteArray())),
         changedRows,
         finalRows,
         rejectRows);

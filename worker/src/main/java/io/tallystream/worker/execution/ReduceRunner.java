@@ -218,7 +218,9 @@ final class ReduceRunner {
   private void reduceGroup(List<Work> group) {
     submitTask(
         group.stream().map(Work::attempt).toList(),
-        () -> group.stream().map(ReduceRunner::applyInputs).toList(),
+        () ->
+            JobErrorTracker.callEngine(
+                () -> group.stream().map(ReduceRunner::applyInputs).toList()),
         results -> {
           for (int index = 0; index < group.size(); index++) {
             Work work = group.get(index);
