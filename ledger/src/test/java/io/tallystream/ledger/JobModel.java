@@ -5,13 +5,16 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.FieldValues;
+import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.RejectFilter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -56,6 +59,8 @@ final class JobModel {
   private final Random random;
   private final int partitionCount;
   private final List<Batch> batches = new ArrayList<>();
+  private final Map<Long, List<ControlCommand>> commandsByBatch = new TreeMap<>();
+  private final Map<Long, long[]> correctionsByBatch = new TreeMap<>();
   private final long[] nextSequences = new long[SITE_COUNT];
 
   JobModel(long seed, int partitionCount) {
@@ -90,6 +95,16 @@ final class JobModel {
 
   static Columns createKey(long account) {
     return toColumns(List.of(new Row(account, "", 0)));
+  }
+
+  /** Call it before {@code batch} is generated. */
+  void addDismissal(long batch, RejectFilter filter) {
+    commandsByBatch.put(batch, List.of(RejectFilters.createDismissal("id-" + batch, filter)));
+  }
+
+  /** Makes {@code batch}, which is yet to be generated, accept the record with this id. */
+  void addCorrection(long batch, long... recordId) {
+    correctionsByBatch.put(batch, recordId);
   }
 
   Manifest getManifest(long batch) {
@@ -170,6 +185,12 @@ final class JobModel {
       nextSequences[site] = first + count;
       recordCount += count;
     }
+    long[] correction = correctionsByBatch.get(batch);
+    if (correction != null) {
+      accepted.addRun(correction[0], correction[1], correction[2], 1, 0);
+      runs.add(correction[0] + "," + correction[1] + "," + correction[2] + ",1");
+      recordCount++;
+    }
     RunList excluded = new RunList();
     excluded.addRun(1, 7, 0, 1, 0);
     Columns rejects = new Columns(SCHEMAS.getRejectSchema(), 1);
@@ -207,6 +228,7 @@ final class JobModel {
             .setHeader(
                 BatchHeader.newBuilder()
                     .setBatch(batch)
+                    .addAllCommands(commandsByBatch.getOrDefault(batch, List.of()))
                     .setPlanHash(batch * 31)
                     .setCutTimeMillis(batch * 1000))
             .setAcceptedRuns(accepted.encodeRuns())

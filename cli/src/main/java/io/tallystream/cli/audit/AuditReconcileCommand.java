@@ -3,6 +3,7 @@ package io.tallystream.cli.audit;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.ExitCode;
 import io.tallystream.ledger.read.AuditReader;
@@ -46,7 +47,8 @@ final class AuditReconcileCommand extends ReadCommand {
     // The ledger is read as of the leader's batch, so every record is in exactly one of the two.
     JsonNode pending = ledger.readJson(Role.COORDINATOR, "/v1/pending");
     long batch = pending.path("published_batch").asLong();
-    long[] totals = readCounters(ledger.readTable("/v1/audit/totals?batch=" + batch), 0);
+    LedgerConnection.Table ledgerTotals = ledger.readTable("/v1/audit/totals?batch=" + batch);
+    long[] totals = readCounters(ledgerTotals, 0);
     SortedMap<Long, long[]> countersBySite = new TreeMap<>();
     LedgerConnection.Table sites = ledger.readTable("/v1/audit/sites?batch=" + batch);
     for (int row = 0; row < sites.rows().getRowCount(); row++) {
@@ -81,7 +83,14 @@ final class AuditReconcileCommand extends ReadCommand {
         countersBySite.values().stream()
             .filter(counters -> LongStream.of(counters).anyMatch(count -> count < 0))
             .count();
-    if (difference != 0 || negativeSiteCount > 0) {
+    long conflictCount = ledgerTotals.getLong(JobSchemas.CONFLICT_REASON, 0);
+    long unverifiedCount = ledgerTotals.getLong(JobSchemas.UNVERIFIED_REASON, 0);
+    if (conflictCount != 0 || unverifiedCount != 0) {
+      printNote(
+          "Of the rejected records, %d are a sequence_conflict and %d an unverified_duplicate."
+              .formatted(conflictCount, unverifiedCount));
+    }
+    if (difference != 0 || negativeSiteCount > 0 || conflictCount < 0) {
       printNote(
           "NOT BALANCED as of batch %d: %d records are unaccounted for, and %d sites have a negative count."
               .formatted(batch, difference, negativeSiteCount));

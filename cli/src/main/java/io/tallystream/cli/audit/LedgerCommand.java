@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       LedgerGetCommand.class,
       LedgerExportCommand.class,
       LedgerFollowCommand.class,
-      LedgerRejectsCommand.class
+      LedgerRejectsCommand.class,
+      LedgerDismissCommand.class
     })
 public final class LedgerCommand {}

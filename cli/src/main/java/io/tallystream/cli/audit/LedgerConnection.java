@@ -26,6 +26,7 @@ import java.util.Optional;
 /** Reads from a cluster over HTTP, and tries other nodes of the role while one is unavailable. */
 final class LedgerConnection {
   private static final int READ_TIMEOUT_MILLIS = 30_000;
+  private static final int COMMAND_SLACK_MILLIS = 3000;
   private static final long RETRY_DELAY_MILLIS = 200;
 
   /** All rows of a response, as of {@code batch}. */
@@ -55,6 +56,10 @@ final class LedgerConnection {
     public void close() throws IOException {
       body.close();
     }
+  }
+
+  private interface RequestOpener {
+    HttpURLConnection openRequest(NodeSpec node) throws IOException;
   }
 
   private interface ResponseReader<T> {
@@ -105,7 +110,41 @@ final class LedgerConnection {
         .asLong();
   }
 
+  /** Sends an admin request, which may be repeated, and returns the leader's answer. */
+  JsonNode postToLeader(String path, String mediaType, byte[] body) throws InterruptedException {
+    NodeHttpClient admin = new NodeHttpClient(config, Principal.Kind.ADMIN);
+    return retryRequest(
+        Role.COORDINATOR,
+        node -> {
+          HttpURLConnection request = admin.openRequest(node, path);
+          request.setReadTimeout(
+              Math.toIntExact(config.spec().batchIntervalMillis() + COMMAND_SLACK_MILLIS));
+          request.setRequestProperty("Content-Type", mediaType);
+          request.setDoOutput(true);
+          request.getOutputStream().write(body);
+          return request;
+        },
+        response -> parseBody(response.getInputStream()));
+  }
+
+  /** Waits for the batch in which a command is planned. */
+  void waitUntilVisible(long batch) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (waitForBatch(batch) < batch) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        throw new ClusterException(
+            "the change takes effect with batch %d, which was not visible within --timeout=%ds; see 'tally cluster status'"
+                .formatted(batch, timeout.toSeconds()));
+      }
+    }
+  }
+
   private <T> T sendRequest(Role role, String path, ResponseReader<T> reader)
+      throws InterruptedException {
+    return retryRequest(role, node -> client.openRequest(node, path), reader);
+  }
+
+  private <T> T retryRequest(Role role, RequestOpener opener, ResponseReader<T> reader)
       throws InterruptedException {
     List<NodeSpec> nodes = config.spec().getNodes(role);
     long startNanos = System.nanoTime();
@@ -113,7 +152,7 @@ final class LedgerConnection {
       NodeSpec node = nodes.get(nodeIndex % nodes.size());
       String problem;
       try {
-        HttpURLConnection response = client.openRequest(node, path);
+        HttpURLConnection response = opener.openRequest(node);
         // A coordinator answers at once unless it is paused, so it keeps the client's short
         // timeout.
         if (role == Role.LEDGER) {

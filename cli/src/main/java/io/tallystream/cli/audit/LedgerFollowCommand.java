@@ -7,7 +7,11 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.ExitCode;
 import io.tallystream.cluster.Json;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
+import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -27,6 +31,11 @@ import picocli.CommandLine.Option;
       "  tally ledger follow -d my-cluster --from-batch 42 --cursor feed.cursor"
     })
 final class LedgerFollowCommand extends ReadCommand {
+  // The file types of stat(2).
+  private static final int FILE_TYPE_MASK = 0xF000;
+  private static final int PIPE_TYPE = 0x1000;
+  private static final int REGULAR_FILE_TYPE = 0x8000;
+
   record Cursor(String clusterId, long nextBatch) {}
 
   @Option(
@@ -42,8 +51,10 @@ final class LedgerFollowCommand extends ReadCommand {
       names = "--cursor",
       paramLabel = "FILE",
       description =
-          "Save the position here after each batch. If the file exists, it replaces --from-batch.")
+          "Save the first batch that the reader may not be done with. If the file exists, it replaces --from-batch.")
   private @Nullable Path cursorFile;
+
+  private @Nullable RowPrinter printer;
 
   LedgerFollowCommand() {
     super(RowPrinter.Format.JSONL);
@@ -62,25 +73,65 @@ final class LedgerFollowCommand extends ReadCommand {
     }
     saveCursor(clusterId, batch);
     printNote("Following from batch " + batch + ".");
-    for (RowPrinter printer = null; batch <= toBatch; batch++) {
+    int outputType = cursorFile == null ? 0 : findOutputType();
+    OutputStream output = openStandardOutput();
+    // On either end of a pipe, available() is the FIONREAD ioctl.
+    FeedOutput pipe =
+        outputType == PIPE_TYPE
+            ? new FeedOutput(
+                output, new FileInputStream(FileDescriptor.out)::available, getTimeout())
+            : null;
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    // The reader of a pipe may still be busy with an earlier batch.
+    boolean unconfirmed = false;
+    for (; batch <= toBatch; batch++) {
       while (visibleBatch < batch) {
         visibleBatch = ledger.waitForBatch(batch);
       }
-      Columns rows =
-          appendFields(ledger.readTable("/v1/batches/" + batch + "/rows").rows(), "ledger_batch");
-      Arrays.fill(rows.getColumn(rows.getSchema().getFieldCount() - 1), batch);
-      if (getFormat() == RowPrinter.Format.JSON) {
-        printTable(batch, rows);
-      } else {
-        printer =
-            printer == null
-                ? new RowPrinter(getFormat(), rows.getSchema(), batch, openStandardOutput())
-                : printer;
-        printer.printRows(rows);
+      lines.reset();
+      printBatch(ledger, batch, pipe == null ? output : lines);
+      if (pipe != null && lines.size() > 0) {
+        if (pipe.startLines(lines.toByteArray())) {
+          saveCursor(clusterId, batch);
+        }
+        unconfirmed = batch < toBatch || !pipe.finishFeed();
+        pipe.writeRest();
+      } else if (outputType == REGULAR_FILE_TYPE) {
+        FileDescriptor.out.sync();
       }
-      saveCursor(clusterId, batch + 1);
+      if (!unconfirmed) {
+        saveCursor(clusterId, batch + 1);
+      }
+    }
+    // If the last batches were empty, all that is left to wait for is an empty pipe.
+    if (unconfirmed && pipe != null && lines.size() == 0 && pipe.finishFeed()) {
+      saveCursor(clusterId, batch);
     }
     return ExitCode.SUCCESS;
+  }
+
+  private void printBatch(LedgerConnection ledger, long batch, OutputStream output)
+      throws IOException, InterruptedException {
+    Columns rows =
+        appendFields(ledger.readTable("/v1/batches/" + batch + "/rows").rows(), "ledger_batch");
+    Arrays.fill(rows.getColumn(rows.getSchema().getFieldCount() - 1), batch);
+    boolean objectPerBatch = getFormat() == RowPrinter.Format.JSON;
+    if (printer == null || objectPerBatch) {
+      printer = new RowPrinter(getFormat(), rows.getSchema(), batch, output);
+    }
+    printer.printRows(rows);
+    if (objectPerBatch) {
+      printer.finishOutput();
+    }
+  }
+
+  /** Returns the file type of the standard output, or 0 if the platform does not tell. */
+  private static int findOutputType() {
+    try {
+      return (Integer) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK;
+    } catch (IOException | UnsupportedOperationException unknown) {
+      return 0;
+    }
   }
 
   private void saveCursor(String clusterId, long nextBatch) throws IOException {

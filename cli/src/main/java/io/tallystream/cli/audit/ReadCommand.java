@@ -54,6 +54,10 @@ abstract class ReadCommand implements Callable<Integer> {
     return runCommand(new LedgerConnection(directoryOption.openCluster().getConfig(), timeout));
   }
 
+  Duration getTimeout() {
+    return timeout;
+  }
+
   RowPrinter.Format getFormat() {
     return json ? RowPrinter.Format.JSON : Objects.requireNonNullElse(format, defaultFormat);
   }

@@ -42,7 +42,11 @@ final class PendingRoute {
                         () ->
                             Json.formatJson(
                                 new Body(pending.publishedBatch(), pending.countBySite())),
-                        json -> responder.sendResponse(HttpResponse.createJson(200, json))),
+                        json -> responder.sendResponse(HttpResponse.createJson(200, json)),
+                        failure ->
+                            responder.sendResponse(
+                                HttpResponse.createError(
+                                    500, "cannot count the pending records: " + failure))),
             () ->
                 responder.sendResponse(
                     HttpResponse.createUnavailable(

@@ -44,6 +44,7 @@ final class RoleAssembly {
     CoordinatorMonitor.start(context, coordinator);
     DashboardAssets.addRoutes(context.routes());
     PendingRoute.addRoute(context, coordinator);
+    DismissalRoute.addRoute(context, coordinator);
     MembershipRoutes.addRoutes(context, coordinator);
     JobRoutes.addRoutes(context, coordinator);
     TimeRoutes.addRoutes(context, coordinator);

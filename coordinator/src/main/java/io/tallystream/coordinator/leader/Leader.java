@@ -58,7 +58,7 @@ public final class Leader {
     shards = new ShardRegistry(context);
     publisher = new Publisher(context, shards, timelines);
     runs = new RunCollector(context, blocks);
-    poller = new WorkerPoller(context, workers, runs, publisher);
+    poller = new WorkerPoller(context, workers, runs, publisher, shards.getRefusedSites());
     commands = new CommandQueue(context.metadata);
     timePlanner = new TimePlanner(context, workers, blocks, nodeName, steadyTime);
     cutter =

@@ -17,8 +17,6 @@ import org.slf4j.LoggerFactory;
 
 /** Publishes batches in order, and brings a shard that lost data back to the published batch. */
 final class Publisher {
-  private static final AlarmType SEQUENCE_CONFLICT =
-      new AlarmType("sequence_conflict", "List the records with `tally ledger rejects`.");
   private static final AlarmType AUDIT_TRAIL_MISSING =
       new AlarmType(
           "audit_trail_missing", "Start the nodes that held the data, on their original disks.");
@@ -199,7 +197,7 @@ final class Publisher {
       pending.forEach(shard -> sendPublish(shard, batch, totals));
     } else if (!loggingIntent) {
       loggingIntent = true;
-      reportSequenceConflicts(batch, sumTotals(totals, ControlTotals::getConflicts));
+      countSequenceConflicts(sumTotals(totals, ControlTotals::getConflicts));
       context.appendEntry(
           MetadataEntry.newBuilder().setPublishIntent(batch),
           () -> {
@@ -235,19 +233,12 @@ final class Publisher {
     return false;
   }
 
-  private void reportSequenceConflicts(long batch, long conflictCount) {
+  private void countSequenceConflicts(long conflictCount) {
     context
         .getMetric(
             "sequence_conflicts_total",
             "Records that reused an id, in batches that this node published.")
         .add(conflictCount);
-    if (conflictCount > 0) {
-      context.alarms.raiseAlarm(
-          SEQUENCE_CONFLICT,
-          "",
-          "A site reused record ids: batch %d has %d rejects with reason sequence_conflict."
-              .formatted(batch, conflictCount));
-    }
   }
 
   private static long sumTotals(List<ControlTotals> totals, ToLongFunction<ControlTotals> field) {

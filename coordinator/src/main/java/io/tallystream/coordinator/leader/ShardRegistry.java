@@ -4,6 +4,7 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -20,6 +21,7 @@ final class ShardRegistry {
 
   private final LeaderContext context;
   private final List<ShardView> shards;
+  private final RefusedSiteUnion refusedSites;
   private long requestNumber;
   private long lastFenceMillis = Long.MIN_VALUE / 2;
   private Optional<String> contradiction = Optional.empty();
@@ -30,6 +32,11 @@ final class ShardRegistry {
         context.cluster.getNodes(Role.LEDGER).stream()
             .map(node -> new ShardView(node.name()))
             .toList();
+    refusedSites = new RefusedSiteUnion(shards.size());
+  }
+
+  RefusedSiteUnion getRefusedSites() {
+    return refusedSites;
   }
 
   List<ShardView> getShards() {
@@ -104,7 +111,12 @@ final class ShardRegistry {
       shard.answeredRequestNumber =
           Math.max(shard.answeredRequestNumber, status.getRequestNumber());
     }
+    ShardStatus previous = shard.status;
     shard.status = status;
+    refusedSites.applyStatus(shard.name, status);
+    if (previous.getStartNonce() == status.getStartNonce()) {
+      previous.getAlarmsList().forEach(this::clearIfEnded);
+    }
     shard.statusMillis = context.getMonotonicMillis();
     Optional<String> found = findContradiction(shard);
     boolean confirmed = status.getStartNonce() == shard.confirmedNonce;
@@ -152,6 +164,18 @@ final class ShardRegistry {
                 context.epoch,
                 metadata.getIntentBatch(),
                 planDiffers ? " with other plans" : ""));
+  }
+
+  private void clearIfEnded(Alarm alarm) {
+    if (shards.stream()
+        .flatMap(shard -> shard.status.getAlarmsList().stream())
+        .noneMatch(
+            other ->
+                other.getCode().equals(alarm.getCode())
+                    && other.getSubject().equals(alarm.getSubject()))) {
+      context.alarms.clearAlarm(
+          new AlarmType(alarm.getCode(), alarm.getNextStep()), alarm.getSubject());
+    }
   }
 
   private void sendFence(ShardView shard) {

@@ -26,6 +26,7 @@ final class WorkerPoller {
   private final WorkerRegistry workers;
   private final RunCollector runs;
   private final Publisher publisher;
+  private final RefusedSiteUnion refusedSites;
   private final Set<WorkerView> awaitedWorkers = new TreeSet<>();
   private @Nullable Runnable onRoundFinished;
   private long awaitedPollNumber;
@@ -34,11 +35,16 @@ final class WorkerPoller {
   private long lastFullRoundMillis = Long.MIN_VALUE / 2;
 
   WorkerPoller(
-      LeaderContext context, WorkerRegistry workers, RunCollector runs, Publisher publisher) {
+      LeaderContext context,
+      WorkerRegistry workers,
+      RunCollector runs,
+      Publisher publisher,
+      RefusedSiteUnion refusedSites) {
     this.context = context;
     this.workers = workers;
     this.runs = runs;
     this.publisher = publisher;
+    this.refusedSites = refusedSites;
   }
 
   long getLastFullRoundMillis() {
@@ -145,6 +151,7 @@ final class WorkerPoller {
     WorkerPoll.Builder poll = startPoll(worker);
     if (worker.live) {
       addDeletions(worker);
+      refusedSites.addToPoll(worker.report, poll);
       if (worker.report.getMembershipVersion() != context.metadata.getMembership().getVersion()) {
         poll.setMembership(context.metadata.getMembership());
       }

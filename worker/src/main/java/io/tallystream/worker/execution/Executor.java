@@ -14,6 +14,7 @@ import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.worker.ingest.SiteSteering;
+import io.tallystream.worker.storage.RefusedSiteSet;
 import io.tallystream.worker.storage.Roster;
 import io.tallystream.worker.storage.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage;
@@ -34,6 +35,7 @@ public final class Executor {
   private final WorkerContext worker;
   private final Roster roster;
   private final SiteSteering steering;
+  private final RefusedSiteSet refusedSites;
   private final long incarnation;
   private final AttemptSet attempts;
   private final ShuffleInbox inbox = new ShuffleInbox();
@@ -56,6 +58,7 @@ public final class Executor {
     this.worker = worker;
     roster = worker.roster();
     this.steering = steering;
+    refusedSites = worker.refusedSites();
     this.context = context;
     incarnation = context.environment().getRandom().nextLong();
     attempts = new AttemptSet(context);
@@ -148,6 +151,9 @@ public final class Executor {
     }
     roster.applyMembership(poll.getMembership());
     loadReporter.handlePoll(poll);
+    if (poll.hasRefusedSites()) {
+      refusedSites.replaceSites(poll.getRefusedSites(), poll.getRefusedSitesHash());
+    }
     if (poll.hasSiteTransfer()) {
       steering.startTransfer(poll.getSiteTransfer());
     }
@@ -251,6 +257,7 @@ public final class Executor {
             .setHistoryMark(worker.history().getMark())
             .setStorage(context.storage().applyOrders(orders))
             .setAssignmentVersion(assignmentVersion)
+            .setRefusedSitesHash(refusedSites.getHash())
             .addAllRecordLookups(lookups)
             .setJobError(context.jobErrors().describeRecentError())
             .addAllStageTimes(stageTimer.listTimes())

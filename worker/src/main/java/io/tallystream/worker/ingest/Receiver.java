@@ -142,6 +142,9 @@ public final class Receiver {
   @Nullable Deferral submitFrame(ValidFrame frame, AppendListener listener) {
     Deferral deferral = checkAvailability();
     if (deferral == null) {
+      deferral = checkRejectBudget(frame);
+    }
+    if (deferral == null) {
       deferral = countDeferral(openingLimiter.admitFrame(frame, context.getMonotonicMillis()));
     }
     if (deferral == null) {
@@ -155,6 +158,9 @@ public final class Receiver {
    */
   @Nullable Deferral submitFrames(List<ValidFrame> frames, AppendListener listener) {
     Deferral deferral = checkAvailability();
+    for (int index = 0; deferral == null && index < frames.size(); index++) {
+      deferral = checkRejectBudget(frames.get(index));
+    }
     if (deferral == null) {
       deferral = countDeferral(openingLimiter.admitFrames(frames, context.getMonotonicMillis()));
     }
@@ -162,6 +168,19 @@ public final class Receiver {
       frames.forEach(frame -> addFrame(frame, listener));
     }
     return deferral;
+  }
+
+  private @Nullable Deferral checkRejectBudget(ValidFrame frame) {
+    if (!context.refusedSites().refusesStream(frame.siteId(), frame.streamId())) {
+      return null;
+    }
+    context
+        .getMetric("ingest_reject_deferrals_total", "Input deferred by a full reject budget.")
+        .increment();
+    return Deferral.createSiteLimit(
+        1_000,
+        "the open rejects of site_id=%d fill ledger_reject_bytes; correct or dismiss them, see 'tally ledger rejects'"
+            .formatted(frame.siteId()));
   }
 
   private @Nullable Deferral countDeferral(@Nullable Deferral openingDeferral) {

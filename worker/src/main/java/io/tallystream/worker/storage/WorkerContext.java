@@ -24,6 +24,7 @@ public record WorkerContext(
     Messenger messenger,
     Roster roster,
     HistoryWitness history,
+    RefusedSiteSet refusedSites,
     int hostWorkerCount) {
   /** The number of workers per host for which the default memory and file sizes are chosen. */
   private static final int NOMINAL_HOST_WORKER_COUNT = 8;
@@ -51,6 +52,7 @@ public record WorkerContext(
         messenger,
         new Roster(cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger)),
         new HistoryWitness(environment, (int) hostWorkerCount),
+        new RefusedSiteSet(),
         (int) hostWorkerCount);
   }
 

@@ -1,0 +1,70 @@
+package io.tallystream.cli.audit;
+
+import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.cli.ExitCode;
+import io.tallystream.cluster.node.DismissalRoute;
+import io.tallystream.protocol.proto.RejectFilter;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tally ledger dismiss}. */
+@Command(
+    name = "dismiss",
+    description = {
+      "Close open rejects without billing them, so that they can be deleted. It cannot be undone.",
+      "'tally ledger rejects' with the same options lists them."
+    },
+    footer = {
+      "  tally ledger dismiss -d my-cluster --site 17 --reason sequence_conflict",
+      "  tally ledger dismiss -d my-cluster --to-batch 4711"
+    })
+final class LedgerDismissCommand extends ReadCommand {
+  private static final RejectFilter ALL_REJECTS =
+      RejectFilter.newBuilder().setLastBatch(Long.MAX_VALUE).build();
+
+  @Mixin private RejectFilterOptions filterOptions;
+
+  @Option(names = "--all", description = "Dismiss every open reject.")
+  private boolean all;
+
+  LedgerDismissCommand() {
+    super(RowPrinter.Format.TABLE);
+  }
+
+  @Override
+  int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
+    RejectFilter filter = filterOptions.createFilter();
+    if (all != filter.equals(ALL_REJECTS)) {
+      throw createUsageError("give either --all or options that select rejects, such as --site");
+    }
+    long count = 0;
+    long lastBatch;
+    try (LedgerConnection.RowSource source = ledger.openRows(filterOptions.formatPath())) {
+      lastBatch = Math.min(filter.getLastBatch(), source.batch());
+      for (Columns page = new Columns(source.schema(), 0); source.readPage(page); page.clear()) {
+        count += page.getRowCount();
+      }
+    }
+    long batch = lastBatch;
+    if (count > 0) {
+      byte[] body = filter.toBuilder().setLastBatch(lastBatch).build().toByteArray();
+      batch =
+          ledger
+              .postToLeader(DismissalRoute.PATH, DismissalRoute.MEDIA_TYPE, body)
+              .path("batch")
+              .asLong();
+      ledger.waitUntilVisible(batch);
+    }
+    Columns result =
+        new Columns(Schema.of(Field.ofInteger("dismissed"), Field.ofInteger("to_batch")), 1);
+    appendValues(result, count, lastBatch);
+    printTable(batch, result);
+    return ExitCode.SUCCESS;
+  }
+}

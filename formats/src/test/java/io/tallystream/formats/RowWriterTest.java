@@ -1,0 +1,58 @@
+package io.tallystream.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+
+class RowWriterTest {
+  private static final Schema INPUT = Schema.of(Field.ofString("key"), Field.ofInteger("amount"));
+  private static final Schema EXPORT =
+      Schema.of(
+          INPUT.getField(0), INPUT.getField(1), Field.ofInteger(FormulaEscape.REJECT_EXPORT_FIELD));
+
+  @Property
+  void anExportOfRejectsReadsBackExactly(
+      @ForAll TextFormat format,
+      @ForAll @Chars({'\'', '+', '=', '-', '@', '\t', '"', '9'}) @StringLength(max = 5) String key,
+      @ForAll long amount)
+      throws IOException {
+    byte[] text = formatRow(format, EXPORT, key, amount).getBytes(UTF_8);
+    Columns rows = new Columns(INPUT, 1);
+    format.openReader(new ByteArrayInputStream(text), INPUT).readRow(rows);
+    assertThat(rows.getString(0, 0)).isEqualTo(key);
+    assertThat(rows.getLong(1, 0)).isEqualTo(amount);
+  }
+
+  @Test
+  void onlyAnExportOfRejectsQuotesIntegersThatADoubleWouldRound() throws IOException {
+    assertThat(formatRow(TextFormat.JSON_LINES, EXPORT, "", (1L << 53) - 1))
+        .contains(":9007199254740991,");
+    assertThat(formatRow(TextFormat.JSON_LINES, EXPORT, "", (1L << 53) + 1))
+        .contains(":\"9007199254740993\",");
+    assertThat(formatRow(TextFormat.JSON_LINES, INPUT, "", (1L << 53) + 1))
+        .contains(":9007199254740993}");
+  }
+
+  private static String formatRow(TextFormat format, Schema schema, String key, long amount)
+      throws IOException {
+    Columns rows = new Columns(schema, 1);
+    rows.setString(0, rows.addRows(1), key);
+    rows.setLong(1, 0, amount);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    RowWriter writer = format.openWriter(output, schema);
+    writer.writeRows(rows);
+    writer.flush();
+    return output.toString(UTF_8);
+  }
+}
