@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.LocalClusterStatus;
 import io.tallystream.cluster.LocalClusterStatus.Node;
+import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.formats.TextTable;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,13 +51,22 @@ final class StatusText {
                   Locale.ROOT, "%,d records", leader.path("pending_record_count").asLong())));
       lines.add(formatLine("Next", leader.path("waiting_for").asText()));
     }
+    if (status.time() != null && status.time().watermarkMillis() != null) {
+      lines.add(formatLine("Watermark", formatWatermark(status.time())));
+    }
     status.nodes().stream()
         .filter(node -> node.name().equals(status.leader()))
         .forEach(node -> lines.add(formatLine("Dashboard", node.httpUrl() + "/")));
     return String.join("\n", lines);
   }
 
-  private static String formatLine(String label, String value) {
+  static String formatWatermark(TimeStatus time) {
+    Long watermarkMillis = time.watermarkMillis();
+    return (watermarkMillis == null ? "none" : Instant.ofEpochMilli(watermarkMillis).toString())
+        + (time.watermarkHeldBy().isEmpty() ? "" : ", held by " + time.watermarkHeldBy());
+  }
+
+  static String formatLine(String label, String value) {
     return "%-18s%s".formatted(label + ":", value);
   }
 

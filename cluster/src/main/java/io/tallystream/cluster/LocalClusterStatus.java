@@ -2,6 +2,7 @@ package io.tallystream.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.coordinator.TimeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public record LocalClusterStatus(
     boolean fullyReplicated,
     List<Node> nodes,
     List<String> notes,
+    @Nullable TimeStatus time,
     @JsonIgnore @Nullable JsonNode leaderReport) {
   /**
    * One node.

@@ -2,6 +2,7 @@ package io.tallystream.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.util.ArrayList;
@@ -74,6 +75,7 @@ final class StatusCollector {
             .map(node -> describeNode(node, domains.getDomain(node), pidsByName.get(node.name())))
             .toList(),
         domains.listNotes(),
+        leader == null ? null : Json.convertJson(leader.path("time"), TimeStatus.class),
         leader);
   }
 

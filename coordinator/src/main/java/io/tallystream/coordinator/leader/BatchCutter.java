@@ -48,7 +48,11 @@ final class BatchCutter {
 
   /** Starts a cut if one is due and the window allows it; {@code onFinished} runs at its end. */
   void cutIfDue(Runnable onFinished) {
-    if (!cutDue || cutting || !publisher.hasFencedAll() || isWindowFull()) {
+    if (!cutDue
+        || cutting
+        || !publisher.hasFencedAll()
+        || isWindowFull()
+        || !timePlanner.hasTime()) {
       return;
     }
     cutting = true;

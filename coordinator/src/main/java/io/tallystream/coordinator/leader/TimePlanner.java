@@ -79,6 +79,11 @@ final class TimePlanner {
     clock.handleAnswer(sender, answer, context.getMonotonicMillis());
   }
 
+  /** The first batch has no time to advance from; it needs the majority that its commit needs. */
+  boolean hasTime() {
+    return context.metadata.getPlannedBatch() > 0 || clock.hasMajorityOfClocks();
+  }
+
   /** Called before the polls of a cut are sent. */
   void startPolls() {
     reportTimes.startRound(workers.getWorkers(), context.getMonotonicMillis());

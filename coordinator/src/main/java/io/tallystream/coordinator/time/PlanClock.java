@@ -90,6 +90,11 @@ public final class PlanClock {
     }
   }
 
+  /** Returns whether a majority of the clocks were known at the last reading, agreeing or not. */
+  public boolean hasMajorityOfClocks() {
+    return answersByNode.size() + 1 >= getMajorityCount();
+  }
+
   /** Returns the time for the batch after {@code previous}. */
   public Reading readTime(BatchHeader previous, long wallClockMillis, long monotonicMillis) {
     answersByNode

@@ -19,6 +19,8 @@ import java.util.function.ObjLongConsumer;
 
 /** Every plan that a coordinator has applied, with the output that the model expects of it. */
 public final class BatchHistory {
+  private static final long YEAR_2001_MILLIS = 978_307_200_000L;
+
   private final RecordHistory records;
   private final JobModel model;
   private final List<BatchPlan> plans = new ArrayList<>();
@@ -123,7 +125,11 @@ public final class BatchHistory {
     List<SentRecord> jobInput = new ArrayList<>();
     for (SentRecord record : accepted) {
       Placeholder placeholder = record.getPlaceholder();
-      if (placeholder == null) {
+      if (placeholder == null && record.getUsage().eventTime() < YEAR_2001_MILLIS) {
+        output.addReject(
+            record,
+            "implausible_time: epoch seconds instead of milliseconds, or a clock reset to 1970");
+      } else if (placeholder == null) {
         jobInput.add(record);
       } else if (!placeholder.reason().isEmpty()) {
         output.addReject(record, "source_error: " + placeholder.reason());

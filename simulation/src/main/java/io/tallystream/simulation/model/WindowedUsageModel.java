@@ -61,6 +61,7 @@ public final class WindowedUsageModel implements JobModel {
 
   @Override
   public void applyBatch(BatchHeader header, List<SentRecord> records, ExpectedOutput output) {
+    // The invariant OnlySendersMakeRecordsLate checks the watermark against what the sites sent.
     long watermarkMillis =
         header.hasWatermarkMillis() ? header.getWatermarkMillis() : Long.MIN_VALUE;
     if (watermarkMillis < leastWatermarkMillis || watermarkMillis > header.getCutTimeMillis()) {

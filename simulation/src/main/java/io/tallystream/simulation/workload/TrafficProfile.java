@@ -11,6 +11,8 @@ import java.util.random.RandomGenerator;
  * @param delayProbability that a frame is held back, so that later ones overtake it
  * @param restartProbability that a site starts a new stream; it may then reuse the old one's ids
  * @param overflowing whether one subscriber gets enough volume to overflow its total
+ * @param siteLagMillis how far the event times of every second site are behind true time
+ * @param wrongTimeProbability that a late record has its event time in epoch seconds
  */
 public record TrafficProfile(
     int siteCount,
@@ -23,7 +25,9 @@ public record TrafficProfile(
     double poisonProbability,
     boolean overflowing,
     double placeholderProbability,
-    double malformedProbability) {
+    double malformedProbability,
+    long siteLagMillis,
+    double wrongTimeProbability) {
   /** Creates a profile without placeholders or malformed frames. */
   public TrafficProfile(
       int siteCount,
@@ -46,6 +50,8 @@ public record TrafficProfile(
         poisonProbability,
         overflowing,
         0,
+        0,
+        0,
         0);
   }
 
@@ -63,7 +69,9 @@ public record TrafficProfile(
         drawProbability(random, 0.05),
         simulator.drawChance(0.03),
         drawProbability(random, 0.05),
-        drawProbability(random, 0.05));
+        drawProbability(random, 0.05),
+        simulator.drawChance(0.5) ? simulator.drawLogUniform(100, 40_000) : 0,
+        drawProbability(random, 0.1));
   }
 
   /** From 1,024 keys in a partition on, its final rows are spread over several batches. */

@@ -70,7 +70,7 @@ public final class Workload {
   public void sendRecordPerSubscriber() {
     List<SentRecord.Usage> usages = new ArrayList<>();
     for (int rank = 0; rank < profile.subscriberCount(); rank++) {
-      usages.add(new SentRecord.Usage(getSubscriberId(rank), getNowEventTime(), 0, 1, 1));
+      usages.add(new SentRecord.Usage(getSubscriberId(rank), getEventTime(sites.get(0)), 0, 1, 1));
     }
     sites.get(0).produceFrame(usages, 0);
   }
@@ -94,36 +94,40 @@ public final class Workload {
       site.producePlaceholders(random.nextInt(1, profile.maxFrameRecords() + 1));
     }
     if (simulator.drawChance(profile.malformedProbability())) {
-      site.sendMalformedInput(drawFrame(true));
+      site.sendMalformedInput(drawFrame(site, true));
     }
     boolean delayed = simulator.drawChance(profile.delayProbability());
-    site.produceFrame(drawFrame(true), delayed ? simulator.drawLogUniform(10, 5_000) : 0);
+    site.produceFrame(drawFrame(site, true), delayed ? simulator.drawLogUniform(10, 5_000) : 0);
     if (simulator.drawChance(profile.resendProbability())) {
       site.resendRange(3 * profile.maxFrameRecords());
     }
     if (simulator.drawChance(profile.restartProbability())) {
-      site.reuseIds(drawFrame(false));
+      site.reuseIds(drawFrame(site, false));
       site.startNewStream();
     }
     if (remainingOverflowFrameCount > 0 && simulator.drawChance(0.2)) {
       remainingOverflowFrameCount--;
       SentRecord.Usage usage =
           new SentRecord.Usage(
-              getSubscriberId(0), getNowEventTime(), 0, 7, UsageRecord.MAX_VOLUME_BYTES);
+              getSubscriberId(0), getEventTime(site), 0, 7, UsageRecord.MAX_VOLUME_BYTES);
       site.produceFrame(Collections.nCopies(OVERFLOW_FRAME_RECORDS, usage), 0);
     }
   }
 
-  private List<SentRecord.Usage> drawFrame(boolean allowLateEvents) {
+  private List<SentRecord.Usage> drawFrame(SimulatedSite site, boolean allowLateEvents) {
     List<SentRecord.Usage> usages = new ArrayList<>();
     for (int count = random.nextInt(profile.maxFrameRecords()); count >= 0; count--) {
       int rank = (int) simulator.drawLogUniform(1, profile.subscriberCount()) - 1;
       boolean late = allowLateEvents && simulator.drawChance(0.2);
+      boolean wrongUnit =
+          late
+              && profile.wrongTimeProbability() > 0
+              && simulator.drawChance(profile.wrongTimeProbability());
       long ageMillis = late ? simulator.drawLogUniform(1, 100_000) : 0;
       usages.add(
           new SentRecord.Usage(
               getSubscriberId(rank),
-              getNowEventTime() - ageMillis,
+              wrongUnit ? getEventTime(site) / 1000 : getEventTime(site) - ageMillis,
               simulator.drawChance(0.8) ? 0 : random.nextInt(3),
               drawVolume(),
               drawVolume()));
@@ -137,8 +141,9 @@ public final class Workload {
         : simulator.drawLogUniform(1, 1L << 33) - 1;
   }
 
-  private long getNowEventTime() {
-    return SimulatedHost.START_WALL_CLOCK_MILLIS + simulator.getNowMillis();
+  private long getEventTime(SimulatedSite site) {
+    long lagMillis = sites.indexOf(site) % 2 * profile.siteLagMillis();
+    return SimulatedHost.START_WALL_CLOCK_MILLIS + simulator.getNowMillis() - lagMillis;
   }
 
   /** Pairs of subscribers differ only in a leading zero. */

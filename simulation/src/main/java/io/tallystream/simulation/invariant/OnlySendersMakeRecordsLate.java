@@ -1,0 +1,116 @@
+package io.tallystream.simulation.invariant;
+
+import io.tallystream.coordinator.time.InputProgress;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.model.BatchHistory;
+import io.tallystream.simulation.workload.RecordHistory;
+import io.tallystream.simulation.workload.SentRecord;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Bounds each batch's watermark and arrival time by what the sites sent and by true time. A
+ * record's watermark is not after its acknowledgement, nor ahead of a stream that stayed active.
+ */
+final class OnlySendersMakeRecordsLate implements Invariant {
+  private static final long IDLE_TIMEOUT_MILLIS = 60_000;
+
+  private record StreamId(long siteId, long streamId) {}
+
+  /**
+   * A stream that has been active without interruption.
+   *
+   * @param earlierTimeMillis the latest event time of any stream before this one became active
+   */
+  private record ActiveStream(long eventTimeMillis, long earlierTimeMillis) {}
+
+  private final SimulatedCluster cluster;
+  private final RecordHistory records;
+  private final Map<SentRecord.Id, Long> acknowledgementTimes = new HashMap<>();
+  private final Map<StreamId, ActiveStream> activeStreams = new HashMap<>();
+  private long latestEventTimeMillis = Long.MIN_VALUE;
+  private long firstPlanMillis = Long.MAX_VALUE;
+
+  OnlySendersMakeRecordsLate(SimulatedCluster cluster, RecordHistory records) {
+    this.cluster = cluster;
+    this.records = records;
+    records.addAcknowledgementListener(
+        acknowledged -> {
+          long nowMillis = PlanTimeFollowsTrueTime.getTrueTimeMillis(cluster);
+          acknowledged.forEach(
+              record -> acknowledgementTimes.putIfAbsent(record.getId(), nowMillis));
+        });
+  }
+
+  @Override
+  public void checkNewPlan(BatchPlan plan) {
+    BatchHeader header = plan.getManifest().getHeader();
+    long nowMillis = PlanTimeFollowsTrueTime.getTrueTimeMillis(cluster);
+    firstPlanMillis = Math.min(firstPlanMillis, nowMillis);
+    // No record is planned before its event time, so these streams cannot have timed out.
+    activeStreams
+        .values()
+        .removeIf(stream -> nowMillis - stream.eventTimeMillis >= IDLE_TIMEOUT_MILLIS);
+    activeStreams.forEach((id, stream) -> checkStream(header, id, stream));
+    long earlierTimeMillis = latestEventTimeMillis;
+    boolean checksBacklog = !hasLostCopies();
+    BatchHistory.visitIds(
+        plan.getManifest().getAcceptedRuns(),
+        (id, runTimeMillis) -> {
+          if (checksBacklog) {
+            checkAcknowledgement(header, id);
+          }
+          long timeMillis = Objects.requireNonNull(records.findOriginal(id)).getUsage().eventTime();
+          latestEventTimeMillis = Math.max(latestEventTimeMillis, timeMillis);
+          if (nowMillis - timeMillis < IDLE_TIMEOUT_MILLIS) {
+            activeStreams.merge(
+                new StreamId(id.siteId(), id.streamId()),
+                new ActiveStream(timeMillis, earlierTimeMillis),
+                (stream, added) ->
+                    new ActiveStream(
+                        Math.max(stream.eventTimeMillis, timeMillis), stream.earlierTimeMillis));
+          }
+        });
+  }
+
+  private void checkStream(BatchHeader header, StreamId id, ActiveStream stream) {
+    if (header.hasWatermarkMillis()
+        && header.getWatermarkMillis()
+            > Math.max(stream.eventTimeMillis, stream.earlierTimeMillis)) {
+      throw createViolation(
+          "watermarkMillis=%d of batch=%d passed %s, which is %s"
+              .formatted(header.getWatermarkMillis(), header.getBatch(), id, stream));
+    }
+  }
+
+  /** No event time is after true time, so a later watermark comes from later records. */
+  private void checkAcknowledgement(BatchHeader header, SentRecord.Id id) {
+    Long acknowledgedMillis = acknowledgementTimes.get(id);
+    if (acknowledgedMillis == null) {
+      return;
+    }
+    if (header.getWatermarkMillis() > acknowledgedMillis + InputProgress.CONCURRENCY_MILLIS) {
+      throw createViolation(
+          "watermarkMillis=%d of batch=%d passed %s, which has waited since acknowledgedMillis=%d"
+              .formatted(header.getWatermarkMillis(), header.getBatch(), id, acknowledgedMillis));
+    }
+    long arrivalMillis = header.getTimes().getEarliestArrivalMillis();
+    if (arrivalMillis > acknowledgedMillis + PlanTimeFollowsTrueTime.MAX_ERROR_MILLIS
+        && acknowledgedMillis > firstPlanMillis
+        && PlanTimeFollowsTrueTime.hasRightMajority(cluster)) {
+      throw createViolation(
+          "earliestArrivalMillis=%d of batch=%d is after acknowledgedMillis=%d of %s"
+              .formatted(arrivalMillis, header.getBatch(), acknowledgedMillis, id));
+    }
+  }
+
+  /** The leader cannot know of a block whose only reachable holder has lost it. */
+  private boolean hasLostCopies() {
+    return cluster.listNodes(Role.WORKER).stream()
+        .anyMatch(node -> node.getDamageCount() > 0 || node.hasLatentDamage());
+  }
+}
