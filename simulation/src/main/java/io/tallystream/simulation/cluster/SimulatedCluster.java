@@ -6,6 +6,7 @@ import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobCompiler;
+import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -39,6 +40,7 @@ public final class SimulatedCluster {
   private final Set<String> damagedDomains = new LinkedHashSet<>();
   private final SortedMap<String, Long> stoppedProcessCounters = new TreeMap<>();
   private boolean hasAlteredOutput;
+  private boolean hasHadFileError;
 
   /** Creates the hosts. No node runs before {@link #startNodes}. */
   public SimulatedCluster(Simulator simulator, ClusterSpec spec, JobModel model) {
@@ -92,7 +94,7 @@ public final class SimulatedCluster {
   }
 
   public SimulatedNode getNode(String name) {
-    return Objects.requireNonNull(nodesByName.get(name), name);
+    return Objects.requireNonNull(nodesByName.get(Messenger.getNodeName(name)), name);
   }
 
   public List<SimulatedNode> listNodes() {
@@ -115,6 +117,15 @@ public final class SimulatedCluster {
   /** Notes that a scenario has altered a worker's output, which is beyond the fault model. */
   public void recordAlteredOutput() {
     hasAlteredOutput = true;
+  }
+
+  /** Notes that a node has started with a file that disagrees with the others. */
+  public void recordFileError() {
+    hasHadFileError = true;
+  }
+
+  public boolean hasHadFileError() {
+    return hasHadFileError;
   }
 
   public boolean hasAlteredOutput() {

@@ -12,8 +12,10 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.NodeRefusedException;
 import io.tallystream.runtime.http.HttpRoutes;
 import io.tallystream.runtime.log.DirectoryIdentity;
+import io.tallystream.simulation.runtime.InjectedIoException;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.Worker;
@@ -22,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One node on its own host, with a supervisor that restarts it whenever it has stopped. */
@@ -36,6 +39,9 @@ public final class SimulatedNode {
   private HttpRoutes routes = new HttpRoutes();
   private @Nullable EventLoop httpLoop;
   private ClusterSpec configuration;
+  private UnaryOperator<ClusterSpec> fileError = UnaryOperator.identity();
+  private boolean startedWithFileError;
+  private boolean member = true;
   private boolean retired;
   private int downCount;
   private int damageCount;
@@ -48,6 +54,13 @@ public final class SimulatedNode {
     this.simulator = cluster.getSimulator();
     this.spec = spec;
     this.host = simulator.createHost(spec.name());
+    host.setHaltHandler(
+        cause -> {
+          boolean rightlyRefused = startedWithFileError && cause instanceof NodeRefusedException;
+          if (!rightlyRefused && !InjectedIoException.isCauseOf(cause)) {
+            simulator.reportFailure(new AssertionError(this + " halted: " + cause, cause));
+          }
+        });
     host.setStopListener(
         () -> {
           cluster.addCounters(host.getEnvironment().getMetrics());
@@ -94,6 +107,21 @@ public final class SimulatedNode {
   /** Sets what the node reads from its configuration file at its next start. */
   public void setConfiguration(ClusterSpec newConfiguration) {
     configuration = newConfiguration;
+  }
+
+  /** Sets a mistake in this node's file from its next start on; the identity function has none. */
+  public void setFileError(UnaryOperator<ClusterSpec> error) {
+    fileError = error;
+  }
+
+  /** Notes whether an operator has asked to add this worker, and has not removed it since. */
+  public void setMember(boolean newMember) {
+    member = newMember;
+  }
+
+  /** Returns whether the running process is a member's, with a correct file. */
+  public boolean mayAcceptInput() {
+    return member && !startedWithFileError;
   }
 
   /** Switches the host off for good. The cluster no longer lists the node. */
@@ -171,7 +199,11 @@ public final class SimulatedNode {
   }
 
   private void startRole(NodeEnvironment environment) {
-    ClusterSpec clusterSpec = configuration;
+    ClusterSpec clusterSpec = fileError.apply(configuration);
+    startedWithFileError = !clusterSpec.equals(configuration);
+    if (startedWithFileError) {
+      cluster.recordFileError();
+    }
     String name = spec.name();
     routes = new HttpRoutes();
     httpLoop = environment.createEventLoop("http");

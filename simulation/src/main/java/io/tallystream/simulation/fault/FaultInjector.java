@@ -239,6 +239,17 @@ public final class FaultInjector {
         faults.getResizer().resizeRandomly();
         yield INSTANTANEOUS;
       }
+      case DISAGREEING_FILE -> {
+        SimulatedNode worker = drawElement(cluster.listNodes(Role.WORKER));
+        String name = worker.getSpec().name();
+        yield faults.restartWithFileError(
+            worker,
+            drawElement(
+                List.of(
+                    FileEdits.setJobOption(),
+                    FileEdits.setDomain(name, "mistyped"),
+                    FileEdits.setNodePort(name, 9))));
+      }
       case INGEST_LIMITS ->
           faults.restartWithSetting(
               target.hasRole(Role.WORKER) ? List.of(target) : cluster.listNodes(Role.WORKER),

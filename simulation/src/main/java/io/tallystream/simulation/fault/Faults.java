@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Faults that last until they are ended, for random runs and for scripted scenarios. */
 public final class Faults {
@@ -33,7 +34,7 @@ public final class Faults {
     this.cluster = cluster;
     this.network = cluster.getSimulator().getNetwork();
     this.siteHosts = siteHosts;
-    this.resizer = new Resizer(cluster);
+    this.resizer = new Resizer(cluster, this);
   }
 
   public Resizer getResizer() {
@@ -62,6 +63,16 @@ public final class Faults {
     settings.put(setting.name(), value);
     restartWithSettings(nodes, settings);
     return () -> restartWithSettings(nodes, cluster.getSpec().settings());
+  }
+
+  /** Restarts {@code node} with a mistake in its file, and again without it at the end. */
+  public ActiveFault restartWithFileError(SimulatedNode node, UnaryOperator<ClusterSpec> error) {
+    node.setFileError(error);
+    killNodes(List.of(node)).endFault();
+    return () -> {
+      node.setFileError(UnaryOperator.identity());
+      killNodes(List.of(node)).endFault();
+    };
   }
 
   /** Makes writes and syncs fail with the given probabilities. */

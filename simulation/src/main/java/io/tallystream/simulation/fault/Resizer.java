@@ -5,6 +5,7 @@ import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,12 +15,15 @@ import java.util.function.Consumer;
 /** An operator who adds and removes workers, one at a time. */
 public final class Resizer {
   private static final long POLL_INTERVAL_MILLIS = 200;
+  private static final long MAX_NON_MEMBER_MILLIS = 4_000;
 
   private final SimulatedCluster cluster;
+  private final Faults faults;
   private final Simulator simulator;
   private boolean resizing;
 
-  Resizer(SimulatedCluster cluster) {
+  Resizer(SimulatedCluster cluster, Faults faults) {
+    this.faults = faults;
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
   }
@@ -30,7 +34,11 @@ public final class Resizer {
 
   /** Starts a worker that no other node's configuration lists, and makes it a member. */
   public void addWorker(String domain) {
-    SimulatedNode worker = cluster.addWorkerNode(domain);
+    requestAddition(cluster.addWorkerNode(domain));
+  }
+
+  private void requestAddition(SimulatedNode worker) {
+    worker.setMember(true);
     repeatRequest(
         (coordinator, onResult) -> coordinator.addWorker(worker.getSpec(), onResult),
         () -> simulator.recordFault("worker_added", worker));
@@ -38,12 +46,26 @@ public final class Resizer {
 
   /** Drains {@code worker}, and destroys its host once the leader has removed it. */
   public void removeWorker(SimulatedNode worker) {
+    removeWorker(worker, worker::retireNode);
+  }
+
+  /** Drains {@code worker}, and runs {@code onRemoved} once the leader has removed it. */
+  public void removeWorker(SimulatedNode worker, Runnable onRemoved) {
     repeatRequest(
         (coordinator, onResult) -> coordinator.removeWorker(worker.getSpec().name(), onResult),
         () -> {
           simulator.recordFault("worker_removed", worker);
-          worker.retireNode();
+          onRemoved.run();
         });
+  }
+
+  /** Retires a removed worker, and starts it once more on an empty disk, as a reboot would. */
+  public void restartRemovedWorker(SimulatedNode worker) {
+    worker.retireNode();
+    worker.setMember(false);
+    worker.getHost().getDisk().wipeDisk();
+    simulator.recordFault("removed_worker_restart", worker);
+    worker.getHost().restartProcess();
   }
 
   /** Adds or removes a worker. The first one stays, so that the sites know a receiver. */
@@ -60,10 +82,35 @@ public final class Resizer {
             .distinct()
             .count();
     if (otherDomainCount >= 2 && simulator.drawChance(0.6)) {
-      removeWorker(worker);
+      removeWorker(
+          worker,
+          () -> {
+            restartRemovedWorker(worker);
+            runAsNonMember(worker, worker.getHost()::cutPower);
+          });
     } else {
-      addWorker(simulator.drawChance(0.5) ? worker.getSpec().domain() : "added-" + workers.size());
+      SimulatedNode added =
+          cluster.addWorkerNode(
+              simulator.drawChance(0.5) ? worker.getSpec().domain() : "added-" + workers.size());
+      resizing = true;
+      runAsNonMember(added, () -> requestAddition(added));
     }
+  }
+
+  /** Lets sites reach {@code worker} for a while, half of the time while no other node can. */
+  private void runAsNonMember(SimulatedNode worker, Runnable onFinished) {
+    worker.setMember(false);
+    List<SimulatedHost> others = new ArrayList<>(Faults.listHosts(cluster.listNodes()));
+    others.remove(worker.getHost());
+    Faults.ActiveFault isolation =
+        faults.separateHosts(
+            List.of(worker.getHost()), simulator.drawChance(0.5) ? others : List.of());
+    simulator.schedule(
+        simulator.drawLogUniform(100, MAX_NON_MEMBER_MILLIS),
+        () -> {
+          isolation.endFault();
+          onFinished.run();
+        });
   }
 
   private void repeatRequest(

@@ -17,6 +17,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
   }
 
   private boolean isJustified(String alarm) {
+    if (alarm.startsWith("The configuration file of")) {
+      return cluster.hasHadFileError();
+    }
     if (alarm.contains("clock")) {
       return cluster.listNodes(Role.COORDINATOR).stream()
           .anyMatch(node -> node.getHost().getMaxClockErrorMillis() > 0);

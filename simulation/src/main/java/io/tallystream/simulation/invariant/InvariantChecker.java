@@ -41,6 +41,7 @@ public final class InvariantChecker {
     invariants =
         List.of(
             new AcknowledgedRecordsAreDurable(history),
+            new OnlyMembersAcceptInput(cluster),
             new ManifestsAreDisjoint(history),
             new PlansAreCommittedAndDurable(history),
             new AttemptsAgree(history, cluster.getSchemas(), partitionCount),
