@@ -22,8 +22,10 @@ public final class Worker {
   private final WorkerStorage storage;
   private final Receiver receiver;
   private final TextIngest ingest;
+  private final Executor executor;
 
-  private Worker(WorkerStorage storage, Receiver receiver, TextIngest ingest) {
+  private Worker(WorkerStorage storage, Receiver receiver, TextIngest ingest, Executor executor) {
+    this.executor = executor;
     this.storage = storage;
     this.receiver = receiver;
     this.ingest = ingest;
@@ -45,8 +47,9 @@ public final class Worker {
     Receiver receiver = new Receiver(context, storage.getBlockLog());
     SiteSteering steering = new SiteSteering(context);
     SiteServer.start(context, receiver, steering, job.getInputSchema());
-    Executor.start(context, job, storage, steering);
-    return new Worker(storage, receiver, new TextIngest(context, receiver, job.getInputSchema()));
+    Executor executor = Executor.start(context, job, storage, steering);
+    return new Worker(
+        storage, receiver, new TextIngest(context, receiver, job.getInputSchema()), executor);
   }
 
   public WorkerStorage getStorage() {
@@ -58,8 +61,9 @@ public final class Worker {
     return receiver.findObstacle();
   }
 
-  /** Adds {@code POST /v1/records} to {@code routes}. */
+  /** Adds {@code POST /v1/records} and the executor's routes to {@code routes}. */
   public void addRoutes(HttpRoutes routes) {
     HttpIngest.addRoutes(routes, ingest);
+    executor.addRoutes(routes);
   }
 }

@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.runtime.http.HttpRoutes;
 import io.tallystream.worker.ingest.SiteSteering;
 import io.tallystream.worker.storage.RefusedSiteSet;
 import io.tallystream.worker.storage.Roster;
@@ -45,6 +46,7 @@ public final class Executor {
   private final ReduceRunner reduceRunner;
   private final LedgerWriter ledgerWriter;
   private final RejectFetcher rejectFetcher;
+  private final JobSampler jobSampler;
   private String leader = "";
   private long epoch;
   private long pollNumber;
@@ -68,9 +70,10 @@ public final class Executor {
     reduceRunner = new ReduceRunner(context, attempts, inbox, stageTimer, this::scheduleAdvance);
     ledgerWriter = new LedgerWriter(context, attempts, worker.cluster());
     rejectFetcher = new RejectFetcher(attempts);
+    jobSampler = new JobSampler(context, worker);
   }
 
-  public static void start(
+  public static Executor start(
       WorkerContext worker, CompiledJob job, WorkerStorage storage, SiteSteering steering) {
     Executor executor =
         new Executor(
@@ -85,6 +88,12 @@ public final class Executor {
             steering);
     executor.registerHandlers(worker.messenger());
     worker.getEventLoop().schedule(TICK_MILLIS, executor::runTick);
+    return executor;
+  }
+
+  /** Adds {@code GET /v1/lookup-table} to {@code routes}. */
+  public void addRoutes(HttpRoutes routes) {
+    new LookupTableRoutes(context, attempts, this::scheduleAdvance).addRoutes(routes);
   }
 
   private void registerHandlers(Messenger messenger) {
@@ -123,6 +132,9 @@ public final class Executor {
           ledgerWriter.handleResponse(sender, envelope.getCommitResponse());
           scheduleAdvance();
         });
+    messenger.setHandler(
+        BodyCase.JOB_SAMPLE,
+        (sender, envelope) -> jobSampler.handleSample(sender, envelope.getJobSample()));
     messenger.addDisconnectListener(ledgerWriter::handleDisconnect);
   }
 
@@ -197,6 +209,7 @@ public final class Executor {
     if (launch.getEpoch() >= epoch) {
       inbox.addHeader(launch.getHeader(), context.getMonotonicMillis());
       stageTimer.recordLaunch(launch.getHeader().getBatch());
+      jobSampler.handleLaunch(launch);
       mapRunner.runMaps(launch);
       scheduleAdvance();
     }
@@ -265,6 +278,7 @@ public final class Executor {
             .setReceivedRecordCount(steering.getReceivedRecordCount())
             .setPendingMapCount(mapRunner.getPendingCount());
     loadReporter.addToReport(report);
+    jobSampler.findAlarm().ifPresent(report::addAlarms);
     Map<Long, BitSet> receivedByBatch = new TreeMap<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       long nextBatch = attempt.appliedBatch + 1;
