@@ -5,8 +5,10 @@ import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.LeaderContext;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.log.RaftMetadataLog;
+import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.time.SteadyTime;
+import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.MembershipTracker;
@@ -15,6 +17,7 @@ import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobJar;
+import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements MetadataLog.StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
 
+  private static final long HISTORY_REPORT_INTERVAL_MILLIS = 1_000;
+
   private final NodeEnvironment environment;
   private final ClusterSpec cluster;
   private final Messenger messenger;
@@ -41,6 +46,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
   private final SteadyTime steadyTime = new SteadyTime();
   private Metadata metadata = new Metadata();
   private @Nullable Leader leader;
+  private long leadingTerm;
 
   private Coordinator(
       NodeEnvironment environment,
@@ -98,7 +104,17 @@ public final class Coordinator implements MetadataLog.StateMachine {
     messenger.setHandler(
         Envelope.BodyCase.CLOCK,
         (sender, envelope) -> coordinator.handleClockMessage(sender, envelope.getClock()));
+    messenger.setHandler(
+        Envelope.BodyCase.HISTORY_REPORT,
+        (sender, envelope) ->
+            coordinator
+                .getLeader()
+                .ifPresent(
+                    leader -> leader.handleHistoryReport(sender, envelope.getHistoryReport())));
     log.start(coordinator);
+    environment
+        .getEventLoop()
+        .scheduleRepeating(HISTORY_REPORT_INTERVAL_MILLIS, coordinator::reportHistory);
     return coordinator;
   }
 
@@ -158,9 +174,36 @@ public final class Coordinator implements MetadataLog.StateMachine {
     changeMembership(current -> current.removeWorker(name), onResult);
   }
 
+  /** Passes the history once a quorum has confirmed this leader; otherwise nothing. */
+  public void readHistory(Consumer<Optional<HistoryStatus>> onResult) {
+    log.confirmLeadership(
+        leading ->
+            onResult.accept(
+                getLeader().filter(current -> leading).flatMap(Leader::findHistoryStatus)));
+  }
+
+  /**
+   * Abandons every copy that disagrees with the log, if this node leads the forked history {@code
+   * historyNumber}.
+   */
+  public void resolveFork(int historyNumber) {
+    getLeader().ifPresent(current -> current.resolveFork(historyNumber));
+  }
+
+  /** See {@link MetadataLog#resumeWithout}. */
+  public Optional<String> resumeWithout(List<String> coordinatorNames) {
+    return log.resumeWithout(coordinatorNames);
+  }
+
   @Override
   public void applyEntry(ByteSlice entry) {
+    int historyNumber = metadata.getHistory().getResolution().getHistoryNumber();
     metadata.applyEntry(entry);
+    // A resolution starts a new epoch in the same term.
+    if (isLeading() && metadata.getHistory().getResolution().getHistoryNumber() != historyNumber) {
+      stopLeading();
+      startLeading(leadingTerm);
+    }
     membership.applyMembership(metadata.getMembership());
   }
 
@@ -177,7 +220,9 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   @Override
-  public void startLeading(long epoch) {
+  public void startLeading(long term) {
+    leadingTerm = term;
+    long epoch = term + metadata.getHistory().getResolution().getEpochOffset();
     LOGGER.info("Leading epoch={} from plannedBatch={}", epoch, metadata.getPlannedBatch());
     leader =
         Leader.start(
@@ -221,6 +266,21 @@ public final class Coordinator implements MetadataLog.StateMachine {
               environment.getEventLoop().getMonotonicMillis());
       messenger.sendMessage(sender, Envelope.newBuilder().setClock(answer));
     }
+  }
+
+  /** Lets the leader find out if this node has applied entries that the log has lost. */
+  private void reportHistory() {
+    log.getStatus()
+        .leader()
+        .filter(name -> !isLeading())
+        .ifPresent(
+            name ->
+                messenger.sendMessage(
+                    name,
+                    Envelope.newBuilder()
+                        .setHistoryReport(
+                            WorkerReport.newBuilder()
+                                .setHistoryMark(new HistoryView(metadata).getMark()))));
   }
 
   private void sendJar(String worker, JobJar request) {

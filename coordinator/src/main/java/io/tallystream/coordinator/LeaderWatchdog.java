@@ -37,9 +37,10 @@ final class LeaderWatchdog {
   void handleStatus(String shard, ShardStatus status, Metadata metadata) {
     MetadataLog.Status logStatus = log.getStatus();
     Outage outage = outagesByShard.remove(shard);
-    // A leader stops fencing on purpose if the ledger is ahead of the log.
+    // Another leader cannot help if the ledger is ahead of the log.
     if (logStatus.leader().isEmpty()
-        || status.getEpoch() > logStatus.term()
+        || status.getEpoch()
+            > logStatus.term() + metadata.getHistory().getResolution().getEpochOffset()
         || status.getPublishedBatch() > metadata.getIntentBatch()) {
       return;
     }

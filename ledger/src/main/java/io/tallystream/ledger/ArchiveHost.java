@@ -8,6 +8,7 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ArchiveRequest;
 import io.tallystream.protocol.proto.ArchiveResponse;
+import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.runtime.NodeEnvironment;
@@ -85,15 +86,26 @@ public final class ArchiveHost {
         });
   }
 
+  private AuditStore getOpenStore(Archive archive, StoreContext context) throws IOException {
+    if (archive.store == null) {
+      archive.store =
+          AuditStore.openStore(
+              context, archive.shardIndex, cluster.getSetting(LedgerSettings.AUDIT_BYTES));
+    }
+    return archive.store;
+  }
+
   private Optional<ArchiveResponse> executeRequest(
       Archive archive, StoreContext context, ArchiveRequest request) throws IOException {
     try {
-      if (archive.store == null) {
-        archive.store =
-            AuditStore.openStore(
-                context, archive.shardIndex, cluster.getSetting(LedgerSettings.AUDIT_BYTES));
+      AuditStore store = getOpenStore(archive, context);
+      for (AuditTruncation truncation : request.getTruncationsList()) {
+        if (store.truncateBatches(truncation)) {
+          archive.store = null;
+          store.close();
+          return Optional.empty();
+        }
       }
-      AuditStore store = archive.store;
       ArchiveResponse.Builder response =
           ArchiveResponse.newBuilder()
               .setRequestId(request.getRequestId())

@@ -4,7 +4,9 @@ import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.ArchiveReplicator;
+import io.tallystream.ledger.audit.AuditTrail;
 import io.tallystream.ledger.contract.ContractMetrics;
+import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.read.VersionFloor;
@@ -42,6 +44,7 @@ final class ShardSession {
 
   private final EventLoop eventLoop;
   private final Sink sink;
+  private final AuditTrail auditTrail;
   private final LongConsumer onPublished;
   private final long historyBytes;
   private final StorageTasks tasks;
@@ -64,6 +67,7 @@ final class ShardSession {
     ClusterSpec cluster = context.cluster();
     eventLoop = environment.getEventLoop();
     sink = storage.sink();
+    auditTrail = storage.auditTrail();
     this.onPublished = onPublished;
     historyBytes = cluster.getSetting(LedgerSettings.HISTORY_BYTES);
     tasks = new StorageTasks(onFailed);
@@ -120,10 +124,14 @@ final class ShardSession {
 
   void submitWrite(String sender, Envelope envelope) {
     writes.submitRequest(sender, envelope);
+    archive.truncateCopies(envelope.getFence().getAuditTruncationsList());
   }
 
   void executeQuery(ShardQuery query, Consumer<ShardResult> onResult) {
-    queries.executeQuery(writes.getView(), query, onResult);
+    DurableShardState view = writes.getView();
+    auditTrail.setPublishedPlan(
+        view.status().getPublishedBatch(), view.status().getPublishedPlanHash());
+    queries.executeQuery(view, query, onResult);
   }
 
   void handleArchiveResponse(String sender, ArchiveResponse response) {
@@ -137,6 +145,7 @@ final class ShardSession {
   private void completeStatus(ShardStatus.Builder status) {
     status
         .setArchivedBatch(archive.getArchivedBatch())
+        .addAllAuditCopies(archive.listCopies())
         .setFullyArchivedBatch(archive.getFullyArchivedBatch());
     archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
     rejects.addToStatus(status);
@@ -145,12 +154,17 @@ final class ShardSession {
   private void handlePublished() {
     floor.recordPublishedBatch(getPublishedBatch(), eventLoop.getMonotonicMillis());
     onPublished.accept(getPublishedBatch());
+    advanceArchive();
+  }
+
+  private void advanceArchive() {
+    archive.setFenced(writes.getView().status().getFenced());
     archive.advanceCopies(getPublishedBatch());
   }
 
   private void runTick() {
     if (!hasFailed()) {
-      archive.advanceCopies(getPublishedBatch());
+      advanceArchive();
       writes.reportMissingLeader();
       if (isReadable()) {
         rejects.countRejects();

@@ -47,6 +47,7 @@ final class RoleAssembly {
     DismissalRoute.addRoute(context, coordinator);
     MembershipRoutes.addRoutes(context, coordinator);
     JobRoutes.addRoutes(context, coordinator);
+    HistoryRoutes.addRoutes(context, coordinator);
     TimeRoutes.addRoutes(context, coordinator);
     return () -> findLogObstacle(coordinator.getStatus().log());
   }

@@ -5,7 +5,9 @@ import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.coordinator.PendingRecords;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.time.SteadyTime;
+import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -153,6 +155,30 @@ public final class Leader {
     members.handleRequest(request);
   }
 
+  /** Returns the history, once it has been compared with the ledger or is known to have forked. */
+  public Optional<HistoryStatus> findHistoryStatus() {
+    return publisher.hasFencedAll() || context.forks.isForked()
+        ? Optional.of(new ForkResolver(context, shards).getStatus())
+        : Optional.empty();
+  }
+
+  public void resolveFork(int historyNumber) {
+    new ForkResolver(context, shards).resolveFork(historyNumber);
+  }
+
+  public void handleHistoryReport(String sender, WorkerReport report) {
+    WorkerView worker = workers.findWorker(sender);
+    if (worker != null) {
+      context.forks.checkIgnoredPoll(worker, report);
+    } else if (context
+        .cluster
+        .findNode(sender)
+        .filter(node -> node.role() == Role.COORDINATOR)
+        .isPresent()) {
+      context.forks.checkCoordinator(sender, report.getHistoryMark());
+    }
+  }
+
   public void handleReport(String sender, WorkerReport report) {
     WorkerView worker = workers.findWorker(sender);
     if (worker == null) {
@@ -162,6 +188,14 @@ public final class Leader {
       workers.acceptBriefReport(worker, report);
       return;
     }
+    WorkerReport filtered = context.forks.filterReport(worker, report);
+    if (filtered != null) {
+      handleFullReport(worker, filtered);
+    }
+  }
+
+  private void handleFullReport(WorkerView worker, WorkerReport report) {
+    String sender = worker.name;
     reportsChanged = true;
     WorkerReport previous = worker.report;
     boolean wasLive = worker.live;
@@ -214,6 +248,7 @@ public final class Leader {
     // A tick counts as its nominal length, so a pause of this node does not make workers look
     // silent.
     workers.detectFailures(TICK_MILLIS);
+    context.forks.raiseAlarmIfForked();
     shards.fenceIfDue();
     repairer.repairIfDue(poller.getLastFullRoundMillis());
     checkpointScheduler.checkpointIfDue();
@@ -233,6 +268,7 @@ public final class Leader {
   /** Returns whether batches are on time and no recovery, repair, move or resize is under way. */
   private boolean isSteady() {
     return workers.isStable()
+        && !context.forks.isForked()
         && repairer.isComplete()
         && publisher.isLedgerCaughtUp()
         && (publisher.getPublishedBatch() == context.metadata.getPlannedBatch()

@@ -6,6 +6,7 @@ import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
@@ -13,13 +14,17 @@ import java.util.function.Consumer;
 
 /** The leader's access to its node. Once the epoch has ended, no callback given here runs. */
 public final class LeaderContext {
+  private static final long RETRY_DELAY_MILLIS = 50;
+
   final NodeEnvironment environment;
   final ClusterSpec cluster;
   final Metadata metadata;
   final long epoch;
   final Alarms alarms;
+  final ForkDetector forks;
   private final Messenger messenger;
   private final MetadataLog log;
+  private final BranchWriter branch;
   private boolean stopped;
 
   public LeaderContext(
@@ -36,6 +41,8 @@ public final class LeaderContext {
     this.metadata = metadata;
     this.epoch = epoch;
     alarms = new Alarms(environment.getEventLoop());
+    branch = new BranchWriter(metadata.getHistory().getLastBranch(), environment.getRandom());
+    forks = new ForkDetector(this);
   }
 
   void stop() {
@@ -67,11 +74,25 @@ public final class LeaderContext {
   }
 
   /**
-   * Appends {@code entry}; {@code onFinished} runs when it was applied or its outcome is unknown.
+   * Appends {@code entry}, except at a fork; {@code onFinished} runs when it was applied or its
+   * outcome is unknown.
    */
   void appendEntry(MetadataEntry.Builder entry, Runnable onFinished) {
+    if (forks.isHalted()) {
+      schedule(RETRY_DELAY_MILLIS, onFinished);
+    } else {
+      log.appendEntry(
+          Metadata.encodeEntry(branch.linkEntry(entry)),
+          committed -> schedule(committed ? 0 : RETRY_DELAY_MILLIS, onFinished));
+    }
+  }
+
+  /** Appends the last entry of this epoch. */
+  void appendResolution(ForkResolution.Builder resolution) {
     log.appendEntry(
-        Metadata.encodeEntry(entry), committed -> schedule(committed ? 0 : 50, onFinished));
+        Metadata.encodeEntry(
+            branch.linkEntry(MetadataEntry.newBuilder().setForkResolution(resolution))),
+        committed -> {});
   }
 
   void confirmLeadership(Consumer<Boolean> onResult) {

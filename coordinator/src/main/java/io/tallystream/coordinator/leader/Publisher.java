@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
 import io.tallystream.protocol.proto.Envelope;
@@ -26,6 +27,13 @@ final class Publisher {
 
   /** Two discards have not helped by then. */
   private static final long JOB_STALL_MILLIS = 2 * DISCARD_DELAY_MILLIS;
+
+  /** Ends the reseed of a shard that abandoned its totals before the first release. */
+  private static final Manifest EMPTY_MANIFEST =
+      Manifest.newBuilder()
+          .setAcceptedRuns(new RunList().encodeRuns())
+          .setExcludedRuns(new RunList().encodeRuns())
+          .build();
 
   private final LeaderContext context;
   private final Metadata metadata;
@@ -163,7 +171,7 @@ final class Publisher {
             "%s cannot be rebuilt: the audit trail of batches %d to %d is missing on it and on every coordinator."
                 .formatted(shard.name, shard.status.getLongestArchiveBatch() + 1, batch));
       }
-      if (metadata.hasPlan(batch)
+      if ((batch == 0 || metadata.hasPlan(batch))
           && shard.status.getCommittedBatchesList().stream()
               .allMatch(committed -> committed >= batch)) {
         sendPublish(shard, batch, List.of());
@@ -254,7 +262,8 @@ final class Publisher {
                   Publish.newBuilder()
                       .setEpoch(context.epoch)
                       .setGeneration(shard.status.getGeneration())
-                      .setManifest(metadata.getPlan(batch).getManifest())
+                      .setManifest(
+                          batch == 0 ? EMPTY_MANIFEST : metadata.getPlan(batch).getManifest())
                       .addAllShardTotals(totals)));
     }
   }

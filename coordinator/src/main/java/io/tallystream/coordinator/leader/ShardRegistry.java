@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader;
 
-import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
@@ -9,13 +8,9 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ShardStatus;
 import java.util.List;
-import java.util.Optional;
 
 /** Fences the ledger shards and tracks their status. */
 final class ShardRegistry {
-  private static final AlarmType METADATA_LOST =
-      new AlarmType(
-          "metadata_lost", "Start the nodes that held the data, on their original disks.");
   private static final long FENCE_INTERVAL_MILLIS = 200;
   private static final long STATUS_TIMEOUT_MILLIS = 2_000;
 
@@ -24,7 +19,6 @@ final class ShardRegistry {
   private final RefusedSiteUnion refusedSites;
   private long requestNumber;
   private long lastFenceMillis = Long.MIN_VALUE / 2;
-  private Optional<String> contradiction = Optional.empty();
 
   ShardRegistry(LeaderContext context) {
     this.context = context;
@@ -78,7 +72,7 @@ final class ShardRegistry {
   }
 
   void fenceIfDue() {
-    contradiction.ifPresent(message -> context.alarms.raiseAlarm(METADATA_LOST, "", message));
+
     if (context.getMonotonicMillis() - lastFenceMillis >= FENCE_INTERVAL_MILLIS) {
       lastFenceMillis = context.getMonotonicMillis();
       shards.forEach(this::sendFence);
@@ -118,52 +112,26 @@ final class ShardRegistry {
       previous.getAlarmsList().forEach(this::clearIfEnded);
     }
     shard.statusMillis = context.getMonotonicMillis();
-    Optional<String> found = findContradiction(shard);
+    boolean agrees = context.forks.checkShard(shard.name, status);
     boolean confirmed = status.getStartNonce() == shard.confirmedNonce;
     shard.fenced =
         confirmed
             && status.getFenced()
             && status.getEpoch() == context.epoch
-            && found.isEmpty()
-            && contradiction.isEmpty();
-    if ((confirmed && found.isEmpty()) || shard.confirming) {
+            && agrees
+            && !context.forks.isForked();
+    if (confirmed || shard.confirming) {
       return;
     }
-    // A deposed leader also sees a ledger that is ahead of it, but cannot confirm its quorum.
     shard.confirming = true;
     context.confirmLeadership(
         leading -> {
           shard.confirming = false;
-          if (leading && found.isPresent()) {
-            contradiction = found;
-          } else if (leading) {
+          if (leading) {
             shard.confirmedNonce = status.getStartNonce();
             sendFence(shard);
           }
         });
-  }
-
-  private Optional<String> findContradiction(ShardView shard) {
-    Metadata metadata = context.metadata;
-    ShardStatus status = shard.status;
-    long batch = status.getPublishedBatch();
-    boolean planDiffers =
-        metadata.hasPlan(batch)
-            && metadata.getPlan(batch).getManifest().getHeader().getPlanHash()
-                != status.getPublishedPlanHash();
-    if (status.getEpoch() <= context.epoch && batch <= metadata.getIntentBatch() && !planDiffers) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        ("The ledger is ahead of the metadata log, so the cluster has stopped: %s has epoch=%d and published batch=%d, but the log has epoch=%d and batch=%d%s."
-                + " The coordinators' data is missing; restore their data directories.")
-            .formatted(
-                shard.name,
-                status.getEpoch(),
-                batch,
-                context.epoch,
-                metadata.getIntentBatch(),
-                planDiffers ? " with other plans" : ""));
   }
 
   private void clearIfEnded(Alarm alarm) {
@@ -179,16 +147,19 @@ final class ShardRegistry {
   }
 
   private void sendFence(ShardView shard) {
-    if (contradiction.isEmpty()) {
-      context.sendMessage(
-          shard.name,
-          Envelope.newBuilder()
-              .setFence(
-                  Fence.newBuilder()
-                      .setEpoch(context.epoch)
-                      .setStartNonce(shard.confirmedNonce)
-                      .setLoggedBatch(context.metadata.getIntentBatch())
-                      .setRequestNumber(++requestNumber)));
+    Fence.Builder fence =
+        Fence.newBuilder()
+            .setEpoch(context.epoch)
+            .setLoggedBatch(context.metadata.getIntentBatch())
+            .setRequestNumber(++requestNumber);
+    HistoryComparison comparison = context.forks.getComparison();
+    // Without the nonce, a fence only asks for a status.
+    if (context.forks.isForked()) {
+      fence.setStartNonce(shard.confirmedNonce).setForked(true);
+    } else if (shard.status.getStartNonce() == shard.confirmedNonce
+        && comparison.compareShard(shard.name, shard.status).isEmpty()) {
+      comparison.addAbandonOrders(fence.setStartNonce(shard.confirmedNonce), shard.status);
     }
+    context.sendMessage(shard.name, Envelope.newBuilder().setFence(fence));
   }
 }

@@ -48,7 +48,8 @@ record StatusReporter(
             && publisher.isLedgerCaughtUp()
             && publisher.isFullyArchived()
             && context.getLogStatus().laggingMembers().isEmpty()
-            && hasAllPartitions();
+            && hasAllPartitions()
+            && !context.forks.isForked();
     List<WorkerStatus> workerStatuses =
         workers.getWorkers().stream()
             .map(
@@ -98,6 +99,9 @@ record StatusReporter(
   }
 
   private String describeWait(long batch) {
+    if (context.forks.isForked()) {
+      return "Batch %d is waiting for the resolution of a fork.".formatted(batch);
+    }
     for (ShardView shard : shards.getShards()) {
       if (!shards.isReachable(shard)) {
         return "Batch %d is waiting for %s, which is unreachable or not fenced."

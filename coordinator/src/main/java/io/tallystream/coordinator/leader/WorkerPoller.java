@@ -144,6 +144,7 @@ final class WorkerPoller {
     worker.nextPoll = WorkerPoll.newBuilder();
     return poll.setEpoch(context.epoch)
         .setPollNumber(pollNumber)
+        .setHistory(context.forks.createUpdate(worker))
         .setPublishedBatch(publisher.getPublishedBatch());
   }
 

@@ -40,6 +40,7 @@ public final class Metadata {
 
   private final SequenceIndex sequenceIndex = new SequenceIndex();
   private final JobRegistry jobRegistry = new JobRegistry();
+  private final HistoryChain history = new HistoryChain();
   private final StreamTimes streamTimes = new StreamTimes();
   private final SegmentBlocks plannedBlocks = new SegmentBlocks();
   private final SegmentBlocks releasedBlocks = new SegmentBlocks();
@@ -63,6 +64,9 @@ public final class Metadata {
   public void applyEntry(ByteSlice encoded) {
     MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
     checkVersion(entry.getFormatVersion());
+    if (!history.applyLink(entry)) {
+      return;
+    }
     switch (entry.getBodyCase()) {
       case CUT ->
           applyCut(
@@ -74,6 +78,7 @@ public final class Metadata {
       case WORKER_CHANGE ->
           membership = Members.replaceMembers(membership, List.of(entry.getWorkerChange()));
       case MEMBERSHIP -> applyMembership(entry.getMembership());
+      case FORK_RESOLUTION -> history.applyResolution(entry.getForkResolution());
       case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
   }
@@ -132,6 +137,10 @@ public final class Metadata {
     return getCumulativeRecordCount(lastBatch) - getCumulativeRecordCount(afterBatch);
   }
 
+  public HistoryChain getHistory() {
+    return history;
+  }
+
   public JobRegistry getJobRegistry() {
     return jobRegistry;
   }
@@ -160,6 +169,7 @@ public final class Metadata {
             .setFormatVersion(FORMAT_VERSION)
             .setIntentBatch(intentBatch)
             .setRelease(release)
+            .setHistory(history.toProto())
             .setMembership(membership)
             .addAllPlannedBlocks(plannedBlocks.listBlocks())
             .addAllReleasedBlocks(releasedBlocks.listBlocks())
@@ -208,6 +218,7 @@ public final class Metadata {
     for (ByteSlice page : chunks.subList(1 + planCount, chunks.size())) {
       metadata.sequenceIndex.importIntervals(RunList.decodeRuns(ByteStrings.wrapSlice(page)));
     }
+    metadata.history.readSnapshot(snapshot.getHistory(), metadata.getPlannedBatch());
     return metadata;
   }
 
@@ -225,6 +236,7 @@ public final class Metadata {
     if (formatVersion > 1) {
       header.setPlanVersion(formatVersion);
     }
+    history.addBatch(header, previous.getPlanHash());
     if (cut.hasTimes()) {
       header.setCutTimeMillis(cut.getCutTimeMillis()).setTimes(cut.getTimes());
       watermarkMillis =

@@ -18,7 +18,7 @@ public final class SegmentBlocks {
     return blocks == null ? new IntervalSet() : blocks;
   }
 
-  void addBlocks(BlockInterval blocks) {
+  public void addBlocks(BlockInterval blocks) {
     blocksBySegment
         .computeIfAbsent(SegmentId.fromProto(blocks.getSegment()), segment -> new IntervalSet())
         .addInterval(blocks.getStart(), blocks.getEnd());

@@ -7,13 +7,17 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ArchiveRequest;
 import io.tallystream.protocol.proto.ArchiveResponse;
+import io.tallystream.protocol.proto.AuditCopy;
 import io.tallystream.protocol.proto.AuditPage;
 import io.tallystream.protocol.proto.AuditPosition;
+import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
+import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
@@ -52,6 +56,7 @@ public final class ArchiveReplicator {
   private final EventLoop eventLoop;
   private final RandomGenerator random;
   private final Messenger messenger;
+  private final String shardName;
   private final LocalCopy local;
   private final List<Host> hosts;
   private final List<Host> otherDomainHosts;
@@ -60,6 +65,7 @@ public final class ArchiveReplicator {
   private AuditPosition localPosition;
   private long publishedBatch;
   private boolean recording;
+  private boolean fenced;
   private @Nullable Host fetchHost;
 
   public ArchiveReplicator(
@@ -72,6 +78,7 @@ public final class ArchiveReplicator {
     random = environment.getRandom();
     this.messenger = messenger;
     this.local = local;
+    shardName = shard.name();
     hosts = cluster.getNodes(Role.COORDINATOR).stream().map(Host::new).toList();
     otherDomainHosts =
         hosts.stream().filter(host -> !host.node.domain().equals(shard.domain())).toList();
@@ -123,6 +130,56 @@ public final class ArchiveReplicator {
         .orElse(0);
   }
 
+  /** Returns where each copy ends, as far as it is known. */
+  public List<AuditCopy> listCopies() {
+    return Stream.concat(
+            Stream.of(createCopy(shardName, localPosition)),
+            hosts.stream().map(host -> createCopy(host.node.name(), host.position)))
+        .toList();
+  }
+
+  /** Pages are exchanged only while a leader vouches for the shard's history. */
+  public void setFenced(boolean shardFenced) {
+    fenced = shardFenced;
+  }
+
+  /**
+   * Removes an abandoned history from the coordinators' copies or, once none has it, from the
+   * shard's, which would otherwise fetch it again. The leader repeats the order while a copy has
+   * it.
+   */
+  public void truncateCopies(List<AuditTruncation> truncations) {
+    if (truncations.isEmpty()) {
+      return;
+    }
+    List<HistoryMark> marks = truncations.stream().map(AuditTruncation::getLastMark).toList();
+    List<Host> affectedHosts =
+        hosts.stream().filter(host -> marks.contains(host.position.getMark())).toList();
+    for (Host host : affectedHosts) {
+      host.position = AuditPosition.getDefaultInstance();
+      host.responsive = false;
+      sendRequest(
+          host,
+          ArchiveRequest.newBuilder()
+              .setRequestId(startRequest(host, eventLoop.getMonotonicMillis()))
+              .addAllTruncations(truncations));
+    }
+    int localIndex = marks.indexOf(localPosition.getMark());
+    if (affectedHosts.isEmpty() && localIndex >= 0) {
+      local
+          .tasks()
+          .submitTask(
+              () -> {
+                if (local.store().truncateBatches(truncations.get(localIndex))) {
+                  throw new IOException(
+                      "the audit trail was truncated to the history that continues");
+                }
+                return false;
+              },
+              truncated -> {});
+    }
+  }
+
   /** Starts whatever work is due. It is called periodically and after every publish. */
   public void advanceCopies(long currentPublishedBatch) {
     publishedBatch = currentPublishedBatch;
@@ -171,7 +228,7 @@ public final class ArchiveReplicator {
 
   private void contactHost(Host host, long nowMillis) {
     long hostBatch = host.position.getBatch();
-    if (host.responsive && hostBatch < localPosition.getBatch()) {
+    if (fenced && host.responsive && hostBatch < localPosition.getBatch()) {
       long requestId = startRequest(host, nowMillis);
       AuditPosition start = host.position;
       local
@@ -181,7 +238,8 @@ public final class ArchiveReplicator {
               page ->
                   sendRequest(
                       host, ArchiveRequest.newBuilder().setRequestId(requestId).setPage(page)));
-    } else if (canFetchFrom(host)
+    } else if (fenced
+        && canFetchFrom(host)
         && (fetchHost == null || fetchHost.equals(host) || !canFetchFrom(fetchHost))) {
       // A batch of several pages must come from one host.
       fetchHost = host;
@@ -193,6 +251,10 @@ public final class ArchiveReplicator {
     } else if (nowMillis - host.requestMillis >= PROBE_INTERVAL_MILLIS) {
       sendRequest(host, ArchiveRequest.newBuilder().setRequestId(startRequest(host, nowMillis)));
     }
+  }
+
+  private static AuditCopy createCopy(String node, AuditPosition position) {
+    return AuditCopy.newBuilder().setNode(node).setLastMark(position.getMark()).build();
   }
 
   private boolean canFetchFrom(Host host) {

@@ -7,12 +7,15 @@ import io.tallystream.ledger.store.IndexLog;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.AuditBatchRange;
 import io.tallystream.protocol.proto.AuditIndexUpdate;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.AuditPage;
 import io.tallystream.protocol.proto.AuditPosition;
+import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.PartitionRowsPage;
 import io.tallystream.protocol.proto.StoredAuditItem;
@@ -140,10 +143,11 @@ public final class AuditStore implements Closeable {
     return page.setEnd(createPosition(Math.max(start.getBatch(), index.getLastBatch()), 0)).build();
   }
 
-  /** Appends {@code page} if it starts at this store's position, and returns the new position. */
+  /** Appends {@code page} if it continues this store's last batch, and returns the new position. */
   public synchronized AuditPosition appendPage(AuditPage page) throws IOException {
     AuditPosition start = page.getStart();
     if (start.getBatch() != position.getBatch()
+        || hasOtherPlan(start.getBatch(), start.getMark().getPlanHash())
         || (start.getItemCount() > 0 && !start.equals(position))) {
       return position;
     }
@@ -174,6 +178,56 @@ public final class AuditStore implements Closeable {
         .filter(entry -> AuditIndex.isFinalRows(entry.getValue().get(0)))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Returns whether this store holds {@code batch} with another hash than {@code planHash}. */
+  public synchronized boolean hasOtherPlan(long batch, long planHash) {
+    return HistoryMarks.isOtherPlan(findMark(batch).getPlanHash(), planHash);
+  }
+
+  /**
+   * Durably drops the batches of an abandoned history, unless the store no longer ends with the
+   * named one. If it returns true, the store must be opened again.
+   */
+  public synchronized boolean truncateBatches(AuditTruncation truncation) throws IOException {
+    if (!findMark(index.getLastBatch()).equals(truncation.getLastMark())) {
+      return false;
+    }
+    long batch = Math.min(index.getLastBatch(), truncation.getLoggedBatch());
+    while (batch > index.getFirstBatch()
+        && !HistoryMarks.containsBatch(
+            truncation.getHistory().getBranchesList(), batch, findMark(batch).getBranchId())) {
+      batch--;
+    }
+    long lastBatch = batch > index.getFirstBatch() ? batch : 0;
+    LOGGER.warn(
+        "Dropping the abandoned batches {} to {} of the audit trail",
+        lastBatch + 1,
+        index.getLastBatch());
+    AuditIndexUpdate image = index.toImage();
+    erased = true;
+    indexLog.writeImage(
+        lastBatch == 0
+            ? AuditIndexUpdate.getDefaultInstance()
+            : image.toBuilder()
+                .setLastBatch(lastBatch)
+                .setCarriedBatch(Math.min(lastBatch, image.getCarriedBatch()))
+                .clearAddedItems()
+                .addAllAddedItems(
+                    image.getAddedItemsList().stream()
+                        .filter(item -> item.getBatch() <= lastBatch)
+                        .toList())
+                .build());
+    return true;
+  }
+
+  /** Returns the mark of {@code batch}, or that of batch 0 if its summary is not stored. */
+  synchronized HistoryMark findMark(long batch) {
+    return index.itemsByBatch.getOrDefault(batch, List.of()).stream()
+        .filter(item -> item.getKind() == AuditItem.Kind.SUMMARY_VALUE)
+        .findFirst()
+        .map(item -> item.getMark().toBuilder().setBatch(batch).build())
+        .orElse(HistoryMark.getDefaultInstance());
   }
 
   /** Receives the payload of one item. */
@@ -270,6 +324,10 @@ public final class AuditStore implements Closeable {
 
   synchronized void appendItem(long batch, int kind, ByteString payload) throws IOException {
     StoredAuditItem.Builder item = StoredAuditItem.newBuilder().setBatch(batch).setKind(kind);
+    if (kind == AuditItem.Kind.SUMMARY_VALUE) {
+      item.setMark(
+          ByteStrings.parseMessage(BatchSummary.parser(), ByteStrings.toSlice(payload)).getMark());
+    }
     item.setInRejectLog(AuditIndex.isRejects(item.build()));
     pendingItems.add(
         item.setPayload(selectLog(item.build()).appendBytes(ByteStrings.toSlice(payload))).build());
@@ -297,7 +355,7 @@ public final class AuditStore implements Closeable {
   private void commitItems(long lastBatch, long minFirstBatch, long carriedBatch)
       throws IOException {
     if (erased) {
-      throw new IOException("the audit store was erased after damage");
+      throw new IOException("the audit store was erased or truncated");
     }
     long previousFirstBatch = index.getFirstBatch();
     boolean deletesRejects = carriedBatch > index.getCarriedBatch();
@@ -388,6 +446,7 @@ public final class AuditStore implements Closeable {
         .setBatch(batch)
         .setItemCount(itemCount)
         .setStoreId(context.randomSeed())
+        .setMark(findMark(batch))
         .build();
   }
 

@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.AuditPosition;
 import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.runtime.log.CorruptDataException;
@@ -50,6 +51,7 @@ public final class AuditTrail {
 
   private AuditState writerState;
   private AuditState readerState;
+  private volatile HistoryMark publishedMark = HistoryMark.getDefaultInstance();
 
   public AuditTrail(SinkSpec spec, Sink sink, AuditStore store, Options options) {
     this.spec = spec;
@@ -109,6 +111,11 @@ public final class AuditTrail {
     return new RejectStep(rejects.findReport(), moreDue);
   }
 
+  /** Names the sink's published plan, which answers must agree with. Any thread may call this. */
+  public void setPublishedPlan(long batch, long planHash) {
+    publishedMark = HistoryMark.newBuilder().setBatch(batch).setPlanHash(planHash).build();
+  }
+
   /** Answers a query about a published batch that is not one for totals or changed rows. */
   public ShardResult executeQuery(ShardQuery query) throws IOException {
     try {
@@ -124,7 +131,10 @@ public final class AuditTrail {
   private ShardResult answerQuery(ShardQuery query) throws IOException {
     long batch = query.getBatch();
     ShardResult.Builder result = ShardResult.newBuilder();
-    if (recordBatches(batch).getBatch() < batch || store.lacksItems()) {
+    HistoryMark published = publishedMark;
+    if (recordBatches(batch).getBatch() < batch
+        || store.hasOtherPlan(published.getBatch(), published.getPlanHash())
+        || store.lacksItems()) {
       return result.setOutcome(ShardResult.Outcome.UNAVAILABLE).build();
     }
     if (query.getKind() == ShardQuery.Kind.STORED_REJECTS) {
@@ -149,7 +159,8 @@ public final class AuditTrail {
         }
       }
       case BATCH_DETAILS -> {
-        result.setSummary(readSummary(batch).toBuilder().clearCompactedRuns().clearSiteCounts());
+        result.setSummary(
+            readSummary(store, batch).toBuilder().clearCompactedRuns().clearSiteCounts());
         if (query.getIncludeRuns()) {
           result.addRows(readRuns(batch));
         }
@@ -177,7 +188,7 @@ public final class AuditTrail {
         result.setBatch(recordBatch);
         if (recordBatch > store.getFirstBatch()) {
           result
-              .setSummary(readSummary(recordBatch).toBuilder().clearCompactedRuns())
+              .setSummary(readSummary(store, recordBatch).toBuilder().clearCompactedRuns())
               .setRejectsDeleted(store.areRejectsCarried(recordBatch));
         }
       }
@@ -202,7 +213,7 @@ public final class AuditTrail {
       return cached;
     }
     readerState = seekState(readerState, batch - 1);
-    readerState.applySummary(readSummary(batch), runs);
+    readerState.applySummary(readSummary(store, batch), runs);
     return RowCodec.encodeRows(runs);
   }
 
@@ -249,6 +260,11 @@ public final class AuditTrail {
    * way.
    */
   private AuditState seekState(AuditState current, long batch) throws IOException {
+    return seekState(store, current, batch);
+  }
+
+  static AuditState seekState(AuditStore store, AuditState current, long batch) throws IOException {
+    Columns runs = new Columns(AuditSchemas.RUNS, 0);
     long checkpointBatch = store.findCheckpointBatch(batch);
     AuditState state = current;
     if (current.getBatch() > batch || current.getBatch() < checkpointBatch) {
@@ -257,21 +273,22 @@ public final class AuditTrail {
               ? new AuditState(store.getRandomSeed())
               : AuditState.decodeCheckpoint(
                   checkpointBatch,
-                  concatenateItems(checkpointBatch, AuditItem.Kind.CHECKPOINT),
+                  concatenateItems(store, checkpointBatch, AuditItem.Kind.CHECKPOINT),
                   store.getRandomSeed());
     }
     while (state.getBatch() < batch) {
-      state.applySummary(readSummary(state.getBatch() + 1), runs);
+      state.applySummary(readSummary(store, state.getBatch() + 1), runs);
     }
     return state;
   }
 
-  private BatchSummary readSummary(long batch) throws IOException {
+  static BatchSummary readSummary(AuditStore store, long batch) throws IOException {
     return ByteStrings.parseMessage(
-        BatchSummary.parser(), concatenateItems(batch, AuditItem.Kind.SUMMARY));
+        BatchSummary.parser(), concatenateItems(store, batch, AuditItem.Kind.SUMMARY));
   }
 
-  private ByteSlice concatenateItems(long batch, AuditItem.Kind kind) throws IOException {
+  private static ByteSlice concatenateItems(AuditStore store, long batch, AuditItem.Kind kind)
+      throws IOException {
     ByteWriter output = new ByteWriter(0);
     store.readItems(batch, kind, output::writeBytes);
     if (output.getLength() == 0) {

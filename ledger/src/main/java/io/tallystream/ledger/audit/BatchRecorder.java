@@ -13,6 +13,7 @@ import io.tallystream.ledger.contract.ControlTotalsCheck;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
@@ -68,11 +69,15 @@ final class BatchRecorder {
 
   /**
    * Appends the batch's final rows and rejects to the store, and returns its summary; or returns
-   * empty if the sink no longer has the batch.
+   * empty if the sink no longer has the batch, or the store ends with another history.
    */
   Optional<BatchSummary> recordBatch(AuditState previous) throws IOException {
     PublishedBatch published = sink.readBatch(batch).orElse(null);
     if (published == null) {
+      return Optional.empty();
+    }
+    Manifest manifest = ByteStrings.parseMessage(Manifest.parser(), published.manifest());
+    if (store.hasOtherPlan(batch - 1, manifest.getHeader().getPreviousPlanHash())) {
       return Optional.empty();
     }
     Columns partitions = new Columns(AuditSchemas.PARTITIONS, published.commits().size());
@@ -100,7 +105,7 @@ final class BatchRecorder {
     }
     SplitRecords.settleRecords(splitRecords)
         .forEach((siteId, outcomes) -> totals.add(countOutcomes(siteId, outcomes)));
-    Manifest manifest = ByteStrings.parseMessage(Manifest.parser(), published.manifest());
+
     ConflictOriginals originals = ConflictOriginals.readManifest(manifest, spec.schemas());
     if (!copyRows(
             finalRowPartitions,
@@ -124,6 +129,7 @@ final class BatchRecorder {
             appendValues(siteCounts, siteId, counts[0], counts[1], counts[2], counts[3]));
     return Optional.of(
         BatchSummary.newBuilder()
+            .setMark(HistoryMarks.createMark(manifest.getHeader()))
             .setCutTimeMillis(manifest.getHeader().getCutTimeMillis())
             .setRecordCount(manifest.getRecordCount())
             .setExcludedCount(manifest.getDuplicateCount())

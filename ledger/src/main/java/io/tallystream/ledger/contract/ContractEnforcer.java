@@ -67,7 +67,7 @@ public final class ContractEnforcer {
   private boolean confirmed;
   private String conflict = "";
 
-  /** The leader that fenced this start of the shard; empty until one has. */
+  /** The leader that fenced this start of the shard; empty until one has, and at a fork. */
   private String leader = "";
 
   /** No reader has seen a later batch, so reads resume once it is published. */
@@ -86,8 +86,17 @@ public final class ContractEnforcer {
   }
 
   public void handleFence(String sender, Fence fence) throws IOException {
+    if (fence.getForked() && fence.getStartNonce() == startNonce) {
+      leader = "";
+      return;
+    }
     if (countIfStale(fence.getEpoch()) || fence.getStartNonce() != startNonce) {
       return;
+    }
+    if (token.epoch() < fence.getDiscardBeforeEpoch()) {
+      discardCommits(fence.getReseed());
+      leader = "";
+      requiredBatch = 0;
     }
     if (fence.getEpoch() > token.epoch()) {
       flushCommits();
@@ -95,9 +104,9 @@ public final class ContractEnforcer {
       token = new WriteToken(fence.getEpoch(), token.generation());
     }
     if (leader.isEmpty()) {
-      requiredBatch = fence.getLoggedBatch();
+      requiredBatch = Math.max(requiredBatch, fence.getLoggedBatch());
     }
-    leader = sender;
+    leader = fence.getAuditTruncationsCount() == 0 ? sender : "";
   }
 
   public CommitResponse handleCommits(CommitRequest request) {
@@ -124,7 +133,8 @@ public final class ContractEnforcer {
     BatchHeader header = publish.getManifest().getHeader();
     long batch = header.getBatch();
     if (checkToken(publish.getEpoch(), publish.getGeneration()) != COMMIT_STATUS_COMMITTED
-        || !canPublish(batch)) {
+        || !canPublish(batch)
+        || audit.hasOtherPlan(batch, header.getPlanHash())) {
       return;
     }
     try {
@@ -161,11 +171,14 @@ public final class ContractEnforcer {
     if (checkToken(discard.getEpoch(), discard.getGeneration()) != COMMIT_STATUS_COMMITTED) {
       return;
     }
-    LOGGER.warn(
-        "Discarding the commits after batch {}, reseed={}", publishedBatch, discard.getReseed());
-    flushCommits();
-    sink.discardCommits(token, discard.getReseed());
     requiredBatch = Math.max(requiredBatch, publishedBatch);
+    discardCommits(discard.getReseed());
+  }
+
+  private void discardCommits(boolean reseed) throws IOException {
+    LOGGER.warn("Discarding the commits after batch {}, reseed={}", publishedBatch, reseed);
+    flushCommits();
+    sink.discardCommits(token, reseed);
     conflict = "";
     seeds.clear();
     metrics.discards().increment();

@@ -1,0 +1,35 @@
+package io.tallystream.cli;
+
+import io.tallystream.cluster.ClusterException;
+import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.LocalClusterStatus;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code tally cluster export-records}. */
+@Command(
+    name = "export-records",
+    description =
+        "Export every acknowledged, unpublished record from a stopped cluster's data directories.",
+    footer = "  tally cluster export-records --directory my-cluster --output rescued")
+final class ClusterExportRecordsCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+  @Mixin private DirectoryOption directoryOption;
+  @Mixin private ExportOptions exportOptions;
+
+  @Override
+  public Integer call() throws IOException {
+    LocalCluster cluster = directoryOption.openCluster();
+    if (cluster.getStatus().nodes().stream().anyMatch(LocalClusterStatus.Node::running)) {
+      throw new ClusterException(
+          "the cluster is running; stop it first with: tally cluster stop --directory "
+              + directoryOption.directory);
+    }
+    exportOptions.exportRecords(cluster.getConfig(), command.commandLine().getErr());
+    return ExitCode.SUCCESS;
+  }
+}

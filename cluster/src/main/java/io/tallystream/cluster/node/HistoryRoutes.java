@@ -1,0 +1,80 @@
+package io.tallystream.cluster.node;
+
+import io.tallystream.cluster.Json;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpHandler;
+import io.tallystream.runtime.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A coordinator's routes for comparing histories, resolving a fork and resuming without a member.
+ */
+final class HistoryRoutes {
+  private HistoryRoutes() {}
+
+  static void addRoutes(NodeContext context, Coordinator coordinator) {
+    addRoute(
+        context,
+        "GET",
+        "/v1/history",
+        Access.AUTHENTICATED,
+        (request, responder) ->
+            coordinator.readHistory(
+                status ->
+                    responder.sendResponse(
+                        status
+                            .map(HistoryRoutes::createResponse)
+                            .orElseGet(
+                                () ->
+                                    HttpResponse.createUnavailable(
+                                        "this coordinator is not a leader that knows the ledger's state")))));
+    addRoute(
+        context,
+        "PUT",
+        "/v1/history/{number}/resolution",
+        Access.ADMIN,
+        (request, responder) -> {
+          String number = request.getPathParameter("number");
+          if (number.matches("[0-9]{1,9}")) {
+            coordinator.resolveFork(Integer.parseInt(number));
+            responder.sendResponse(createResponse(Map.of()));
+          } else {
+            responder.sendResponse(
+                HttpResponse.createError(
+                    400, "number=%s is not a history number".formatted(number)));
+          }
+        });
+    addRoute(
+        context,
+        "PUT",
+        "/v1/absent-coordinators/{names}",
+        Access.ADMIN,
+        (request, responder) ->
+            responder.sendResponse(
+                coordinator
+                    .resumeWithout(List.of(request.getPathParameter("names").split(",", -1)))
+                    .map(refusal -> HttpResponse.createError(400, refusal))
+                    .orElseGet(() -> createResponse(Map.of()))));
+  }
+
+  private static void addRoute(
+      NodeContext context, String method, String path, Access access, HttpHandler handler) {
+    context
+        .routes()
+        .addRoute(
+            method,
+            path,
+            access,
+            (request, responder) ->
+                context
+                    .environment()
+                    .getEventLoop()
+                    .execute(() -> handler.handleRequest(request, responder)));
+  }
+
+  private static HttpResponse createResponse(Object body) {
+    return HttpResponse.createJson(200, Json.formatJson(body));
+  }
+}

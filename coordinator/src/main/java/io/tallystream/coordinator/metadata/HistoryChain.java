@@ -1,0 +1,93 @@
+package io.tallystream.coordinator.metadata;
+
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.History;
+import io.tallystream.protocol.proto.HistoryBranch;
+import io.tallystream.protocol.proto.HistoryLink;
+import io.tallystream.protocol.proto.MetadataEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The branches of the metadata log, and its latest fork resolution. See journal/forks.md. */
+public final class HistoryChain {
+  private final List<HistoryBranch> branches =
+      new ArrayList<>(List.of(HistoryBranch.getDefaultInstance()));
+  private ForkResolution resolution = ForkResolution.getDefaultInstance();
+  private boolean diverged;
+
+  /** Returns the branches, oldest first. The caller must not modify them. */
+  public List<HistoryBranch> getBranches() {
+    return branches;
+  }
+
+  public HistoryBranch getLastBranch() {
+    return branches.get(branches.size() - 1);
+  }
+
+  /** Returns the latest resolution, whose fields are 0 if there was none. */
+  public ForkResolution getResolution() {
+    return resolution;
+  }
+
+  /** Returns whether this replica applied entries that the log has since lost. */
+  public boolean isDiverged() {
+    return diverged;
+  }
+
+  public History toProto() {
+    return History.newBuilder()
+        .addAllBranches(branches)
+        .setResolution(resolution)
+        .setDiverged(diverged)
+        .build();
+  }
+
+  /** Counts an entry, and returns false if it must not be applied. */
+  boolean applyLink(MetadataEntry entry) {
+    if (entry.hasLink()) {
+      HistoryLink link = entry.getLink();
+      HistoryBranch last = getLastBranch();
+      diverged |=
+          link.getPreviousBranchId() != last.getId()
+              || link.getPreviousEntryCount() != last.getEntryCount();
+      if (!diverged && link.getBranchId() == last.getId()) {
+        replaceLastBranch(last.toBuilder().setEntryCount(last.getEntryCount() + 1));
+      } else if (!diverged) {
+        branches.add(last.toBuilder().setId(link.getBranchId()).setEntryCount(1).build());
+      }
+    }
+    return !diverged;
+  }
+
+  /** Adds the next batch to the last branch, and names that in its {@code header}. */
+  void addBatch(BatchHeader.Builder header, long previousPlanHash) {
+    replaceLastBranch(getLastBranch().toBuilder().setLastBatch(header.getBatch()));
+    if (header.getPlanVersion() > 0) {
+      header
+          .setBranchId(getLastBranch().getId())
+          .setHistoryNumber(resolution.getHistoryNumber())
+          .setPreviousPlanHash(previousPlanHash);
+    }
+  }
+
+  void applyResolution(ForkResolution next) {
+    resolution = next;
+  }
+
+  /** A snapshot of release 0.1 has no branches; its batches are those of branch 0. */
+  void readSnapshot(History snapshot, long plannedBatch) {
+    if (snapshot.getBranchesCount() == 0) {
+      replaceLastBranch(HistoryBranch.newBuilder().setLastBatch(plannedBatch));
+    } else {
+      branches.clear();
+      branches.addAll(snapshot.getBranchesList());
+    }
+    resolution = snapshot.getResolution();
+    diverged = snapshot.getDiverged();
+  }
+
+  private void replaceLastBranch(HistoryBranch.Builder branch) {
+    branches.set(branches.size() - 1, branch.build());
+  }
+}

@@ -1,0 +1,76 @@
+package io.tallystream.coordinator.metadata;
+
+import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.HistoryBranch;
+import io.tallystream.protocol.proto.HistoryMark;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Decides whether what another node has seen or stored is part of {@code metadata}. */
+public record HistoryView(Metadata metadata) {
+  /** Returns the mark of the last applied entry. */
+  public HistoryMark getMark() {
+    HistoryBranch branch = metadata.getHistory().getLastBranch();
+    return HistoryMarks.createMark(metadata.getLastHeader()).toBuilder()
+        .setHistoryNumber(getResolution().getHistoryNumber())
+        .setBranchId(branch.getId())
+        .setEntryCount(branch.getEntryCount())
+        .build();
+  }
+
+  public ForkResolution getResolution() {
+    return metadata.getHistory().getResolution();
+  }
+
+  /** Returns whether {@code mark} was taken before the latest fork was resolved. */
+  public boolean precedesResolution(HistoryMark mark) {
+    return mark.getHistoryNumber() < getResolution().getHistoryNumber();
+  }
+
+  /** Returns whether the log has the entry of a mark from {@link #getMark}. */
+  public boolean containsEntry(HistoryMark mark) {
+    List<HistoryBranch> branches = metadata.getHistory().getBranches();
+    for (int index = branches.size() - 1; index >= 0; index--) {
+      HistoryBranch branch = branches.get(index);
+      if (branch.getId() == mark.getBranchId()) {
+        return mark.getEntryCount() <= branch.getEntryCount()
+            && mark.getBatch() <= branch.getLastBatch()
+            && !hasOtherPlan(mark.getBatch(), mark.getPlanHash());
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the log has the publish intent of the batch of an audit trail's mark. */
+  public boolean containsPublishedBatch(HistoryMark mark) {
+    return containsPublishedPlan(mark.getBatch(), mark.getPlanHash())
+        && HistoryMarks.containsBatch(
+            metadata.getHistory().getBranches(), mark.getBatch(), mark.getBranchId());
+  }
+
+  /**
+   * Returns whether the log has the publish intent of a plan. Only a retained plan's hash is
+   * compared: a shard at an earlier batch is reseeded.
+   */
+  public boolean containsPublishedPlan(long batch, long planHash) {
+    return batch <= metadata.getIntentBatch() && !hasOtherPlan(batch, planHash);
+  }
+
+  /** Returns whether {@code checkpoint} is the state after a published batch of this history. */
+  public boolean containsCheckpoint(CheckpointRef checkpoint) {
+    OptionalInt branchId =
+        HistoryMarks.findBranchId(metadata.getHistory().getBranches(), checkpoint.getBatch());
+    return checkpoint.getBatch() <= metadata.getIntentBatch()
+        && branchId.isPresent()
+        && (branchId.getAsInt() == 0
+            || branchId.getAsInt() == HistoryMarks.getBranchId(checkpoint));
+  }
+
+  private boolean hasOtherPlan(long batch, long planHash) {
+    return metadata.hasPlan(batch)
+        && HistoryMarks.isOtherPlan(
+            metadata.getPlan(batch).getManifest().getHeader().getPlanHash(), planHash);
+  }
+}
