@@ -71,6 +71,9 @@ public final class MembershipTracker {
       }
       storedVersion = stored.getVersion();
       applyMembership(stored);
+    } else {
+      // Release 0.1 stored only the changed workers. Any logged membership replaces them.
+      membership = stored.toBuilder().clearVersion().build();
     }
   }
 
@@ -85,7 +88,7 @@ public final class MembershipTracker {
     runTick();
   }
 
-  /** Returns the latest known membership, which is empty or {@link Members#isLogged}. */
+  /** Returns the latest known membership, whose version is 0 unless it {@link Members#isLogged}. */
   public Membership getMembership() {
     return membership;
   }

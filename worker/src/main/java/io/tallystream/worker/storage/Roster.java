@@ -117,18 +117,18 @@ public final class Roster {
   }
 
   private @Nullable String describeObstacle() {
-    if (!tracker.isConfirmed()) {
-      return UNCONFIRMED;
-    }
     WorkerMember own = workersByName.get(ownNode.name());
-    if (own == null) {
-      return "this worker is not a member; run 'tally cluster add-worker %s'"
-          .formatted(ownNode.name());
-    }
-    if (own.getState() != State.ACTIVE) {
+    if (own != null && own.getState() != State.ACTIVE) {
       return own.getState() == State.DRAINING
           ? "this worker is leaving the cluster"
           : "this worker was removed from the cluster";
+    }
+    if (!tracker.isConfirmed()) {
+      return UNCONFIRMED;
+    }
+    if (own == null) {
+      return "this worker is not a member; run 'tally cluster add-worker %s'"
+          .formatted(ownNode.name());
     }
     return Members.describeDifferences(Members.toMember(ownNode, State.ACTIVE), own)
         .map(differences -> "this worker's configuration file has " + differences)
