@@ -36,6 +36,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Overload levels off](overload.md) | Past CPU saturation the cluster spent its time on input that it discarded and on tasks that it repeated; a read window and timeouts that follow progress raised the rate on 2 CPUs from 1.5 to 6.8 million visible records/s. |
 | [Tests run in parallel, with reserved ports](parallel-tests.md) | Building modules concurrently and running three process tests at a time took `.ci/run` from 19 minutes on 32 idle cores to 14.5 minutes on 10 cores of a busy machine. |
 | [Peak throughput needs a gigabyte a second of disk](peak-throughput.md) | 21 million records/s hold on about 8 of 16 CPUs with a visible p99 under 2 s if the disk sustains 1.1 GB/s; on a disk that sustains half of that, no version holds them for long. |
+| [A PostgreSQL ledger names its own copy of the data](postgresql-confirmation.md) | One row, valid only for the server start and the transaction that wrote it, exposes restarts, failovers and restores; checksums that SQL can verify double the time of a lookup. |
 | [How the PostgreSQL ledger stores totals](postgresql-layout.md) | A commit is one table row of arrays, merged into per-partition snapshots in the background, because no layout with a table row per key keeps up with 2 million changed keys a second. |
 | [The independent promise check](promise-check.md) | A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, six smaller defects that are now fixed, and one missed time limit on an overloaded machine. |
 | [Fault runs on real processes](real-process-faults.md) | No run lost or double-counted a record; what the runs found were feedback loops under overload, which the simulator cannot see because work costs it no CPU. |

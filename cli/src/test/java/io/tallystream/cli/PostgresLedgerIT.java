@@ -128,18 +128,18 @@ class PostgresLedgerIT {
     Tally.runProcess(start).requireSuccess();
     cluster.postCsvRows(
         "worker-0",
-        "1,1,0,007,2027-01-05T00:00:00Z,10,20\n1,1,1,007,2027-02-05T00:00:00Z,1,2\n1,1,2,8,0,9000000000000000000,0\n");
+        "1,1,0,007,2026-01-05T00:00:00Z,10,20\n1,1,1,007,2026-02-05T00:00:00Z,1,2\n1,1,2,8,0,9000000000000000000,0\n");
     waitForSqlRecordCount(2);
     assertThat(
             queryLong(
-                "SELECT downlink_bytes FROM find_totals('007') WHERE billing_period = '2027-01-01'"))
+                "SELECT downlink_bytes FROM find_totals('007') WHERE billing_period = '2026-01-01'"))
         .isEqualTo(20);
     assertThat(queryLong("SELECT sequence FROM rejects WHERE subscriber_id = '8'")).isEqualTo(2);
     assertThat(queryLong("SELECT sum(rejected_count) FROM manifests")).isEqualTo(1);
 
     server.runClient("pg_dump", "--format=custom", "--file=backup");
     waitUpToTimeout().untilAsserted(database::dropSchema);
-    cluster.postCsvRows("worker-1", "1,1,3,007,2027-01-06T00:00:00Z,10,20\n");
+    cluster.postCsvRows("worker-1", "1,1,3,007,2026-01-06T00:00:00Z,10,20\n");
     waitForSqlRecordCount(3);
     assertThat(queryLong("SELECT sum(downlink_bytes) FROM find_totals('007')")).isEqualTo(42);
     assertThat(queryLong("SELECT sequence FROM rejects")).isEqualTo(2);
