@@ -86,6 +86,13 @@ public final class Coordinator implements MetadataLog.StateMachine {
                     () ->
                         watchdog.handleStatus(
                             sender, envelope.getShardStatus(), coordinator.metadata)));
+    messenger.setHandler(
+        Envelope.BodyCase.RESEND_REPORT,
+        (sender, envelope) ->
+            coordinator
+                .getLeader()
+                .ifPresent(
+                    leader -> leader.handleResendReport(sender, envelope.getResendReport())));
     messenger.addDisconnectListener(
         peer -> coordinator.getLeader().ifPresent(leader -> leader.handleDisconnect(peer)));
     messenger.setHandler(

@@ -11,6 +11,7 @@ final class BatchCutter {
   private final Publisher publisher;
   private final CutBuilder cutBuilder;
   private final CommandQueue commands;
+  private final ResendVerifier verifier;
   private final Timelines timelines;
   private final TimePlanner timePlanner;
   private boolean cutDue = true;
@@ -22,6 +23,7 @@ final class BatchCutter {
       Publisher publisher,
       CutBuilder cutBuilder,
       CommandQueue commands,
+      ResendVerifier verifier,
       Timelines timelines,
       TimePlanner timePlanner) {
     this.context = context;
@@ -29,6 +31,7 @@ final class BatchCutter {
     this.publisher = publisher;
     this.cutBuilder = cutBuilder;
     this.commands = commands;
+    this.verifier = verifier;
     this.timelines = timelines;
     this.timePlanner = timePlanner;
   }
@@ -80,19 +83,22 @@ final class BatchCutter {
 
   private void commitCut(long startMillis, Runnable onFinished) {
     CutBuilder.Selection selection = cutBuilder.selectBlocks();
+    VerdictQueue.Selection verdicts = verifier.selectVerdicts();
     BatchCut cut =
         timePlanner
             .startCut(commands.listNextCommands())
             .setPreviousPlanHash(context.metadata.getLastHeader().getPlanHash())
+            .addAllVerdicts(verdicts.verdicts())
             .addAllRanges(selection.ranges())
             .build();
     if (cut.getRangesCount() == 0
         && cut.getCommandsCount() == 0
+        && cut.getVerdictsCount() == 0
         && !timePlanner.changesHeldJump(cut)) {
       onFinished.run();
       return;
     }
-    cutDue |= selection.capped();
+    cutDue |= selection.capped() || verdicts.capped();
     long batch = context.metadata.getPlannedBatch() + 1;
     context.appendEntry(
         MetadataEntry.newBuilder().setCut(cut),
@@ -101,6 +107,7 @@ final class BatchCutter {
             timelines.recordPlan(context.metadata.getPlan(batch).getManifest(), startMillis);
           }
           commands.completePlanned();
+          verifier.handleCut();
           onFinished.run();
         });
   }

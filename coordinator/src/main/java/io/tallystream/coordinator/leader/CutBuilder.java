@@ -53,7 +53,10 @@ final class CutBuilder {
             .filter(candidates -> !candidates.blocks.isEmpty())
             .toList();
     long recordBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS);
-    long runBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_RUNS);
+    long runBudget =
+        Math.min(
+            context.getSetting(CoordinatorSettings.MAX_BATCH_RUNS),
+            context.metadata.getExcludedRecords().getFreeRangeCount());
     long byteBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_BYTES);
     // Segments take turns, from a rotating start, so that a capped batch is fair to all of them.
     Queue<Candidates> rotation = new ArrayDeque<>();

@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.MembershipRequest;
+import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -37,6 +38,7 @@ public final class Leader {
   private final WorkerPoller poller;
   private final CommandQueue commands;
   private final TimePlanner timePlanner;
+  private final ResendVerifier verifier;
   private final BatchCutter cutter;
   private final AttemptTable attempts;
   private final AttemptScheduler attemptScheduler;
@@ -63,6 +65,7 @@ public final class Leader {
     poller = new WorkerPoller(context, workers, runs, publisher, shards.getRefusedSites());
     commands = new CommandQueue(context.metadata);
     timePlanner = new TimePlanner(context, workers, blocks, nodeName, steadyTime);
+    verifier = new ResendVerifier(context, workers, blocks);
     cutter =
         new BatchCutter(
             context,
@@ -70,6 +73,7 @@ public final class Leader {
             publisher,
             new CutBuilder(context, blocks, runs),
             commands,
+            verifier,
             timelines,
             timePlanner);
     attempts = new AttemptTable(context, shards);
@@ -113,6 +117,7 @@ public final class Leader {
   public void stop() {
     context.stop();
     commands.failAll();
+    verifier.stop();
   }
 
   public PendingRecords getPendingRecords() {
@@ -228,6 +233,12 @@ public final class Leader {
     }
   }
 
+  public void handleResendReport(String sender, ResendReport report) {
+    if (workers.findWorker(sender) != null) {
+      verifier.handleReport(sender, report);
+    }
+  }
+
   public void handleShardStatus(String sender, ShardStatus status) {
     status.getAlarmsList().forEach(context.alarms::raiseAlarm);
     shards.handleStatus(sender, status);
@@ -256,6 +267,7 @@ public final class Leader {
     members.reconcileMembers();
     loadShares.adjustSharesIfDue();
     siteBalancer.balanceIfDue();
+    verifier.advanceRound();
     boolean steady = isSteady();
     poller.pollIfDue(steady);
     if (!steady || reportsChanged) {

@@ -205,7 +205,6 @@ final class Publisher {
       pending.forEach(shard -> sendPublish(shard, batch, totals));
     } else if (!loggingIntent) {
       loggingIntent = true;
-      countSequenceConflicts(sumTotals(totals, ControlTotals::getConflicts));
       context.appendEntry(
           MetadataEntry.newBuilder().setPublishIntent(batch),
           () -> {
@@ -239,14 +238,6 @@ final class Publisher {
                 emittedCount,
                 shuffleChecksum));
     return false;
-  }
-
-  private void countSequenceConflicts(long conflictCount) {
-    context
-        .getMetric(
-            "sequence_conflicts_total",
-            "Records that reused an id, in batches that this node published.")
-        .add(conflictCount);
   }
 
   private static long sumTotals(List<ControlTotals> totals, ToLongFunction<ControlTotals> field) {

@@ -19,7 +19,7 @@ import java.util.Map;
 
 /** Restores the copies of retained blocks and of the checkpoints that the release names. */
 final class Repairer {
-  private static final AlarmType BLOCKS_MISSING =
+  static final AlarmType BLOCKS_MISSING =
       new AlarmType(
           "blocks_missing", "Start the nodes that held the data, on their original disks.");
   private static final long MIN_INTERVAL_MILLIS = 250;

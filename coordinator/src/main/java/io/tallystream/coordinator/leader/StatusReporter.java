@@ -67,6 +67,7 @@ record StatusReporter(
         publishedBatch,
         fullyReplicated,
         runs.getPendingRecordCount()
+            + metadata.getExcludedRecords().getPending().getRecordCount()
             + metadata.countRecords(publishedBatch, metadata.getPlannedBatch()),
         Math.max(0, metadata.getPlannedBatch() - checkpointBatch),
         checkpointAgeMillis,
@@ -86,6 +87,7 @@ record StatusReporter(
       encodedRuns.add(manifest.getAcceptedRuns());
       encodedRuns.add(manifest.getExcludedRuns());
     }
+    encodedRuns.add(context.metadata.getExcludedRecords().listPendingIds().encodeRuns());
     return new PendingRecords(publishedBatch, encodedRuns);
   }
 
@@ -113,6 +115,11 @@ record StatusReporter(
       }
     }
     if (batch > context.metadata.getPlannedBatch()) {
+      long resendCount = context.metadata.getExcludedRecords().getPending().getRecordCount();
+      if (resendCount > 0) {
+        return "Batch %d is waiting for the comparison of %d resent records with their originals."
+            .formatted(batch, resendCount);
+      }
       return runs.getPendingRecordCount() == 0
           ? "Batch %d is waiting for input.".formatted(batch)
           : "Batch %d is waiting for its cut, with %d records received."

@@ -39,7 +39,10 @@ final class Timelines {
     Timeline(Manifest manifest, long startMillis) {
       cutTimeMillis = manifest.getHeader().getCutTimeMillis();
       recordCount = manifest.getRecordCount();
-      duplicateCount = manifest.getDuplicateCount();
+      duplicateCount =
+          manifest.getDuplicateCount()
+              - manifest.getConflictCount()
+              - manifest.getUnverifiedCount();
       this.startMillis = startMillis;
     }
 
@@ -70,9 +73,6 @@ final class Timelines {
     context
         .getMetric("planned_records_total", "Records in the manifests that this node planned.")
         .add(manifest.getRecordCount());
-    context
-        .getMetric("duplicate_records_total", "Resent records that this node's plans excluded.")
-        .add(manifest.getDuplicateCount());
   }
 
   /**

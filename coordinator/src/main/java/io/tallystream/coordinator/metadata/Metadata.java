@@ -13,7 +13,6 @@ import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
-import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.Release;
 import io.tallystream.protocol.time.StreamTimes;
 import io.tallystream.runtime.Checksums;
@@ -44,6 +43,7 @@ public final class Metadata {
   private final StreamTimes streamTimes = new StreamTimes();
   private final SegmentBlocks plannedBlocks = new SegmentBlocks();
   private final SegmentBlocks releasedBlocks = new SegmentBlocks();
+  private final ExcludedRecords excludedRecords = new ExcludedRecords(plannedBlocks);
   private final Map<String, Long> batchesByCommandId = new LinkedHashMap<>();
 
   /** Holds the last released plan too, whose manifest a reseeded shard may need. */
@@ -149,6 +149,15 @@ public final class Metadata {
     return streamTimes;
   }
 
+  public ExcludedRecords getExcludedRecords() {
+    return excludedRecords;
+  }
+
+  /** Returns how many of {@code count} ids from {@code firstSequence} plans have accepted. */
+  public long countAcceptedIds(long siteId, long streamId, long firstSequence, long count) {
+    return sequenceIndex.countIds(siteId, streamId, firstSequence, count);
+  }
+
   public SegmentBlocks getPlannedBlocks() {
     return plannedBlocks;
   }
@@ -181,12 +190,13 @@ public final class Metadata {
         (id, batch) ->
             snapshot.addPlannedCommands(
                 MetadataSnapshot.PlannedCommand.newBuilder().setId(id).setBatch(batch)));
-    List<ByteSlice> chunks =
-        new ArrayList<>(List.of(ByteSlice.wrap(snapshot.build().toByteArray())));
+    List<ByteSlice> chunks = new ArrayList<>();
     plans.values().forEach(retained -> chunks.add(retained.encoded()));
     for (RunList page : sequenceIndex.exportIntervals(SNAPSHOT_RUNS_PER_CHUNK)) {
       chunks.add(ByteStrings.toSlice(page.encodeRuns()));
     }
+    snapshot.setExclusions(excludedRecords.writeSnapshot(chunks));
+    chunks.add(0, ByteSlice.wrap(snapshot.build().toByteArray()));
     return chunks;
   }
 
@@ -215,7 +225,14 @@ public final class Metadata {
         .getPlannedCommandsList()
         .forEach(command -> metadata.batchesByCommandId.put(command.getId(), command.getBatch()));
     chunks.subList(1, 1 + planCount).forEach(metadata::retainPlan);
-    for (ByteSlice page : chunks.subList(1 + planCount, chunks.size())) {
+    List<ByteSlice> indexPages =
+        metadata.excludedRecords.readSnapshot(
+            snapshot.getExclusions(), chunks.subList(1 + planCount, chunks.size()));
+    if (!snapshot.hasExclusions()) {
+      metadata.excludedRecords.readVersion1Snapshot(
+          snapshot.getReleasedBlocksList(), listPlans(metadata.plans));
+    }
+    for (ByteSlice page : indexPages) {
       metadata.sequenceIndex.importIntervals(RunList.decodeRuns(ByteStrings.wrapSlice(page)));
     }
     metadata.history.readSnapshot(snapshot.getHistory(), metadata.getPlannedBatch());
@@ -247,7 +264,7 @@ public final class Metadata {
     watermarkMillis.ifPresent(header::setWatermarkMillis);
     cut.getCommandsList().forEach(command -> planCommand(command, header));
     jobRegistry.completeHeader(header);
-    PlanBuilder builder = new PlanBuilder(sequenceIndex);
+    PlanBuilder builder = new PlanBuilder(sequenceIndex, excludedRecords);
     retainPlan(ByteSlice.wrap(builder.buildPlan(cut, header.build()).toByteArray()));
     cut.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
     long eventTimeMillis = Math.min(builder.getMaxAcceptedEventTime(), header.getCutTimeMillis());
@@ -293,11 +310,10 @@ public final class Metadata {
       }
     }
     long nextBatch = getLeastBatch(next);
-    for (RetainedPlan retained : plans.subMap(releasedBatch, false, nextBatch, true).values()) {
-      for (PlanRange range : retained.plan().getRangesList()) {
-        releasedBlocks.addBlocks(range.getBlocks());
-      }
-    }
+    excludedRecords.releaseBlocks(
+        listPlans(plans.subMap(releasedBatch, false, nextBatch, true)),
+        listPlans(plans.tailMap(nextBatch, false)),
+        releasedBlocks);
     plans.headMap(nextBatch).clear();
     jobRegistry.retainJars(
         plans.values().stream()
@@ -310,6 +326,10 @@ public final class Metadata {
   private long getCumulativeRecordCount(long batch) {
     Map.Entry<Long, RetainedPlan> entry = plans.floorEntry(Math.max(batch, releasedBatch));
     return entry == null ? 0 : entry.getValue().cumulativeRecordCount();
+  }
+
+  private static List<BatchPlan> listPlans(Map<Long, RetainedPlan> plans) {
+    return plans.values().stream().map(RetainedPlan::plan).toList();
   }
 
   private static long getLeastBatch(Release release) {

@@ -25,7 +25,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private long excludedCount;
   private long maxAcceptedEventTime = Long.MIN_VALUE;
 
-  PlanBuilder(SequenceIndex index) {
+  PlanBuilder(SequenceIndex index, ExcludedRecords excludedRecords) {
     this.index = index;
   }
 

@@ -96,6 +96,26 @@ final class SequenceIndex {
     intervals.put(mergedFirst, new Interval(mergedFirst, mergedLast, mergedTime));
   }
 
+  /** Returns how many of {@code count} ids from {@code first} the index holds. */
+  long countIds(long siteId, long streamId, long first, long count) {
+    int row = streams.findRow(siteId, streamId);
+    if (row == StreamTable.NO_ROW || count < 1) {
+      return 0;
+    }
+    long last = first + Math.min(count - 1, Long.MAX_VALUE - first);
+    List<Interval> candidates = new ArrayList<>(List.of(getHighestInterval(row)));
+    NavigableMap<Long, Interval> lower = lowerIntervalsByRow.get(row);
+    if (lower != null) {
+      long start = Objects.requireNonNullElse(lower.floorKey(first), first);
+      candidates.addAll(lower.subMap(start, true, last, true).values());
+    }
+    return candidates.stream()
+        .filter(interval -> interval.first() <= last && interval.last() >= first)
+        .mapToLong(
+            interval -> Math.min(last, interval.last()) - Math.max(first, interval.first()) + 1)
+        .sum();
+  }
+
   /** Returns every interval as a run, in lists of at most {@code maxRunCount}. */
   List<RunList> exportIntervals(int maxRunCount) {
     List<RunList> pages = new ArrayList<>(List.of(new RunList()));

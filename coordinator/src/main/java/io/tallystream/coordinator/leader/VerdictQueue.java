@@ -1,0 +1,100 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.metadata.ExcludedRecords;
+import io.tallystream.coordinator.metadata.FrameRangeSet;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.Verdict;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The verdicts that workers have reported and no cut has committed yet, at most one per record. */
+final class VerdictQueue {
+  private static final long MAX_CUT_BYTES = 2 << 20;
+  private static final long MAX_QUEUED_BYTES = 4 * MAX_CUT_BYTES;
+
+  /** At least one frame, so that any verdict fits an empty cut. */
+  private static final long MAX_CUT_REJECTS = 100_000;
+
+  /** Each block with a reject is a map task. */
+  private static final int MAX_CUT_REJECT_BLOCKS = 256;
+
+  /**
+   * The verdicts of one cut.
+   *
+   * @param capped whether a limit left verdicts for the next cut
+   */
+  record Selection(List<Verdict> verdicts, boolean capped) {}
+
+  private final FrameRangeSet pending;
+  private final FrameRangeSet decided = new FrameRangeSet();
+  private final Map<FrameRange, Verdict> verdicts = new LinkedHashMap<>();
+  private long byteCount;
+
+  VerdictQueue(FrameRangeSet pending) {
+    this.pending = pending;
+  }
+
+  boolean isFull() {
+    return byteCount >= MAX_QUEUED_BYTES;
+  }
+
+  /** Returns the parts of {@code records} without a verdict in the queue. */
+  List<FrameRange> listUndecided(FrameRange records) {
+    return decided.listAbsent(records);
+  }
+
+  /** Returns false, and drops the verdict, if any of its records has one already. */
+  boolean addVerdict(Verdict verdict) {
+    FrameRange records = FrameRange.fromProto(verdict.getRecords());
+    if (!pending.containsRange(records) || !listUndecided(records).equals(List.of(records))) {
+      return false;
+    }
+    decided.addRange(records);
+    verdicts.put(records, verdict);
+    byteCount += verdict.getSerializedSize();
+    return true;
+  }
+
+  /** Drops the verdicts that a cut has committed. */
+  void removeCommitted() {
+    verdicts
+        .entrySet()
+        .removeIf(
+            entry -> {
+              if (pending.containsRange(entry.getKey())) {
+                return false;
+              }
+              decided.removeRange(entry.getKey());
+              byteCount -= entry.getValue().getSerializedSize();
+              return true;
+            });
+  }
+
+  /** Returns the oldest verdicts that fit one cut. They stay queued until they are committed. */
+  Selection selectVerdicts() {
+    List<Verdict> selected = new ArrayList<>();
+    Set<BlockInterval> rejectBlocks = new HashSet<>();
+    long selectedBytes = 0;
+    long rejectCount = 0;
+    for (Map.Entry<FrameRange, Verdict> entry : verdicts.entrySet()) {
+      if (ExcludedRecords.isReject(entry.getValue().getOutcome())) {
+        rejectCount += entry.getKey().count();
+        if (rejectCount > MAX_CUT_REJECTS || rejectBlocks.size() == MAX_CUT_REJECT_BLOCKS) {
+          continue;
+        }
+        rejectBlocks.add(entry.getKey().toBlockInterval());
+      }
+      selected.add(entry.getValue());
+      selectedBytes += entry.getValue().getSerializedSize();
+      if (selectedBytes >= MAX_CUT_BYTES) {
+        break;
+      }
+    }
+    return new Selection(selected, selected.size() < verdicts.size());
+  }
+}

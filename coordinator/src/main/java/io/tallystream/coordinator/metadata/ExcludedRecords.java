@@ -1,0 +1,243 @@
+package io.tallystream.coordinator.metadata;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.ExclusionSnapshot;
+import io.tallystream.protocol.proto.Outcome;
+import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.RecordRanges;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The records that plans excluded because their ids were taken. Each is pending until a later cut
+ * carries its verdict; see journal/duplicate-proof.md.
+ */
+public final class ExcludedRecords {
+  private static final int MAX_PENDING_RANGE_COUNT = 1 << 20;
+  private static final int SNAPSHOT_RANGES_PER_CHUNK = 1 << 15;
+
+  /** Older unequal copies are remembered only by their block. */
+  private static final int MAX_UNEQUAL_RANGE_COUNT = 1 << 15;
+
+  private static final int MAX_UNTRUSTED_INTERVALS_PER_SEGMENT = 256;
+
+  private final SegmentBlocks plannedBlocks;
+  private final FrameRangeSet pending = new FrameRangeSet();
+  private final FrameRangeSet unequalCopies = new FrameRangeSet();
+  private final Deque<FrameRange> unequalCopiesByAge = new ArrayDeque<>();
+  private final SegmentBlocks untrustedBlocks = new SegmentBlocks();
+  private SegmentBlocks heldBlocks = new SegmentBlocks();
+  private long duplicateCount;
+  private long conflictCount;
+  private long unverifiedCount;
+
+  ExcludedRecords(SegmentBlocks plannedBlocks) {
+    this.plannedBlocks = plannedBlocks;
+  }
+
+  /** Returns the records that await a verdict, which the caller must not modify. */
+  public FrameRangeSet getPending() {
+    return pending;
+  }
+
+  public long getDuplicateCount() {
+    return duplicateCount;
+  }
+
+  public long getConflictCount() {
+    return conflictCount;
+  }
+
+  public long getUnverifiedCount() {
+    return unverifiedCount;
+  }
+
+  /** Returns how many more pending ranges fit in memory, which bounds the runs of the next cut. */
+  public int getFreeRangeCount() {
+    return Math.max(0, MAX_PENDING_RANGE_COUNT - pending.getRangeCount());
+  }
+
+  public RunList listPendingIds() {
+    RunList runs = new RunList();
+    for (FrameRange records : pending.getRanges()) {
+      runs.addRun(
+          records.siteId(), records.streamId(), records.firstSequence(), records.count(), 0);
+    }
+    return runs;
+  }
+
+  /**
+   * Returns the parts of a stored frame that a plan accepted, or that were proven equal to accepted
+   * records. A resend may be compared with nothing else.
+   */
+  public List<FrameRange> listOriginals(FrameRange frame) {
+    if (!containsBlock(plannedBlocks, frame) || containsBlock(untrustedBlocks, frame)) {
+      return List.of();
+    }
+    List<FrameRange> originals = new ArrayList<>(1);
+    for (FrameRange decided : pending.listAbsent(frame)) {
+      originals.addAll(unequalCopies.listAbsent(decided));
+    }
+    return originals;
+  }
+
+  /** Adds records that a plan excluded. A plan of version 1 decides their outcome itself. */
+  void addExclusion(FrameRange records, BatchHeader header) {
+    if (header.getPlanVersion() == 0) {
+      addUnequalCopy(records);
+    } else {
+      pending.addRange(records);
+    }
+  }
+
+  /** Returns false, and changes nothing, unless all of {@code records} are pending. */
+  boolean applyVerdict(FrameRange records, Outcome outcome) {
+    if (!pending.removeRange(records)) {
+      return false;
+    }
+    if (outcome != Outcome.DUPLICATE) {
+      addUnequalCopy(records);
+    }
+    switch (outcome) {
+      case SEQUENCE_CONFLICT -> conflictCount += records.count();
+      case UNVERIFIED_DUPLICATE -> unverifiedCount += records.count();
+      default -> duplicateCount += records.count();
+    }
+    return true;
+  }
+
+  /** Returns whether records with {@code outcome} go to the reject output. */
+  public static boolean isReject(Outcome outcome) {
+    return outcome == Outcome.SEQUENCE_CONFLICT || outcome == Outcome.UNVERIFIED_DUPLICATE;
+  }
+
+  /**
+   * Adds the blocks of {@code releasedPlans}, and those that an earlier release held, to {@code
+   * releasedBlocks}. A block is held while it has a pending record, or a reject of {@code
+   * laterPlans}.
+   */
+  void releaseBlocks(
+      List<BatchPlan> releasedPlans, List<BatchPlan> laterPlans, SegmentBlocks releasedBlocks) {
+    SegmentBlocks neededBlocks = new SegmentBlocks();
+    FrameRange previous = null;
+    for (FrameRange records : pending.getRanges()) {
+      if (previous == null || !previous.isInSameBlock(records)) {
+        neededBlocks.addBlocks(records.toBlockInterval());
+      }
+      previous = records;
+    }
+    streamRanges(laterPlans)
+        .filter(PlanRange::getRejectsOnly)
+        .forEach(range -> neededBlocks.addBlocks(range.getBlocks()));
+    streamRanges(releasedPlans).forEach(range -> heldBlocks.addBlocks(range.getBlocks()));
+    List<BlockInterval> candidates = heldBlocks.listBlocks();
+    heldBlocks = new SegmentBlocks();
+    for (BlockInterval blocks : candidates) {
+      SegmentId segment = SegmentId.fromProto(blocks.getSegment());
+      IntervalSet needed = neededBlocks.getBlocks(segment);
+      for (Interval held : needed.listPresent(blocks.getStart(), blocks.getEnd())) {
+        heldBlocks.addBlocks(held.toBlockInterval(segment));
+      }
+      for (Interval released : needed.listAbsent(blocks.getStart(), blocks.getEnd())) {
+        releasedBlocks.addBlocks(released.toBlockInterval(segment));
+      }
+    }
+  }
+
+  /** Appends the pending records to {@code chunks}, and returns the rest of the state. */
+  ExclusionSnapshot writeSnapshot(List<ByteSlice> chunks) {
+    int initialChunkCount = chunks.size();
+    Iterator<FrameRange> ranges = pending.getRanges().iterator();
+    while (ranges.hasNext()) {
+      RecordRanges.Builder chunk = RecordRanges.newBuilder();
+      while (ranges.hasNext() && chunk.getRangesCount() < SNAPSHOT_RANGES_PER_CHUNK) {
+        chunk.addRanges(ranges.next().toProto());
+      }
+      chunks.add(ByteSlice.wrap(chunk.build().toByteArray()));
+    }
+    return ExclusionSnapshot.newBuilder()
+        .setPendingChunkCount(chunks.size() - initialChunkCount)
+        .addAllUnequalCopies(unequalCopiesByAge.stream().map(FrameRange::toProto).toList())
+        .addAllUntrustedBlocks(untrustedBlocks.listBlocks())
+        .addAllHeldBlocks(heldBlocks.listBlocks())
+        .setDuplicateCount(duplicateCount)
+        .setConflictCount(conflictCount)
+        .setUnverifiedCount(unverifiedCount)
+        .build();
+  }
+
+  /** Reads the pending records from the last of {@code chunks}, and returns the other chunks. */
+  List<ByteSlice> readSnapshot(ExclusionSnapshot snapshot, List<ByteSlice> chunks) {
+    int otherCount = chunks.size() - snapshot.getPendingChunkCount();
+    if (otherCount < 0 || otherCount > chunks.size()) {
+      throw new MalformedDataException(
+          "snapshot has pendingChunkCount=%d but %d remaining chunks"
+              .formatted(snapshot.getPendingChunkCount(), chunks.size()));
+    }
+    for (ByteSlice chunk : chunks.subList(otherCount, chunks.size())) {
+      ByteStrings.parseMessage(RecordRanges.parser(), chunk)
+          .getRangesList()
+          .forEach(range -> pending.addRange(FrameRange.fromProto(range)));
+    }
+    snapshot.getUnequalCopiesList().forEach(range -> addUnequalCopy(FrameRange.fromProto(range)));
+    snapshot.getUntrustedBlocksList().forEach(untrustedBlocks::addBlocks);
+    snapshot.getHeldBlocksList().forEach(heldBlocks::addBlocks);
+    duplicateCount = snapshot.getDuplicateCount();
+    conflictCount = snapshot.getConflictCount();
+    unverifiedCount = snapshot.getUnverifiedCount();
+    return chunks.subList(0, otherCount);
+  }
+
+  /** Starts from a snapshot of version 1, which does not say what released plans excluded. */
+  void readVersion1Snapshot(List<BlockInterval> releasedBlocks, List<BatchPlan> retainedPlans) {
+    releasedBlocks.forEach(untrustedBlocks::addBlocks);
+    streamRanges(retainedPlans)
+        .filter(range -> range.getExclusionsCount() > 0)
+        .forEach(range -> untrustedBlocks.addBlocks(range.getBlocks()));
+  }
+
+  private void addUnequalCopy(FrameRange records) {
+    unequalCopies.addRange(records);
+    unequalCopiesByAge.add(records);
+    if (unequalCopiesByAge.size() > MAX_UNEQUAL_RANGE_COUNT) {
+      FrameRange oldest = unequalCopiesByAge.remove();
+      unequalCopies.removeRange(oldest);
+      if (!containsBlock(untrustedBlocks, oldest)) {
+        addUntrustedBlock(oldest);
+      }
+    }
+  }
+
+  private void addUntrustedBlock(FrameRange records) {
+    untrustedBlocks.addBlocks(records.toBlockInterval());
+    List<Interval> intervals = untrustedBlocks.getBlocks(records.segment()).listIntervals();
+    if (intervals.size() > MAX_UNTRUSTED_INTERVALS_PER_SEGMENT) {
+      Interval oldestGap = new Interval(intervals.get(0).end(), intervals.get(1).start());
+      untrustedBlocks.addBlocks(oldestGap.toBlockInterval(records.segment()));
+    }
+  }
+
+  private static boolean containsBlock(SegmentBlocks blocks, FrameRange records) {
+    return blocks
+        .getBlocks(records.segment())
+        .containsInterval(records.blockIndex(), records.blockIndex() + 1);
+  }
+
+  private static Stream<PlanRange> streamRanges(List<BatchPlan> plans) {
+    return plans.stream().flatMap(plan -> plan.getRangesList().stream());
+  }
+}

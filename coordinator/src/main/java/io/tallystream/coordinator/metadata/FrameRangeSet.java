@@ -1,0 +1,94 @@
+package io.tallystream.coordinator.metadata;
+
+import io.tallystream.protocol.FrameRange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A set of records by their position in blocks, stored as disjoint ranges. */
+public final class FrameRangeSet {
+  private final NavigableSet<FrameRange> ranges = new TreeSet<>();
+  private long recordCount;
+
+  public int getRangeCount() {
+    return ranges.size();
+  }
+
+  public long getRecordCount() {
+    return recordCount;
+  }
+
+  /** Returns a read-only view, ordered by position. */
+  public NavigableSet<FrameRange> getRanges() {
+    return Collections.unmodifiableNavigableSet(ranges);
+  }
+
+  /** Adds a range that overlaps none in the set. */
+  public void addRange(FrameRange range) {
+    ranges.add(range);
+    recordCount += range.count();
+  }
+
+  /** Returns whether {@code part}, with its ids, is part of one range of the set. */
+  public boolean containsRange(FrameRange part) {
+    return findEnclosingRange(part) != null;
+  }
+
+  /** Removes {@code part} and returns true if {@link #containsRange} holds for it. */
+  public boolean removeRange(FrameRange part) {
+    FrameRange enclosing = findEnclosingRange(part);
+    if (enclosing == null) {
+      return false;
+    }
+    ranges.remove(enclosing);
+    recordCount -= part.count();
+    int offset = part.recordIndex() - enclosing.recordIndex();
+    if (offset > 0) {
+      ranges.add(enclosing.sliceRecords(0, offset));
+    }
+    int remainingCount = enclosing.getEndIndex() - part.getEndIndex();
+    if (remainingCount > 0) {
+      ranges.add(enclosing.sliceRecords(offset + part.count(), remainingCount));
+    }
+    return true;
+  }
+
+  /** Returns the parts of {@code range} that are not in the set, ascending. */
+  public List<FrameRange> listAbsent(FrameRange range) {
+    List<FrameRange> absent = new ArrayList<>(1);
+    int nextIndex = range.recordIndex();
+    FrameRange lower = ranges.floor(range);
+    if (lower != null && lower.isInSameBlock(range)) {
+      nextIndex = Math.max(nextIndex, lower.getEndIndex());
+    }
+    for (FrameRange present : ranges.tailSet(range, false)) {
+      if (!present.isInSameBlock(range) || present.recordIndex() >= range.getEndIndex()) {
+        break;
+      }
+      addPart(range, nextIndex, present.recordIndex(), absent);
+      nextIndex = present.getEndIndex();
+    }
+    addPart(range, nextIndex, range.getEndIndex(), absent);
+    return absent;
+  }
+
+  private static void addPart(FrameRange range, int start, int end, List<FrameRange> parts) {
+    if (start < end) {
+      parts.add(range.sliceRecords(start - range.recordIndex(), end - start));
+    }
+  }
+
+  private @Nullable FrameRange findEnclosingRange(FrameRange part) {
+    FrameRange lower = ranges.floor(part);
+    return lower != null
+            && part.count() > 0
+            && part.count() <= lower.getEndIndex() - part.recordIndex()
+            && part.equals(
+                lower.sliceRecords(part.recordIndex() - lower.recordIndex(), part.count()))
+        ? lower
+        : null;
+  }
+}

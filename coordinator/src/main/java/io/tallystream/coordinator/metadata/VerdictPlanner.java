@@ -1,0 +1,85 @@
+package io.tallystream.coordinator.metadata;
+
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.AcceptedRecords;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.Exclusion;
+import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.protocol.proto.Outcome;
+import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.Verdict;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Adds the verdicts of a cut to its plan: counts to the manifest, and a range per rejecting block.
+ */
+final class VerdictPlanner {
+  private VerdictPlanner() {}
+
+  /** Skips each verdict whose records are not pending, so that a record has one outcome. */
+  static void planVerdicts(
+      List<Verdict> verdicts,
+      ExcludedRecords excluded,
+      Manifest.Builder manifest,
+      BatchPlan.Builder plan) {
+    RunList decidedRuns = new RunList();
+    Map<FrameRange, Outcome> rejects = new TreeMap<>();
+    for (Verdict verdict : verdicts) {
+      FrameRange records = FrameRange.fromProto(verdict.getRecords());
+      Outcome outcome = verdict.getOutcome();
+      if (outcome == Outcome.UNDECIDED || outcome == Outcome.UNRECOGNIZED) {
+        throw new MalformedDataException("verdict has outcome=" + verdict.getOutcomeValue());
+      }
+      if (!excluded.applyVerdict(records, outcome)) {
+        continue;
+      }
+      decidedRuns.addRun(
+          records.siteId(), records.streamId(), records.firstSequence(), records.count(), 0);
+      manifest.setDuplicateCount(manifest.getDuplicateCount() + records.count());
+      if (outcome == Outcome.UNVERIFIED_DUPLICATE) {
+        manifest.setUnverifiedCount(manifest.getUnverifiedCount() + records.count());
+      } else if (outcome == Outcome.SEQUENCE_CONFLICT) {
+        manifest.setConflictCount(manifest.getConflictCount() + records.count());
+      }
+      if (ExcludedRecords.isReject(outcome)) {
+        rejects.put(records, outcome);
+      }
+      if (verdict.hasAcceptedRows()) {
+        manifest.addConflictOriginals(
+            AcceptedRecords.newBuilder()
+                .setSiteId(records.siteId())
+                .setStreamId(records.streamId())
+                .setFirstSequence(records.firstSequence())
+                .setRows(verdict.getAcceptedRows()));
+      }
+    }
+    manifest.setExcludedRuns(decidedRuns.encodeRuns());
+    addRejectRanges(rejects, plan);
+    manifest.setHeader(manifest.getHeader().toBuilder().setRangeCount(plan.getRangesCount()));
+  }
+
+  private static void addRejectRanges(Map<FrameRange, Outcome> rejects, BatchPlan.Builder plan) {
+    Map<BlockInterval, PlanRange.Builder> rangesByBlock = new LinkedHashMap<>();
+    rejects.forEach(
+        (records, outcome) ->
+            rangesByBlock
+                .computeIfAbsent(
+                    records.toBlockInterval(),
+                    block -> PlanRange.newBuilder().setBlocks(block).setRejectsOnly(true))
+                .setRecordCount(records.getEndIndex())
+                .addExclusions(
+                    Exclusion.newBuilder()
+                        .setFirstRecordIndex(records.recordIndex())
+                        .setRecordCount(records.count())
+                        .setOutcome(outcome)));
+    rangesByBlock
+        .values()
+        .forEach(range -> plan.addRanges(range.setRangeIndex(plan.getRangesCount())));
+  }
+}
