@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.MembershipFile;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.MembershipResponse;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.Disk;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.fault.FileEdits;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.io.IOException;
@@ -189,6 +195,36 @@ class MembershipTest extends ScenarioTestBase {
 
     run.waitForBatches(10);
     run.finishRun();
+  }
+
+  @Test
+  void shardHaltsWhenItsNameIsLoggedAtAnotherAddress() {
+    startCluster(1);
+    SimulatedNode shard = cluster.getNode("ledger-0");
+    List<String> errors = new ArrayList<>();
+    shard.getHost().setHaltHandler(cause -> errors.add(cause.getMessage()));
+    Message request =
+        waitForMessage(
+            message ->
+                message.sender().equals("ledger-0") && message.envelope().hasMembershipRequest());
+    WorkerMember moved =
+        request.envelope().getMembershipRequest().getNode().toBuilder().setHost("new-host").build();
+    Membership logged = getLeader().callCoordinator(leader -> leader.getMetadata().getMembership());
+    MembershipResponse.Builder response =
+        MembershipResponse.newBuilder()
+            .setNonce(request.envelope().getMembershipRequest().getNonce())
+            .setMembership(Members.replaceMembers(logged, List.of(moved)));
+
+    cluster
+        .getMessageFaults()
+        .deliverMessage(
+            new Message(
+                request.recipient(),
+                "ledger-0",
+                Envelope.newBuilder().setMembershipResponse(response).build()));
+    run.waitUntil("the halt", () -> !errors.isEmpty());
+
+    assertThat(errors).containsExactly("ledger-0 was replaced by the node at new-host:1");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -90,5 +91,20 @@ class ClusterConfigTest {
     assertThatThrownBy(() -> readConfig(text))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("cluster.conf", expectedMessage);
+  }
+
+  @Test
+  void jobDefinitionHasOptionsAndJarContentButNoPath(@TempDir Path jars) throws IOException {
+    Map<String, String> options = Map.of("time_zone", "Europe/Berlin");
+    List<Map<String, String>> definitions = new ArrayList<>();
+    for (String content : List.of("code", "code", "other code")) {
+      Path jar = Files.writeString(jars.resolve(definitions.size() + ".jar"), content);
+      definitions.add(new JobConfig("Job", options, List.of(jar)).readDefinition());
+    }
+
+    assertThat(definitions.get(0))
+        .containsEntry("job_options.time_zone", "Europe/Berlin")
+        .isEqualTo(definitions.get(1))
+        .isNotEqualTo(definitions.get(2));
   }
 }
