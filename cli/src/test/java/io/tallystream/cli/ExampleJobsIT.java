@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +77,16 @@ class ExampleJobsIT {
       String loaded = loadLimits(cluster, "sensor,limit\nboiler,90\npump,100\n").requireSuccess();
       assertThat(Json.parseJson(loaded).path("row_count").asLong()).isEqualTo(2);
 
+      Tally.Result repeated = loadLimits(cluster, "sensor,limit\nboiler,1\npump,2\nboiler,3\n");
+      assertThat(repeated.errors()).contains("row 3 repeats the key sensor=boiler");
+      for (String fewerRows : List.of("sensor,limit\n", "sensor,limit\nfan,5\n")) {
+        assertThat(loadLimits(cluster, fewerRows).errors())
+            .contains("has 2 rows", "--allow-shrink");
+      }
+      assertThat(
+              runTally("job", "export", "limits", "-d", cluster.directory).requireSuccess().lines())
+          .containsExactlyInAnyOrder("sensor,limit", "boiler,90", "pump,100");
+
       StringBuilder readings =
           new StringBuilder("site_id,stream_id,sequence,sensor,measured_at,reading\n");
       for (int index = 0; index < 6; index++) {
@@ -92,6 +103,83 @@ class ExampleJobsIT {
                       .singleElement()
                       .asString()
                       .contains("\"sensor\":\"boiler\"", "1970-01-01T00:00:04", "\"reading\":95"));
+    }
+  }
+
+  @Test
+  void settlesAPartlyCountedRecordKeepsItsTableAndExposesAJvmDependentUpgrade() throws IOException {
+    ExampleProject joining = new ExampleProject(directory);
+    String join =
+        ".join(io.tallystream.api.job.LookupTable.of(\"words\", WORD, Field.ofInteger(\"weight\")))";
+    joining.replaceSourceText("WordCountJob", ".keyBy(WORD)", join + ".keyBy(WORD)");
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster(
+          "--job-jar", joining.buildJar(false), "--job", "com.example.WordCountJob");
+      runTally(
+              "job",
+              "load",
+              "words",
+              writeFile("word,weight\nthe,1\nend,1\n"),
+              "-d",
+              cluster.directory)
+          .requireSuccess();
+      runTally(
+              "job",
+              "load",
+              "words",
+              writeFile("word,weight\nthe,1\n"),
+              "-d",
+              cluster.directory,
+              "--allow-shrink")
+          .requireSuccess();
+      cluster
+          .sendFile(writeFile(MESSAGE_HEADER + "1,1,0,2026-01-05T10:00:00Z,the quick brown fox\n"))
+          .requireSuccess();
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          runTally("audit", "reconcile", "-d", cluster.directory, "--json")
+                              .requireSuccess())
+                      .contains("\"received\":1,", "\"billed\":0,", "\"rejected\":1,"));
+
+      // Sending the export again must not count "the" a second time.
+      Path rejects = directory.resolve("rejects.csv");
+      runTally("ledger", "rejects", "-d", cluster.directory, "--output", rejects).requireSuccess();
+      cluster.sendFile(rejects);
+      cluster
+          .sendFile(writeFile(MESSAGE_HEADER + "1,1,1,2026-01-05T10:01:00Z,the\n"))
+          .requireSuccess();
+      waitForWordCounts(cluster, 1, 1);
+
+      joining.replaceSourceText("WordCountJob", join, "");
+      joining.replaceSourceText(
+          "WordCountJob", "matcher.group()", "matcher.group() + ProcessHandle.current().pid()");
+      assertThat(
+              runTally(
+                      "job",
+                      "upgrade",
+                      "-d",
+                      cluster.directory,
+                      "--job-jar",
+                      joining.buildJar(false))
+                  .requireSuccess())
+          .contains("lookup table words", "not joined");
+      assertThat(
+              runTally("job", "export", "words", "-d", cluster.directory).requireSuccess().lines())
+          .containsExactly("word,weight", "the,1");
+      assertThat(
+              runTally("job", "upgrade", "-d", cluster.directory, "--drop-table", "words")
+                  .requireSuccess())
+          .doesNotContain("lookup table");
+      cluster
+          .sendFile(writeFile(MESSAGE_HEADER + "1,1,2,2026-01-05T10:01:00Z,the\n"))
+          .requireSuccess();
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.runClusterCommand("status").requireSuccess())
+                      .contains("Version 2 of the job gave different results"));
     }
   }
 

@@ -9,6 +9,7 @@ import io.tallystream.simulation.invariant.InvariantChecker;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.model.PeriodTotalsModel;
+import io.tallystream.simulation.model.SharedChargesModel;
 import io.tallystream.simulation.model.UsageTotalsModel;
 import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.Simulator;
@@ -62,6 +63,9 @@ public final class SimulationRun {
         switch (simulator.getRandom().nextInt(4)) {
           case 0 -> new PeriodTotalsModel(shape.getPartitionCount());
           case 1 -> new WindowedUsageModel(shape.getPartitionCount());
+          case 2 ->
+              new SharedChargesModel(
+                  simulator.getRandom().nextBoolean(), shape.getPartitionCount());
           default -> new UsageTotalsModel();
         };
     return new SimulationRun(simulator, shape, profile, model);
