@@ -315,13 +315,10 @@ final class HashOrderAnalysis extends BasicInterpreter {
     while (previous != null && !(previous instanceof LineNumberNode)) {
       previous = previous.getPrevious();
     }
+    int lineNumber = previous instanceof LineNumberNode line ? line.line : 0;
     return new ConfigurationException(
         "the job is nondeterministic: %s.%s (line %d) %s"
-            .formatted(
-                className.replace('/', '.'),
-                method.name,
-                previous instanceof LineNumberNode line ? line.line : 0,
-                problem));
+            .formatted(className.replace('/', '.'), method.name, lineNumber, problem));
   }
 
   private static BasicValue createValue(String internalName) {

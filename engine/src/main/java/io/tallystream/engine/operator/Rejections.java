@@ -5,12 +5,11 @@ import io.tallystream.api.data.Utf8;
 import io.tallystream.api.job.RecordRejectedException;
 import java.nio.charset.StandardCharsets;
 import java.util.NavigableMap;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The first reason for which each origin of a batch of rows was rejected. */
 public final class Rejections {
-  private final SortedMap<Integer, String> reasons = new TreeMap<>();
+  private final NavigableMap<Integer, String> reasons = new TreeMap<>();
   private final NavigableMap<Integer, String> partialReasons = new TreeMap<>();
 
   public void rejectOrigin(int origin, String reason) {
@@ -37,7 +36,7 @@ public final class Rejections {
     rejectOrigin(origin, "nondeterministic_function: " + stepName);
   }
 
-  public SortedMap<Integer, String> getReasons() {
+  public NavigableMap<Integer, String> getReasons() {
     return reasons;
   }
 
