@@ -19,5 +19,8 @@ import picocli.CommandLine.Command;
       ClusterRestartCommand.class,
       ClusterAddWorkerCommand.class,
       ClusterRemoveWorkerCommand.class,
+      ClusterResumeCommand.class,
+      ClusterResolveForkCommand.class,
+      ClusterExportRecordsCommand.class,
     })
 final class ClusterCommand {}

@@ -1,5 +1,7 @@
 package io.tallystream.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
@@ -176,6 +178,9 @@ public final class LocalCluster {
                   && isReady(pendingNodes.get(pendingNodes.size() - 1))) {
                 pendingNodes.remove(pendingNodes.size() - 1);
               }
+              if (!pendingNodes.isEmpty()) {
+                checkNotForked();
+              }
               return pendingNodes.isEmpty();
             });
     if (!ready) {
@@ -260,6 +265,23 @@ public final class LocalCluster {
   void checkRunning(NodeSpec node) {
     if (findProcess(node.name()).isEmpty()) {
       throw new ClusterException(processes.describeExit(node.name()));
+    }
+  }
+
+  /** A forked cluster never becomes ready. Its nodes stay up, for `tally cluster resolve-fork`. */
+  private void checkNotForked() {
+    for (var query :
+        httpClient.startQueries(config.spec().getNodes(Role.COORDINATOR), "/v1/status")) {
+      for (JsonNode alarm :
+          query
+              .join()
+              .map(status -> status.at("/leader_status/alarm_details"))
+              .orElse(MissingNode.getInstance())) {
+        if (alarm.path("code").asText().equals("history_forked")) {
+          throw new ClusterException(
+              alarm.path("cause").asText() + " " + alarm.path("next_step").asText());
+        }
+      }
     }
   }
 

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The output of {@code tally cluster status}. A null value is unknown.
  *
- * @param notes where the workers or their domains are not what the file suggests, as sentences
+ * @param notes why there is no leader, and where the workers or their domains are not what the file
+ *     suggests, as sentences
  * @param leaderReport the leader's answer to {@code GET /v1/status}
  */
 public record LocalClusterStatus(

@@ -45,10 +45,12 @@ final class StatusCollector {
         pidsByName.put(health.path("name").asText(), health.path("pid").asLong());
       }
     }
+    List<JsonNode> coordinators =
+        joinAnswers(coordinatorQueries).stream().filter(this::isOwnCluster).toList();
     // A deposed leader may not know it yet, so the highest epoch decides.
     JsonNode leader =
-        joinAnswers(coordinatorQueries).stream()
-            .filter(status -> isOwnCluster(status) && status.hasNonNull("leader_status"))
+        coordinators.stream()
+            .filter(status -> status.hasNonNull("leader_status"))
             .max(Comparator.comparingLong(status -> status.at("/leader_status/epoch").asLong()))
             .orElse(null);
     List<JsonNode> shards = joinAnswers(ledgerQueries);
@@ -66,6 +68,10 @@ final class StatusCollector {
             && shards.size() == getNodes(Role.LEDGER).size()
             && pidsByName.size() == config.spec().nodes().size();
     WorkerDomains domains = WorkerDomains.fromReport(config.spec(), leader);
+    List<String> notes = new ArrayList<>(domains.listNotes());
+    if (leader == null) {
+      ClusterRecovery.describeMissingCoordinators(config, coordinators).ifPresent(notes::add);
+    }
     return new LocalClusterStatus(
         leader == null ? null : leader.path("name").asText(),
         leader == null ? null : leader.at("/leader_status/epoch").asLong(),
@@ -74,7 +80,7 @@ final class StatusCollector {
         config.spec().nodes().stream()
             .map(node -> describeNode(node, domains.getDomain(node), pidsByName.get(node.name())))
             .toList(),
-        domains.listNotes(),
+        notes,
         leader == null ? null : Json.convertJson(leader.path("time"), TimeStatus.class),
         leader);
   }

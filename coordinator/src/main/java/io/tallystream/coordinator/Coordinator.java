@@ -181,6 +181,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     changeMembership(current -> current.removeWorker(name), onResult);
   }
 
+  /** Returns whether this node leads, and has stopped the cluster at a fork. */
+  public boolean isForked() {
+    return getLeader().filter(Leader::isForked).isPresent();
+  }
+
   /** Passes the history once a quorum has confirmed this leader; otherwise nothing. */
   public void readHistory(Consumer<Optional<HistoryStatus>> onResult) {
     log.confirmLeadership(

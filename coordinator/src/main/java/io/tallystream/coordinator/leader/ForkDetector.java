@@ -31,6 +31,9 @@ final class ForkDetector {
           "Put back the data directories that belong together, or abandon the copies that disagree with `tally cluster resolve-fork`.");
   private static final int MAX_LISTED_DISAGREEMENTS = 5;
 
+  /** How long a started shard refuses reads because no worker has been compared yet. */
+  private static final long WITNESS_TIMEOUT_MILLIS = 5_000;
+
   private final LeaderContext context;
   private final HistoryView history;
   private final HistoryComparison comparison;
@@ -40,11 +43,13 @@ final class ForkDetector {
   private final Set<String> suspectedNodes = new HashSet<>();
 
   private final Map<String, WorkerReport> reportsByWorker = new TreeMap<>();
+  private final long startMillis;
   private boolean resolving;
 
   ForkDetector(LeaderContext context) {
     this.context = context;
     history = new HistoryView(context.metadata);
+    startMillis = context.getMonotonicMillis();
     comparison = new HistoryComparison(history, context.epoch);
   }
 
@@ -61,6 +66,13 @@ final class ForkDetector {
   /** Returns whether the log must not grow, because a fork is known or suspected. */
   boolean isHalted() {
     return isForked() || !suspectedNodes.isEmpty();
+  }
+
+  /** Returns whether a shard that was restored together with the log would have been found out. */
+  boolean mayFenceStartedShard() {
+    return !isHalted()
+        && (!reportsByWorker.isEmpty()
+            || context.getMonotonicMillis() - startMillis > WITNESS_TIMEOUT_MILLIS);
   }
 
   /** Returns by node how its copy disagrees with the log. */

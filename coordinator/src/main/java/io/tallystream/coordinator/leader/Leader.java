@@ -167,6 +167,10 @@ public final class Leader {
         : Optional.empty();
   }
 
+  public boolean isForked() {
+    return context.forks.isForked();
+  }
+
   public void resolveFork(int historyNumber) {
     new ForkResolver(context, shards).resolveFork(historyNumber);
   }

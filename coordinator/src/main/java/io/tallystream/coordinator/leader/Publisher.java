@@ -116,7 +116,7 @@ final class Publisher {
     if (publishedBatch == metadata.getPlannedBatch()) {
       recordProgress();
     }
-    if (!shards.getShards().stream().allMatch(shard -> shard.fenced)) {
+    if (context.forks.isForked() || !shards.getShards().stream().allMatch(shard -> shard.fenced)) {
       return;
     }
     fencedAll = true;

@@ -157,6 +157,7 @@ final class ShardRegistry {
     if (context.forks.isForked()) {
       fence.setStartNonce(shard.confirmedNonce).setForked(true);
     } else if (shard.status.getStartNonce() == shard.confirmedNonce
+        && (shard.status.getFenced() || context.forks.mayFenceStartedShard())
         && comparison.compareShard(shard.name, shard.status).isEmpty()) {
       comparison.addAbandonOrders(fence.setStartNonce(shard.confirmedNonce), shard.status);
     }

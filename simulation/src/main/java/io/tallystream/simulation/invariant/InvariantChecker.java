@@ -47,6 +47,7 @@ public final class InvariantChecker {
             new AttemptsAgree(history, cluster.getSchemas(), partitionCount),
             publications,
             new StaleEpochsAreRejected(cluster),
+            new ForksStopTheCluster(cluster),
             new LineageIsRetained(history, partitionCount),
             new RepairRestoresAllCopies(cluster, history),
             new SavedRecordsAreBilledOnce(history),

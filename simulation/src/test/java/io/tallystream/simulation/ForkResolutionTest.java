@@ -1,0 +1,155 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.cluster.ClusterShape;
+import io.tallystream.simulation.cluster.LedgerRead;
+import io.tallystream.simulation.cluster.LedgerReader;
+import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.fault.Faults;
+import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.model.UsageTotalsModel;
+import io.tallystream.simulation.runtime.SimulatedDisk;
+import io.tallystream.simulation.runtime.Simulator;
+import io.tallystream.simulation.workload.TrafficProfile;
+import io.tallystream.simulation.workload.Workload;
+import io.tallystream.worker.storage.StorageSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * After a resolution the cluster bills exactly what the continuing history and the workers hold.
+ * The invariants assume one history, so these tests count the totals themselves.
+ */
+class ForkResolutionTest {
+  private final ClusterShape shape =
+      new ClusterShape().putSetting(StorageSettings.LOG_FILE_BYTES, 4_096);
+  private Simulator simulator;
+  private SimulatedCluster cluster;
+  private Workload workload;
+  private Faults faults;
+
+  @SeededTest
+  void abandonsLedgerThatIsAheadOfRestoredCoordinatorsAndWorkers(long seed) {
+    startCluster(seed, 1_000);
+    int backupCount = produceRecords();
+    var backup =
+        ForkTest.copyDisks(
+            cluster.listNodes().stream().filter(node -> !node.hasRole(Role.LEDGER)).toList());
+    int abandonedCount = produceRecords() - backupCount;
+    restoreDisks(backup);
+    resolveFork();
+    assertBilled(produceRecords() - abandonedCount);
+  }
+
+  @SeededTest
+  void replansBlocksAfterCoordinatorsAreRolledBackUnderRunningWorkers(long seed) {
+    startCluster(seed, 3_600_000);
+    simulator.runFor(3_000);
+    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
+    faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault();
+    produceRecords();
+    restoreDisks(backup);
+    resolveFork();
+    assertBilled(produceRecords());
+  }
+
+  @SeededTest
+  void truncatesArchivesThatAreAheadOfTheLog(long seed) {
+    startCluster(seed, 3_600_000);
+    produceRecords();
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    cluster
+        .listNodes(Role.COORDINATOR)
+        .forEach(
+            node -> node.getHost().getDisk().deleteFiles(name -> name.startsWith("metadata-")));
+    outage.endFault();
+    resolveFork();
+    assertBilled(produceRecords());
+  }
+
+  @SeededTest
+  void refusesToContinueHistoryWhoseCheckpointsAreDeleted(long seed) {
+    startCluster(seed, 1_000);
+    produceRecords();
+    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
+    produceRecords();
+    restoreDisks(backup);
+    SimulatedNode leader = waitForFork();
+    leader.runOnCoordinator(role -> role.resolveFork(0));
+    simulator.runFor(2_000);
+    List<HistoryStatus> statuses = new ArrayList<>();
+    leader.runOnCoordinator(role -> role.readHistory(status -> status.ifPresent(statuses::add)));
+    simulator.runFor(1_000);
+    assertThat(statuses.get(0).historyNumber()).isZero();
+    assertThat(statuses.get(0).obstacle()).contains("no worker has the checkpoint");
+  }
+
+  private void startCluster(long seed, long checkpointIntervalMillis) {
+    simulator = new Simulator(seed);
+    shape.putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, checkpointIntervalMillis);
+    cluster = new SimulatedCluster(simulator, shape.createSpec(), new UsageTotalsModel());
+    workload = new Workload(cluster, new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0, false));
+    faults = new Faults(cluster, workload.listHosts());
+    cluster.startNodes();
+  }
+
+  /** Returns the number of records that were ever acknowledged, once all are published. */
+  private int produceRecords() {
+    workload.setProducing(true);
+    simulator.runFor(8_000);
+    workload.setProducing(false);
+    simulator.runUntil(
+        "all acknowledgements", 60_000, () -> workload.getHistory().getUnacknowledgedCount() == 0);
+    simulator.runFor(8_000);
+    return workload.getHistory().getAcknowledgedCount();
+  }
+
+  private void restoreDisks(Map<SimulatedNode, SimulatedDisk.Image> images) {
+    ActiveFault outage = faults.killNodes(List.copyOf(images.keySet()));
+    images.forEach((node, image) -> node.getHost().getDisk().restoreImage(image));
+    outage.endFault();
+  }
+
+  private SimulatedNode waitForFork() {
+    simulator.runFor(8_000);
+    SimulatedNode leader = cluster.findLeader().orElseThrow().node();
+    assertThat(leader.callCoordinator(Coordinator::isForked)).isTrue();
+    return leader;
+  }
+
+  /** Restarts every node afterwards, because deleted checkpoints can reappear then. */
+  private void resolveFork() {
+    waitForFork().runOnCoordinator(role -> role.resolveFork(0));
+    simulator.runFor(15_000);
+    assertThat(cluster.findLeader().orElseThrow().status())
+        .matches(status -> status.fullyReplicated() && status.alarms().isEmpty());
+    faults.killNodes(cluster.listNodes()).endFault();
+  }
+
+  private void assertBilled(long expectedCount) {
+    // The rebuild takes final rows and rejects from the archives, which must hold this history.
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.LEDGER));
+    cluster.listNodes(Role.LEDGER).forEach(node -> node.getHost().getDisk().wipeDisk());
+    outage.endFault();
+    simulator.runFor(20_000);
+    List<LedgerRead> reads = new ArrayList<>();
+    new LedgerReader(cluster, reads::add);
+    simulator.runFor(5_000);
+    assertThat(reads)
+        .filteredOn(read -> read.kind() == LedgerRead.Kind.TOTALS)
+        .isNotEmpty()
+        .allSatisfy(
+            read ->
+                assertThat(
+                        read.rows().stream().mapToLong(row -> (Long) row.get(row.size() - 1)).sum())
+                    .isEqualTo(expectedCount));
+    assertThat(cluster.findLeader().orElseThrow().status().alarms()).isEmpty();
+  }
+}

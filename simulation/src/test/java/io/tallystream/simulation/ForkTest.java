@@ -1,0 +1,129 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.runtime.SimulatedDisk;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Restores of some of the disks stop the cluster, and a missing coordinator has a way out. */
+class ForkTest extends ScenarioTestBase {
+  private static final String ALARM = "The history has forked";
+
+  @SeededTest
+  void stopsWhenCoordinatorsAndLedgerAreRolledBackUnderRunningWorkers(long seed) {
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(listCoordinatorsAndShards());
+    faults.killNodes(List.of(getLeader())).endFault();
+    run.waitForBatches(10);
+    restoreDisks(backup, listCoordinatorsAndShards());
+    assertStopped("worker-");
+  }
+
+  /** No checkpoint is taken, so only the stored marks show what the restarted workers saw. */
+  @SeededTest
+  void stopsWhenCoordinatorsAndLedgerAreRolledBackAndWorkersRestart(long seed) {
+    shape.putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 3_600_000);
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(listCoordinatorsAndShards());
+    run.waitForBatches(30);
+    restoreDisks(backup, cluster.listNodes());
+    assertStopped("has seen entries that the log lacks");
+  }
+
+  @SeededTest
+  void stopsWhenCoordinatorsAndLedgerAreEmptiedAndResumesOnTheirDisks(long seed) {
+    startCluster(seed);
+    ActiveFault outage = faults.killNodes(cluster.listNodes());
+    Map<SimulatedNode, SimulatedDisk.Image> original = copyDisks(listCoordinatorsAndShards());
+    wipeNodes(listCoordinatorsAndShards());
+    outage.endFault();
+    assertStopped("worker-");
+    restoreDisks(original, cluster.listNodes());
+    run.finishRun();
+  }
+
+  @SeededTest
+  void resumesWithoutOneOfThreeCoordinators(long seed) {
+    startCluster(seed);
+    ActiveFault absence = restartWithoutLastCoordinator();
+    long publishedBatch = run.getPublishedBatch();
+    simulator.runFor(10_000);
+    assertThat(cluster.findLeader()).isEmpty();
+    assertThat(run.getPublishedBatch()).isEqualTo(publishedBatch);
+    resumeWithoutLastCoordinator();
+    run.waitForBatches(10);
+    absence.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void stopsAfterResumeOnStaleDisks(long seed) {
+    startCluster(seed);
+    List<SimulatedNode> remaining = cluster.listNodes(Role.COORDINATOR).subList(0, 2);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(remaining);
+    run.waitForBatches(3);
+    restartWithoutLastCoordinator();
+    restoreDisks(backup, remaining);
+    simulator.runFor(1_000);
+    resumeWithoutLastCoordinator();
+    assertStopped("ledger-0");
+  }
+
+  private void assertStopped(String witness) {
+    waitForAlarm(ALARM);
+    simulator.runFor(5_000);
+    assertThat(waitForAlarm(ALARM)).contains(witness).contains("tally cluster resolve-fork");
+    long plannedBatch = getLeader().callCoordinator(role -> role.getMetadata().getPlannedBatch());
+    int acknowledgedCount = getAcknowledgedCount();
+    long readCount = getCount("ledger_read_status_200");
+    simulator.runFor(10_000);
+    assertThat(getLeader().<Long>callCoordinator(role -> role.getMetadata().getPlannedBatch()))
+        .isEqualTo(plannedBatch);
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    assertThat(getCount("ledger_read_status_200")).isEqualTo(readCount);
+  }
+
+  private ActiveFault restartWithoutLastCoordinator() {
+    List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+    ActiveFault absence = faults.cutPower(coordinators.subList(2, 3));
+    faults.cutPower(coordinators.subList(0, 2)).endFault();
+    simulator.runFor(1_000);
+    return absence;
+  }
+
+  private void resumeWithoutLastCoordinator() {
+    for (SimulatedNode node : cluster.listNodes(Role.COORDINATOR).subList(0, 2)) {
+      Optional<String> refusal =
+          node.callCoordinator(role -> role.resumeWithout(List.of("coordinator-2")));
+      assertThat(refusal).isEmpty();
+    }
+  }
+
+  private List<SimulatedNode> listCoordinatorsAndShards() {
+    return cluster.listNodes().stream().filter(node -> !node.hasRole(Role.WORKER)).toList();
+  }
+
+  static Map<SimulatedNode, SimulatedDisk.Image> copyDisks(List<SimulatedNode> nodes) {
+    Map<SimulatedNode, SimulatedDisk.Image> images = new LinkedHashMap<>();
+    nodes.forEach(node -> images.put(node, node.getHost().getDisk().copyImage()));
+    return images;
+  }
+
+  private void restoreDisks(
+      Map<SimulatedNode, SimulatedDisk.Image> images, List<SimulatedNode> restarted) {
+    ActiveFault outage = faults.killNodes(restarted);
+    images.forEach(
+        (node, image) -> {
+          recordDamage(node);
+          node.getHost().getDisk().restoreImage(image);
+        });
+    outage.endFault();
+  }
+}
