@@ -9,32 +9,60 @@ As a program, it sends the JSON Lines on standard input as new records of one si
 from __future__ import annotations
 
 import argparse
+import contextlib
 import io
 import itertools
 import json
+import os
 import random
 import secrets
 import socket
 import ssl
 import struct
 import sys
+import threading
 import time
-from collections.abc import Mapping, Sequence
+import weakref
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import date, datetime, timedelta, timezone
 from typing import Any, NamedTuple
 
 HELLO, WELCOME, DATA_FRAME, ACKNOWLEDGEMENT, RETRY_LATER, REFUSAL = range(1, 7)
+WORKER_LIST, SITE_LIMITED = 7, 8
 INTEGER, TIMESTAMP, DATE, DIGITS, STRING = range(1, 6)
-PROTOCOL_VERSION = 1
-PROTOCOL_ERROR_CODE = 2
+PROTOCOL_VERSION = 2
+UNSUPPORTED_VERSION_CODE, PROTOCOL_ERROR_CODE = 1, 2
 MAX_MESSAGE_BYTES = 4 << 20
 FRAME_RECORDS = 1000
-ANSWER_TIMEOUT_SECONDS = 3
+MIN_TIMEOUT_SECONDS, INITIAL_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS = 1.0, 3.0, 30.0
+CERTIFICATE_TIME_CODES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and _HAS_EXPIRED.
+CERTIFICATE_NAME_CODES = (62, 64)  # X509_V_ERR_HOSTNAME_MISMATCH and _IP_ADDRESS_MISMATCH.
 EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 
 
 class RefusedError(Exception):
     """The cluster refused the request, and would refuse it again."""
+
+
+class UnsupportedVersionError(RefusedError):
+    """The worker does not speak the hello's version."""
+
+
+class RetryLaterError(ConnectionError):
+    """The worker asked for a resend, to itself if `keeps_connection`."""
+
+    def __init__(self, reason: str, delay_seconds: float, keeps_connection: bool) -> None:
+        super().__init__(reason)
+        self.delay_seconds = min(delay_seconds, 10)
+        self.keeps_connection = keeps_connection
+
+
+class Status(NamedTuple):
+    pending_record_count: int
+    oldest_pending_age_seconds: float
+    acknowledged_record_count: int
+    refused_record_count: int
+    last_problem: str
 
 
 class Field(NamedTuple):
@@ -65,13 +93,29 @@ def read_values(stream: io.BufferedIOBase, layout: str) -> tuple[Any, ...]:
     size = struct.calcsize("<" + layout)
     data = stream.read(size)
     if len(data) != size:
-        raise ConnectionError(f"received {len(data)} bytes, expected {size}")
+        raise ConnectionError(f"the connection closed after {len(data)} of {size} bytes")
     return struct.unpack("<" + layout, data)
 
 
 def read_text(stream: io.BufferedIOBase) -> str:
     (length,) = read_values(stream, "I")
     return stream.read(length).decode()
+
+
+def read_address(stream: io.BufferedIOBase) -> str:
+    return f"{read_text(stream)}:{read_values(stream, 'I')[0]}"
+
+
+def describe_problem(problem: OSError) -> str:
+    if isinstance(problem, ssl.SSLCertVerificationError):
+        if problem.verify_code in CERTIFICATE_NAME_CODES:
+            return f"the worker's certificate does not name this address ({problem})"
+        if problem.verify_code in CERTIFICATE_TIME_CODES:
+            return f"the worker's certificate has expired, or this clock is wrong ({problem})"
+        return f"the worker's certificate is not from the credential's cluster ({problem})"
+    if isinstance(problem, ssl.SSLError) and "ALERT" in (problem.reason or ""):
+        return f"the worker refused the credential: it is revoked, expired or foreign ({problem})"
+    return str(problem)
 
 
 def convert_value(field: Field, value: Any) -> int | bytes:
@@ -106,19 +150,25 @@ def encode_body(fields: Sequence[Field], records: Sequence[Mapping[str, Any]]) -
 
 
 class Connection:
-    """A connection to one worker, after the hello and the welcome."""
+    """A connection to one worker."""
 
-    def __init__(self, receiver: str, tls_context: ssl.SSLContext | None) -> None:
-        host, port = receiver.rsplit(":", 1)
-        self.socket = socket.create_connection((host, int(port)), ANSWER_TIMEOUT_SECONDS)
-        if tls_context:
-            self.socket = tls_context.wrap_socket(self.socket, server_hostname=host)
-        self.reader = self.socket.makefile("rb")
+    def __init__(self, receiver: str, connect_timeout_seconds: float) -> None:
+        self.receiver = receiver
+        self.host, port = receiver.rsplit(":", 1)
+        self.socket = socket.create_connection((self.host, int(port)), connect_timeout_seconds)
+        self.reader: io.BufferedIOBase = io.BytesIO()
         self.fields: list[Field] = []
+        self.commit_interval_seconds = 0.0
+        self.workers: list[str] = []
+        self.is_direct = False  # Whether `receiver` is the worker's own address, not a proxy's.
 
-    def read_welcome(self) -> None:
-        welcome = self.send_request(struct.pack("<B4sI", HELLO, b"TLLY", PROTOCOL_VERSION))
-        *_, field_count = read_values(welcome, "IIIII")
+    def start_session(self, tls_context: ssl.SSLContext | None, version: int) -> None:
+        if tls_context:
+            self.socket = tls_context.wrap_socket(self.socket, server_hostname=self.host)
+        self.reader = self.socket.makefile("rb")
+        welcome = self.send_request(struct.pack("<B4sI", HELLO, b"TLLY", version))
+        *_, commit_interval_millis, field_count = read_values(welcome, "IIIII")
+        self.commit_interval_seconds = commit_interval_millis / 1000
         for _ in range(field_count):
             self.fields.append(Field(read_text(welcome), *read_values(welcome, "B?qq")))
 
@@ -126,45 +176,137 @@ class Connection:
         """Returns the fields of a welcome or an acknowledgement. An OSError asks for a resend."""
         if len(content) + 4 > MAX_MESSAGE_BYTES:
             raise ValueError(f"message size={len(content) + 4} exceeds {MAX_MESSAGE_BYTES}")
-        self.socket.sendall(struct.pack("<I", len(content) + 4) + content + compute_crc32c(content))
-        (length,) = read_values(self.reader, "I")
-        if not 5 <= length <= MAX_MESSAGE_BYTES:
-            raise ConnectionError(f"answer length={length} is invalid")
-        data, checksum = read_values(self.reader, f"{length - 4}s4s")
-        if checksum != compute_crc32c(data):
-            raise ConnectionError("the answer has a wrong checksum")
-        answer = io.BytesIO(data[1:])
-        if data[0] == RETRY_LATER:
+        # After a failed write, the read finds the reason, such as a TLS alert.
+        with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+            self.socket.sendall(
+                struct.pack("<I", len(content) + 4) + content + compute_crc32c(content)
+            )
+        answer_type, answer = self.read_answer()
+        if answer_type == SITE_LIMITED:
+            _, delay_millis = read_values(answer, "QI")
+            raise RetryLaterError(read_text(answer), delay_millis / 1000, keeps_connection=True)
+        if answer_type == RETRY_LATER:
             _, delay_millis, switch_receiver = read_values(answer, "QI?")
             _preferred_receiver, reason = read_text(answer), read_text(answer)
-            time.sleep(0 if switch_receiver else min(delay_millis / 1000, 10))
-            raise ConnectionError(reason)
-        if data[0] == REFUSAL:
+            delay_seconds = 0 if switch_receiver else delay_millis / 1000
+            raise RetryLaterError(reason, delay_seconds, keeps_connection=False)
+        if answer_type == REFUSAL:
             _, code = read_values(answer, "QB")
-            error_type = ConnectionError if code == PROTOCOL_ERROR_CODE else RefusedError
-            raise error_type(read_text(answer))
+            error_types = {
+                UNSUPPORTED_VERSION_CODE: UnsupportedVersionError,
+                PROTOCOL_ERROR_CODE: ConnectionError,
+            }
+            raise error_types.get(code, RefusedError)(read_text(answer))
         return answer
+
+    def read_answer(self) -> tuple[int, io.BytesIO]:
+        """Returns the type and the fields of the next message other than a worker list."""
+        while True:
+            (length,) = read_values(self.reader, "I")
+            if not 5 <= length <= MAX_MESSAGE_BYTES:
+                raise ConnectionError(f"answer length={length} is invalid")
+            data, checksum = read_values(self.reader, f"{length - 4}s4s")
+            if checksum != compute_crc32c(data):
+                raise ConnectionError("the answer has a wrong checksum")
+            answer = io.BytesIO(data[1:])
+            if data[0] != WORKER_LIST:
+                return data[0], answer
+            self.is_direct = read_address(answer) == self.receiver
+            self.workers = [read_address(answer) for _ in range(*read_values(answer, "I"))]
 
     def close(self) -> None:
         self.reader.close()
         self.socket.close()
 
 
+class ReceiverRotation:
+    """Yields the known receivers in turn, and after each round one other announced worker."""
+
+    def __init__(self, receivers: Sequence[str]) -> None:
+        self.configured = list(receivers)
+        self.regular = list(receivers)
+        self.announced: list[str] = []
+        self.untried = list(receivers)
+
+    def record_workers(self, connection: Connection) -> None:
+        if connection.workers:
+            self.announced = connection.workers
+        if connection.workers and connection.is_direct:
+            known = dict.fromkeys([*self.configured, *self.regular, connection.receiver])
+            self.regular = [name for name in known if name in self.announced] or self.announced
+
+    def select_next(self, failure_count: int) -> str:
+        if not self.untried:
+            self.untried = list(self.regular)
+            reserve = sorted({*self.announced, *self.configured} - {*self.regular})
+            # A firewall may hide these, so one failure of a load balancer does not lead to them.
+            if reserve and failure_count > len(self.regular):
+                return random.choice(reserve)
+        return self.untried.pop(0)
+
+
 class TallyClient:
-    """Numbers one site's records in a new stream, and resends them until they are acknowledged."""
+    """Numbers one site's records in a new stream, and resends them until they are acknowledged.
+
+    Threads send one at a time. A forked process gets a stream and a connection of its own.
+    `credential_file` is read again for each connection; `tls_context` is used as it is.
+    """
 
     def __init__(
-        self, receivers: Sequence[str], site_id: int, tls_context: ssl.SSLContext | None = None
+        self,
+        receivers: Sequence[str],
+        site_id: int,
+        tls_context: ssl.SSLContext | None = None,
+        credential_file: str | os.PathLike[str] | None = None,
     ) -> None:
-        self.receivers = itertools.cycle(receivers)
+        self.rotation = ReceiverRotation(receivers)
         self.site_id = site_id
-        self.tls_context = tls_context
+        self.credential_file = credential_file
+        self.tls_context = create_tls_context(credential_file) if credential_file else tls_context
+        self.timeout_seconds = INITIAL_TIMEOUT_SECONDS
+        self.connection: Connection | None = None
+        self.start_stream()
+        LIVE_CLIENTS.add(self)
+
+    def start_stream(self) -> None:
+        """Replaces everything that a process must not share with its parent."""
+        # Closing a reader takes its lock, which a thread of the parent may have held.
+        if self.connection:
+            INHERITED_CONNECTIONS.append(self.connection)
+        self.connection = None
+        self.lock = threading.Lock()
         self.stream_id = secrets.randbits(63)
         self.next_sequence = 0
-        self.connection: Connection | None = None
+        self.pending_sends: dict[int, tuple[int, float]] = {}
+        self.acknowledged_record_count = self.refused_record_count = 0
+        self.last_problem = ""
+        self.process_id = os.getpid()
+
+    def get_status(self) -> Status:
+        """Returns the backlog and the refusals. Any thread may call it during a send."""
+        sends, now = list(self.pending_sends.values()), time.monotonic()
+        return Status(
+            sum(record_count for record_count, _ in sends),
+            max((now - start_time for _, start_time in sends), default=0),
+            self.acknowledged_record_count,
+            self.refused_record_count,
+            self.last_problem,
+        )
 
     def send_records(self, records: Sequence[Mapping[str, Any]]) -> None:
         """Returns once the records are durable, however long the cluster is unavailable."""
+        if self.process_id != os.getpid():  # A fork from C code runs no Python hook.
+            self.start_stream()
+        if not records:
+            return
+        self.pending_sends[threading.get_ident()] = (len(records), time.monotonic())
+        try:
+            with self.lock:
+                self.send_frame(records)
+        finally:
+            del self.pending_sends[threading.get_ident()]
+
+    def send_frame(self, records: Sequence[Mapping[str, Any]]) -> None:
         # Taken first, so that an interrupted call cannot leave its ids to other records.
         first_sequence = self.next_sequence
         self.next_sequence += len(records)
@@ -172,21 +314,92 @@ class TallyClient:
             "<BQQQQI", DATA_FRAME, 1, self.site_id, self.stream_id, first_sequence, len(records)
         )
         for failure_count in itertools.count():
+            # Put back only after an answer, so that no later frame reads this one's.
+            connection, self.connection = self.connection, None
+            receiver = (
+                connection.receiver if connection else self.rotation.select_next(failure_count)
+            )
             try:
-                # Put back only after an answer, so that no later frame reads this one's.
-                connection, self.connection = self.connection, None
-                if connection is None:
-                    connection = Connection(next(self.receivers), self.tls_context)
-                    connection.read_welcome()
-                connection.send_request(header + encode_body(connection.fields, records))
+                connection = connection or self.open_connection(receiver, failure_count)
+                self.await_acknowledgement(
+                    connection, header + encode_body(connection.fields, records)
+                )
                 self.connection = connection
+                self.acknowledged_record_count += len(records)
                 return
+            except RefusedError as refusal:
+                self.refused_record_count += len(records)
+                self.last_problem = f"{receiver}: {refusal}"
+                raise
             except OSError as problem:
-                print(f"resending: {problem}", file=sys.stderr)
-                time.sleep(random.uniform(0, min(1, 0.05 * failure_count)))
+                self.last_problem = f"{receiver}: {describe_problem(problem)}"
+                print(f"resending: {self.last_problem}", file=sys.stderr)
+                delay_seconds = random.uniform(0, min(1, 0.05 * failure_count))
+                if isinstance(problem, RetryLaterError):
+                    delay_seconds = max(delay_seconds, problem.delay_seconds)
+                    self.connection = connection if problem.keeps_connection else None
+                time.sleep(delay_seconds)
             finally:
+                if connection:
+                    self.rotation.record_workers(connection)
                 if connection and not self.connection:
                     connection.close()
+
+    def open_connection(
+        self, receiver: str, failure_count: int, version: int = PROTOCOL_VERSION
+    ) -> Connection:
+        if self.credential_file:
+            # The previous credential stays while the file is missing or half written.
+            with contextlib.suppress(OSError):
+                self.tls_context = create_tls_context(self.credential_file)
+        connection = Connection(receiver, min(10, MIN_TIMEOUT_SECONDS * (1 + failure_count // 3)))
+        try:
+            with self.apply_timeout(connection, INITIAL_TIMEOUT_SECONDS):
+                connection.start_session(self.tls_context, version)
+            return connection
+        except BaseException as failure:
+            connection.close()
+            if isinstance(failure, UnsupportedVersionError) and version > 1:
+                return self.open_connection(receiver, failure_count, version=1)
+            raise
+
+    def await_acknowledgement(self, connection: Connection, content: bytes) -> None:
+        start_time = time.monotonic()
+        with self.apply_timeout(connection, 3 * connection.commit_interval_seconds):
+            connection.send_request(content)
+        latency_seconds = time.monotonic() - start_time
+        self.timeout_seconds = max(
+            MIN_TIMEOUT_SECONDS, 0.7 * self.timeout_seconds, 3 * latency_seconds
+        )
+
+    @contextlib.contextmanager
+    def apply_timeout(self, connection: Connection, min_seconds: float) -> Iterator[None]:
+        timeout_seconds = min(MAX_TIMEOUT_SECONDS, max(min_seconds, self.timeout_seconds))
+        connection.socket.settimeout(timeout_seconds)
+        try:
+            yield
+        except TimeoutError:
+            self.timeout_seconds = 3 * timeout_seconds
+            raise
+
+
+LIVE_CLIENTS: weakref.WeakSet[TallyClient] = weakref.WeakSet()
+INHERITED_CONNECTIONS: list[Connection] = []
+
+
+def start_new_streams() -> None:
+    for client in LIVE_CLIENTS:
+        client.start_stream()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=start_new_streams)
+
+
+def create_tls_context(credential_file: str | os.PathLike[str]) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=credential_file)
+    context.load_cert_chain(credential_file)
+    return context
 
 
 def run_command() -> None:
@@ -195,11 +408,9 @@ def run_command() -> None:
     parser.add_argument("--site-id", type=int, required=True)
     parser.add_argument("--credential", metavar="FILE", help="the site's PEM file, for TLS")
     arguments = parser.parse_args()
-    tls_context = None
-    if arguments.credential:
-        tls_context = ssl.create_default_context(cafile=arguments.credential)
-        tls_context.load_cert_chain(arguments.credential)
-    client = TallyClient(arguments.receivers, arguments.site_id, tls_context)
+    client = TallyClient(
+        arguments.receivers, arguments.site_id, credential_file=arguments.credential
+    )
     records = (json.loads(line) for line in sys.stdin.buffer if line.strip())
     acknowledged_count = 0
     try:

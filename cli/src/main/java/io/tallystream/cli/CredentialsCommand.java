@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,7 +51,14 @@ final class CredentialsCommand {
       @Option(
               names = "--pkcs12",
               description = "Also write a .p12 file for a browser, and print its password.")
-          boolean pkcs12)
+          boolean pkcs12,
+      @Option(
+              names = "--tls-name",
+              paramLabel = "HOST",
+              split = ",",
+              description =
+                  "A load balancer's name or IP address, for this and every later node certificate.")
+          @Nullable List<String> tlsNames)
       throws IOException {
     if (validityDays < 1) {
       throw new ConfigurationException(
@@ -60,6 +68,10 @@ final class CredentialsCommand {
     CredentialStore store = config.getCredentialStore();
     List<Principal> principals =
         holders.listPrincipals(name -> CredentialStore.getPrincipal(config.getNode(name)));
+    if (tlsNames != null) {
+      checkTlsNames(tlsNames, principals);
+      store.addTlsNames(tlsNames);
+    }
     store.issueCredentials(principals, config.spec(), Duration.ofDays(validityDays));
     if (principals.stream().anyMatch(principal -> principal.kind().isNode())
         && Files.exists(config.file().resolveSibling(SecureClusterSetup.BUNDLES_DIRECTORY_NAME))) {
@@ -73,6 +85,18 @@ final class CredentialsCommand {
       if (pkcs12) {
         Path exported = file.resolveSibling(principal.name() + ".p12");
         out.printf("%s (password: %s)%n", exported, store.exportPkcs12(principal, exported));
+      }
+    }
+  }
+
+  private static void checkTlsNames(List<String> tlsNames, List<Principal> principals) {
+    if (principals.stream().noneMatch(principal -> principal.kind().isNode())) {
+      throw new ConfigurationException("--tls-name needs --node, since only nodes serve");
+    }
+    for (String name : tlsNames) {
+      if (!name.matches("[A-Za-z0-9][A-Za-z0-9.-]*|[0-9A-Fa-f]*(:[0-9A-Fa-f]*){2,7}")) {
+        throw new ConfigurationException(
+            "--tls-name %s must be a host name or an IP address, without a port".formatted(name));
       }
     }
   }

@@ -19,6 +19,26 @@ class PythonClientIT {
   private static final String RECORD =
       "{\"subscriber_id\": \"0012\", \"event_time\": \"2026-01-01T00:00:00.5Z\", \"uplink_bytes\": %s, \"downlink_bytes\": 10}\n";
 
+  /** Each process sends the same values, so only its ids tell its record from a resend. */
+  private static final String FORKING_PROGRAM =
+      """
+      import os, sys, time
+      sys.path.insert(0, "../examples/python")
+      import tally_client
+      client = tally_client.TallyClient(sys.argv[1:2], 7)
+      records = [{"subscriber_id": "0013", "event_time": int(time.time()) * 1000,
+                  "uplink_bytes": 1, "downlink_bytes": 0}]
+      client.send_records(records)
+      assert client.rotation.announced == sys.argv[1:], client.rotation.announced
+      for _ in range(4):
+          if os.fork() == 0:
+              client.send_records(records)
+              sys.exit()
+          assert os.wait()[1] == 0
+      client.send_records(records)
+      assert client.get_status() == (0, 0, 2, 0, client.last_problem)
+      """;
+
   @TempDir Path directory;
 
   @BeforeEach
@@ -42,6 +62,9 @@ class PythonClientIT {
       assertThat(refused.errors()).contains("uplink_bytes=-1");
       cluster.waitForEmptyBacklog();
       cluster.waitForTotals("0012", 2500, 25_000, 2500);
+
+      runPython(cluster, List.of("-B", "-c", FORKING_PROGRAM), "").requireSuccess();
+      cluster.waitForTotals("0013", 6, 0, 6);
     }
   }
 
@@ -59,9 +82,16 @@ class PythonClientIT {
 
   private Tally.Result runClient(ClusterFixture cluster, String input, String... options)
       throws IOException {
-    List<String> command =
-        new ArrayList<>(List.of("python3", "../examples/python/tally_client.py"));
-    command.addAll(List.of(options));
+    List<String> arguments = new ArrayList<>(List.of("../examples/python/tally_client.py"));
+    arguments.addAll(List.of(options));
+    return runPython(cluster, arguments, input);
+  }
+
+  /** Passes the workers' site addresses after {@code arguments}. */
+  private Tally.Result runPython(ClusterFixture cluster, List<String> arguments, String input)
+      throws IOException {
+    List<String> command = new ArrayList<>(List.of("python3"));
+    command.addAll(arguments);
     cluster
         .openCluster()
         .getConfig()

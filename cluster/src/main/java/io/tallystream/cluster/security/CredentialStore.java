@@ -47,6 +47,7 @@ public record CredentialStore(Path directory) {
           .toList();
 
   private static final String CERTIFICATE_FILE_NAME = "ca.crt";
+  private static final String TLS_NAMES_FILE_NAME = "tls-names.txt";
   private static final String AUTHORITY_FILE_NAME = "authority.pem";
   private static final String REVOCATIONS_FILE_NAME = "revocations.txt";
 
@@ -164,16 +165,33 @@ public record CredentialStore(Path directory) {
     return credential;
   }
 
+  /** Makes every node certificate that is issued from now on also name {@code names}. */
+  public void addTlsNames(List<String> names) throws IOException {
+    List<String> allNames =
+        Stream.concat(readTlsNames().stream(), names.stream()).distinct().toList();
+    OwnerOnlyFiles.writeText(
+        directory.resolve(TLS_NAMES_FILE_NAME), String.join("\n", allNames) + "\n");
+  }
+
+  private List<String> readTlsNames() throws IOException {
+    Path file = directory.resolve(TLS_NAMES_FILE_NAME);
+    return Files.exists(file)
+        ? Files.readAllLines(file).stream().map(String::strip).filter(name -> !name.isEmpty()).toList()
+        : List.of();
+  }
+
   /** Writes a new credential for each of {@code principals}. Earlier ones stay valid. */
   public void issueCredentials(List<Principal> principals, ClusterSpec spec, Duration validity)
       throws IOException {
     CertificateAuthority authority = readAuthority();
     long generation = readRevocations(authority.credential().certificate()).getVersion();
+    List<String> tlsNames = readTlsNames();
     Function<Principal, List<String>> findHosts =
         principal ->
             spec.findNode(principal.name()).stream()
                 .filter(node -> getPrincipal(node).equals(principal))
-                .map(NodeSpec::host)
+                .flatMap(node -> Stream.concat(Stream.of(node.host()), tlsNames.stream()))
+                .distinct()
                 .toList();
     try {
       principals.parallelStream()

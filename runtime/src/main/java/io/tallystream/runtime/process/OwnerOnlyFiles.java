@@ -40,7 +40,8 @@ public final class OwnerOnlyFiles {
     syncPath(parent);
   }
 
-  static void syncPath(Path path) throws IOException {
+  /** Makes the content of a file, or the entries of a directory, durable. */
+  public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
