@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
-import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.Frame;
 import io.tallystream.client.OfflineSpool;
@@ -25,7 +24,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -124,7 +122,12 @@ final class SpoolCommand {
         rows.setLong(1, rowIndex, frame.streamId());
         rows.setLong(2, rowIndex, frame.firstSequence() + rowIndex);
         for (int fieldIndex = 0; fieldIndex < schema.getFieldCount(); fieldIndex++) {
-          rows.copyCell(JobSchemas.RECORD_ID_FIELDS.size() + fieldIndex, rowIndex, records, fieldIndex, rowIndex);
+          rows.copyCell(
+              JobSchemas.RECORD_ID_FIELDS.size() + fieldIndex,
+              rowIndex,
+              records,
+              fieldIndex,
+              rowIndex);
         }
       }
       RowWriter writer = TextFormat.JSON_LINES.openWriter(text, rows.getSchema());

@@ -14,7 +14,6 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.security.Credential;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,9 +56,16 @@ class SiteAgentIT {
     String classpath = System.getProperty("java.class.path") + ":" + directory;
     Path source = Files.writeString(directory.resolve("HaltingAgent.java"), HALTING_AGENT);
     String[] compilerArguments = {
-      "-proc:none", "-cp", classpath, "-d", directory.toString(), source.toString(), "../examples/agent/FileAgent.java"
+      "-proc:none",
+      "-cp",
+      classpath,
+      "-d",
+      directory.toString(),
+      source.toString(),
+      "../examples/agent/FileAgent.java"
     };
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, compilerArguments)).isZero();
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, compilerArguments))
+        .isZero();
     Path input = Files.createDirectory(directory.resolve("input"));
     String content =
         "subscriber_id,event_time,uplink_bytes,downlink_bytes\n"
@@ -89,7 +95,8 @@ class SiteAgentIT {
           ClientOptions.forReceivers(
                   List.of(new Endpoint("localhost", listReceivers(cluster).get(0).port())))
               .withSchema(UsageRecord.SCHEMA)
-              .withCredential(Credential.readFile(cluster.directory.resolve("credentials/site/7.pem")));
+              .withCredential(
+                  Credential.readFile(cluster.directory.resolve("credentials/site/7.pem")));
       Path spool = directory.resolve("spool");
       try (TallyClient client = TallyClient.connect(options, new SpoolOptions(spool, 1 << 20))) {
         waitForProblem(client, "certificate does not name this address");
@@ -117,13 +124,16 @@ class SiteAgentIT {
           .contains("Refused records: 1", "does not cover site_id=8");
       Path exported = directory.resolve("refused.jsonl");
       runTally("spool", "export", spool, "--output", exported, "--remove").requireSuccess();
-      assertThat(runTally("spool", "status", spool).requireSuccess()).contains("Refused records: 0");
+      assertThat(runTally("spool", "status", spool).requireSuccess())
+          .contains("Refused records: 0");
       cluster.sendFile(exported).requireSuccess();
       cluster.waitForEmptyBacklog();
       waitUpToTimeout()
           .untilAsserted(
               () ->
-                  assertThat(runTally("ledger", "export", "-d", cluster.directory, "--format=csv").output())
+                  assertThat(
+                          runTally("ledger", "export", "-d", cluster.directory, "--format=csv")
+                              .output())
                       .contains("0012,3,6,3"));
     }
   }
@@ -143,7 +153,15 @@ class SiteAgentIT {
   private static RecordBatch createBatch() {
     return new RecordBatch(UsageRecord.SCHEMA)
         .addRecord(
-            Map.of("subscriber_id", "0012", "event_time", Instant.now(), "uplink_bytes", 1, "downlink_bytes", 2));
+            Map.of(
+                "subscriber_id",
+                "0012",
+                "event_time",
+                Instant.now(),
+                "uplink_bytes",
+                1,
+                "downlink_bytes",
+                2));
   }
 
   private static List<Endpoint> listReceivers(ClusterFixture cluster) {

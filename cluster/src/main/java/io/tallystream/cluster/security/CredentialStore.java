@@ -176,7 +176,10 @@ public record CredentialStore(Path directory) {
   private List<String> readTlsNames() throws IOException {
     Path file = directory.resolve(TLS_NAMES_FILE_NAME);
     return Files.exists(file)
-        ? Files.readAllLines(file).stream().map(String::strip).filter(name -> !name.isEmpty()).toList()
+        ? Files.readAllLines(file).stream()
+            .map(String::strip)
+            .filter(name -> !name.isEmpty())
+            .toList()
         : List.of();
   }
 
