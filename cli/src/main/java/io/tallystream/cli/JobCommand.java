@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.cluster.job.CycleDayUpload;
 import io.tallystream.api.data.Field;
 import io.tallystream.cli.send.InputFile;
 import io.tallystream.cluster.config.ConfigurationException;
@@ -159,11 +160,17 @@ final class JobCommand {
       JobClient client = options.createClient();
       LookupTableUpload.Result result;
       try (InputFile input = new InputFile(file)) {
-        LookupTableUpload upload = new LookupTableUpload(client, tableName);
-        result =
-            upload.uploadRows(
-                input.detectFormat().openReader(input.getContent(), upload.getTable().getSchema()),
-                merge ? LookupTableUpload.Mode.MERGE : replaceMode);
+        LookupTableUpload.Mode mode = merge ? LookupTableUpload.Mode.MERGE : replaceMode;
+        if (CycleDayUpload.isCycleDayTable(client.getStatus(), tableName)) {
+          result =
+              new CycleDayUpload(client, input.detectFormat().openReader(input.getContent(), CycleDayUpload.FILE_SCHEMA))
+                  .uploadRows(mode);
+        } else {
+          LookupTableUpload upload = new LookupTableUpload(client, tableName);
+          result =
+              upload.uploadRows(
+                  input.detectFormat().openReader(input.getContent(), upload.getTable().getSchema()), mode);
+        }
       }
       client.waitUntilVisible(result.version());
       options.printResult(

@@ -5,9 +5,8 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobClient;
 import io.tallystream.cluster.job.JobStatus;
 import io.tallystream.metering.PeriodTotalsJob;
-import java.io.IOException;
+import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +40,7 @@ final class PeriodCommand {
     private boolean beforeEnd;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
       JobClient client = options.createClient();
       JobStatus status = client.getStatus();
       if (!status.job().equals(PeriodTotalsJob.NAME)) {
@@ -53,11 +52,10 @@ final class PeriodCommand {
       long lastClosedDay = PeriodTotalsJob.getLastClosedDay(parameters);
       long batch = status.firstBatch();
       if (period.toEpochDay() > lastClosedDay) {
-        checkEnded(parameters);
+        checkEnded(client, parameters);
         lastClosedDay = period.toEpochDay();
         batch =
-            client.upgradeJob(
-                status, null, null, Map.of(PeriodTotalsJob.CLOSED_THROUGH, period.toString()));
+            client.closePeriods(status, period);
       }
       if (status.version() > 0 || batch != status.firstBatch()) {
         client.waitUntilVisible(batch);
@@ -70,17 +68,20 @@ final class PeriodCommand {
       return ExitCode.SUCCESS;
     }
 
-    private void checkEnded(JobParameters parameters) {
+    private void checkEnded(JobClient client, JobParameters parameters) {
       // A period that starts on a short month's last day may have a later cycle day.
       LocalDate nextStart =
           period.getDayOfMonth() == period.lengthOfMonth()
               ? period.plusDays(1).plusMonths(1).minusDays(1)
               : period.plusMonths(1);
-      if (!beforeEnd
-          && LocalDate.now(PeriodTotalsJob.getTimeZone(parameters)).isBefore(nextStart)) {
+      LocalDate today =
+          LocalDate.ofInstant(
+              Instant.ofEpochMilli(client.getTimeStatus().computeReachedMillis()),
+              PeriodTotalsJob.getTimeZone(parameters));
+      if (!beforeEnd && today.isBefore(nextStart)) {
         throw new ConfigurationException(
-            "the period from %s lasts until %s; --before-end closes it anyway"
-                .formatted(period, nextStart.minusDays(1)));
+            "the period from %s lasts until %s, and the cluster's date is %s; --before-end closes it anyway"
+                .formatted(period, nextStart.minusDays(1), today));
       }
     }
   }

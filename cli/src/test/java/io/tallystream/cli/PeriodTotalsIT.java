@@ -42,19 +42,41 @@ class PeriodTotalsIT {
               runTally("job", "upgrade", "-d", cluster.directory, "--job-option", "closed_through=")
                   .errors())
           .contains("cannot move back");
+      assertThat(runTally("job", "upgrade", "-d", cluster.directory, "--job-option", "closed_through=2062-11-15").errors())
+          .contains("only 'tally period close'");
+      assertThat(runTally("job", "upgrade", "-d", cluster.directory, "--job-option", "watermark_max_lag=1h").errors())
+          .contains("watermark_max_lag=\"1h\" is invalid");
+      loadCycleDayChange(cluster, "02,1,2025-03-01");
+      loadCycleDayChange(cluster, "02,20,2025-04-20");
+      assertThat(runTally("time", "accept", "-d", cluster.directory).requireSuccess()).contains("Plan time:");
       String lateRows = "1,1,3,01,2025-01-20T00:00:00Z,8,0\n1,1,4,02,2025-01-20T00:00:00Z,16,0\n";
       cluster.postCsvRows("worker-1", lateRows);
       cluster.runClusterCommand("stop").requireSuccess();
       cluster.runClusterCommand("start").requireSuccess();
       cluster.postCsvRows("worker-2", lateRows + "1,1,5,01,2025-02-02T00:00:00Z,32,0\n");
+      cluster.postCsvRows(
+          "worker-2",
+          """
+          2,1,0,02,2025-03-16T00:00:00Z,64,0
+          2,1,1,02,2025-05-02T00:00:00Z,128,0
+          2,1,2,02,2036-02-07T06:28:16Z,256,0
+          """);
 
       waitForRows(
           cluster,
           "01 2025-01-01 1",
           "01 2025-01-01 8 adjustment",
           "01 2025-02-01 34",
-          "02 2025-01-15 20");
+          "02 2025-01-15 20",
+          "02 2025-03-01 64",
+          "02 2025-04-20 128");
+      assertThat(cluster.runClusterCommand("status").requireSuccess()).contains("Watermark:");
     }
+  }
+
+  private void loadCycleDayChange(ClusterFixture cluster, String row) throws IOException {
+    Path file = Files.writeString(directory.resolve("change.csv"), "subscriber_id,cycle_day,effective_date\n" + row + "\n");
+    runTally("job", "load", "cycle_days", file, "--merge", "-d", cluster.directory).requireSuccess();
   }
 
   private static Tally.Result closePeriod(ClusterFixture cluster, String period) {

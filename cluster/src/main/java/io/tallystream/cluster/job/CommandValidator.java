@@ -1,5 +1,6 @@
 package io.tallystream.cluster.job;
 
+import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.LookupTable;
@@ -108,6 +109,14 @@ final class CommandValidator {
     checkTables(upgrade, next.pipeline().getLookupTables(), loadedTables);
     JobVersions.checkCompatible(current.pipeline(), next.pipeline());
     next.job().checkParameterChange(current.parameters(), next.parameters());
+    if (next.job() instanceof PeriodTotalsJob
+        && !upgrade.getClosesPeriod()
+        && PeriodTotalsJob.getLastClosedDay(next.parameters())
+            != PeriodTotalsJob.getLastClosedDay(current.parameters())) {
+      throw new ConfigurationException(
+          "an upgrade cannot change %s; only 'tally period close' closes periods"
+              .formatted(PeriodTotalsJob.CLOSED_THROUGH));
+    }
     return upgrade.toBuilder()
         .clearPreviousTables()
         .addAllPreviousTables(

@@ -1,5 +1,8 @@
 package io.tallystream.cluster.job;
 
+import io.tallystream.metering.PeriodTotalsJob;
+import io.tallystream.coordinator.TimeStatus;
+import java.time.LocalDate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
@@ -87,6 +90,30 @@ public final class JobClient {
         new JobParameters(current.parameters()).withChanges(parameterChanges);
     upgrade.setVersion(JobVersions.createVersion(current.version() + 1, name, jarHash, parameters));
     return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build()));
+  }
+
+  /** Closes the periods that start on or before {@code lastStart}, and returns the batch. */
+  public long closePeriods(JobStatus current, LocalDate lastStart) {
+    JobParameters parameters =
+        new JobParameters(current.parameters())
+            .withChanges(Map.of(PeriodTotalsJob.CLOSED_THROUGH, lastStart.toString()));
+    JobUpgrade upgrade =
+        JobUpgrade.newBuilder()
+            .setVersion(JobVersions.createVersion(current.version() + 1, current.job(), "", parameters))
+            .setClosesPeriod(true)
+            .build();
+    return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade));
+  }
+
+  public TimeStatus getTimeStatus() {
+    return Json.convertJson(callLeader(TimeRoutes.TIME_PATH, null), TimeStatus.class);
+  }
+
+  /** Returns once a batch has set plan time to the coordinators' clocks. */
+  public void acceptClocks() {
+    callLeader(
+        TimeRoutes.ACCEPT_PATH,
+        ControlCommand.newBuilder().setId(UUID.randomUUID().toString()).build().toByteArray());
   }
 
   /** Returns once the ledger shows {@code batch}. */

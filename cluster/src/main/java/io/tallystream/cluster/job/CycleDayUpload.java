@@ -1,0 +1,144 @@
+package io.tallystream.cluster.job;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.formats.RowReader;
+import io.tallystream.metering.CycleDayChanges;
+import io.tallystream.metering.PeriodTotalsJob;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Loads a file of cycle days. Its rows without an {@code effective_date} go to {@link
+ * PeriodTotalsJob#CYCLE_DAYS}; the others are added to the subscribers' {@link CycleDayChanges}.
+ */
+public final class CycleDayUpload {
+  public static final Schema FILE_SCHEMA =
+      PeriodTotalsJob.CYCLE_DAYS
+          .getSchema()
+          .appendFields(List.of(Field.ofDate("effective_date").asOptional()));
+
+  private static final int SUBSCRIBER_ID = 0;
+  private static final int CYCLE_DAY = 1;
+  private static final int EFFECTIVE_DATE = 2;
+
+  private final JobClient client;
+  private final RowReader file;
+  private final Columns undatedRow = new Columns(FILE_SCHEMA, 1);
+  private final SortedMap<Long, SortedMap<Long, Integer>> changesBySubscriber = new TreeMap<>();
+  private long rowCount;
+
+  /** Creates an upload of {@code file}, which has {@link #FILE_SCHEMA}. */
+  public CycleDayUpload(JobClient client, RowReader file) {
+    this.client = client;
+    this.file = file;
+  }
+
+  public static boolean isCycleDayTable(JobStatus status, String tableName) {
+    return status.job().equals(PeriodTotalsJob.NAME)
+        && tableName.equals(PeriodTotalsJob.CYCLE_DAYS.name());
+  }
+
+  /** Sends all rows; {@code mode} applies to those without a date. */
+  public LookupTableUpload.Result uploadRows(LookupTableUpload.Mode mode) throws IOException {
+    String tableName = PeriodTotalsJob.CYCLE_DAYS.name();
+    long version = 0;
+    readUndatedRow();
+    if (undatedRow.getRowCount() > 0 || changesBySubscriber.isEmpty()) {
+      version = new LookupTableUpload(client, tableName).uploadRows(new UndatedRows(), mode).version();
+    }
+    if (!changesBySubscriber.isEmpty()) {
+      client.openTable(CycleDayChanges.TABLE.name()).readRows(this::addLoadedChanges);
+      version =
+          new LookupTableUpload(client, CycleDayChanges.TABLE.name())
+              .uploadRows(new ChangeRows(), LookupTableUpload.Mode.MERGE)
+              .version();
+    }
+    return new LookupTableUpload.Result(tableName, rowCount, version);
+  }
+
+  /** Collects the dated rows up to the next undated one; there is none at the end of the file. */
+  private void readUndatedRow() throws IOException {
+    undatedRow.clear();
+    while (file.readRow(undatedRow)) {
+      rowCount++;
+      long effectiveDay = undatedRow.getLong(EFFECTIVE_DATE, 0);
+      if (effectiveDay == 0) {
+        return;
+      }
+      long subscriberId = undatedRow.getLong(SUBSCRIBER_ID, 0);
+      if (changesBySubscriber
+              .computeIfAbsent(subscriberId, absent -> new TreeMap<>())
+              .put(effectiveDay, (int) Math.max(1, undatedRow.getLong(CYCLE_DAY, 0)))
+          != null) {
+        throw new MalformedDataException(
+            "line %d repeats subscriber_id=%s, effective_date=%s; list each change once"
+                .formatted(
+                    file.getLineNumber(),
+                    Digits.decodeDigits(subscriberId),
+                    LocalDate.ofEpochDay(effectiveDay)));
+      }
+      undatedRow.clear();
+    }
+  }
+
+  private void addLoadedChanges(Columns rows) {
+    int changesField = rows.getSchema().getFieldIndex(CycleDayChanges.CHANGES.name());
+    for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      SortedMap<Long, Integer> changes = changesBySubscriber.get(rows.getLong(SUBSCRIBER_ID, rowIndex));
+      if (changes != null) {
+        CycleDayChanges.parseChanges(rows.getString(changesField, rowIndex)).forEach(changes::putIfAbsent);
+      }
+    }
+  }
+
+  private final class UndatedRows implements RowReader {
+    @Override
+    public boolean readRow(Columns target) throws IOException {
+      if (undatedRow.getRowCount() == 0) {
+        return false;
+      }
+      int rowIndex = target.addRows(1);
+      target.setLong(SUBSCRIBER_ID, rowIndex, undatedRow.getLong(SUBSCRIBER_ID, 0));
+      target.setLong(CYCLE_DAY, rowIndex, undatedRow.getLong(CYCLE_DAY, 0));
+      readUndatedRow();
+      return true;
+    }
+
+    @Override
+    public long getLineNumber() {
+      return file.getLineNumber();
+    }
+  }
+
+  private final class ChangeRows implements RowReader {
+    private final Iterator<Map.Entry<Long, SortedMap<Long, Integer>>> subscribers =
+        changesBySubscriber.entrySet().iterator();
+
+    @Override
+    public boolean readRow(Columns target) {
+      if (!subscribers.hasNext()) {
+        return false;
+      }
+      Map.Entry<Long, SortedMap<Long, Integer>> subscriber = subscribers.next();
+      int rowIndex = target.addRows(1);
+      target.setLong(SUBSCRIBER_ID, rowIndex, subscriber.getKey());
+      target.setLong(1, rowIndex, subscriber.getValue().firstKey());
+      target.setString(2, rowIndex, CycleDayChanges.formatChanges(subscriber.getValue()));
+      return true;
+    }
+
+    @Override
+    public long getLineNumber() {
+      return file.getLineNumber();
+    }
+  }
+}

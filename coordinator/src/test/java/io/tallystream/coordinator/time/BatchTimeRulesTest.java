@@ -1,0 +1,90 @@
+package io.tallystream.coordinator.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.TimeOptions;
+import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
+import io.tallystream.protocol.proto.TimeZoneRules;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class BatchTimeRulesTest {
+  private static final long NOW_MILLIS = 1_800_000_000_000L;
+  private static final long DAY_MILLIS = 86_400_000;
+  private static final long FUTURE_MILLIS = NOW_MILLIS + 400 * DAY_MILLIS;
+
+  /** The last header of a cluster whose plan time release 0.1 froze in the future. */
+  private static final BatchHeader FROZEN =
+      BatchHeader.newBuilder().setBatch(7).setCutTimeMillis(FUTURE_MILLIS).setWatermarkMillis(FUTURE_MILLIS).build();
+
+  @Test
+  void planTimeInTheFutureAgesNoRecord() {
+    BatchCut.Builder cut = createCut(FROZEN, FUTURE_MILLIS, NOW_MILLIS, FUTURE_MILLIS, false);
+
+    assertThat(cut.getCutTimeMillis()).isEqualTo(FUTURE_MILLIS);
+    assertThat(cut.getTimes().getEarliestArrivalMillis()).isEqualTo(NOW_MILLIS);
+  }
+
+  @Test
+  void acceptingResetsPlanTimeAndTheWatermarkButReopensNoStartedWindow() {
+    BatchCut.Builder cut = createCut(FROZEN, FUTURE_MILLIS, NOW_MILLIS, FUTURE_MILLIS, true);
+
+    assertThat(cut.getCutTimeMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(cut.getWatermarkMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(cut.getTimes().getReopenedFromMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(cut.getTimes().getAcceptBatch()).isEqualTo(8);
+  }
+
+  @Test
+  void heldJumpRejectsNothingByEitherTime() {
+    BatchTimes times = createCut(createHeader(), NOW_MILLIS, FUTURE_MILLIS, NOW_MILLIS + 1, false).getTimes();
+
+    assertThat(times.getEarliestArrivalMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(times.getMaxEventTimeMillis()).isEqualTo(FUTURE_MILLIS + DAY_MILLIS);
+  }
+
+  @Test
+  void outageAgesNoRecordUntilTheClusterHasRunForAsLongAgain() {
+    long outageMillis = DAY_MILLIS / 2;
+    for (long runningMillis : List.of(0L, outageMillis / 2, outageMillis)) {
+      long timeMillis = NOW_MILLIS + outageMillis + runningMillis;
+      BatchTimes times = createCut(createHeader(), timeMillis, timeMillis, NOW_MILLIS + runningMillis, false).getTimes();
+
+      assertThat(timeMillis - times.getEarliestArrivalMillis()).isEqualTo(outageMillis - runningMillis);
+    }
+  }
+
+  @Test
+  void zoneRulesChangeOnlyWithTheJobVersionAndNeverToAnOlderDatabase() {
+    assertThat(selectRules("1990a", "Europe/Berlin", 0).getDatabaseVersion()).isEqualTo("1990a");
+    assertThat(selectRules("1990a", "Europe/Berlin", 1).getAnnualRulesCount()).isEqualTo(2);
+    assertThat(selectRules("2999a", "Europe/Berlin", 1).getDatabaseVersion()).isEqualTo("2999a");
+    assertThat(selectRules("2999a", "Asia/Tokyo", 1).getZoneId()).isEqualTo("Asia/Tokyo");
+  }
+
+  private static TimeZoneRules selectRules(String loggedVersion, String zoneId, long versionNumber) {
+    TimeZoneRules.Builder logged = TimeZoneRules.newBuilder().setZoneId("Europe/Berlin").setDatabaseVersion(loggedVersion);
+    return BatchTimeRules.selectZoneRules(
+            BatchHeader.newBuilder().setTimes(BatchTimes.newBuilder().setZoneRules(logged)).build(),
+            versionNumber,
+            new JobParameters(Map.of("time_zone", zoneId)),
+            TimeOptions.DEFAULTS)
+        .orElseThrow();
+  }
+
+  private static BatchHeader createHeader() {
+    return BatchHeader.newBuilder().setBatch(1).setCutTimeMillis(NOW_MILLIS).build();
+  }
+
+  private static BatchCut.Builder createCut(
+      BatchHeader previous, long planTimeMillis, long clockMillis, long expiryTimeMillis, boolean acceptClocks) {
+    PlanClock.Reading clock =
+        new PlanClock.Reading(planTimeMillis, OptionalLong.of(clockMillis), clockMillis, clockMillis, 0, List.of());
+    return BatchTimeRules.createCut(previous, clock, expiryTimeMillis, OptionalLong.of(0), TimeOptions.DEFAULTS, acceptClocks);
+  }
+}

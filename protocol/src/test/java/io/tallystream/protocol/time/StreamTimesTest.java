@@ -1,0 +1,70 @@
+package io.tallystream.protocol.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.job.TimeOptions;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
+import org.junit.jupiter.api.Test;
+
+class StreamTimesTest {
+  private static final long NOW_MILLIS = 1_800_000_000_000L;
+  private static final long MINUTE_MILLIS = 60_000;
+  private static final long HOUR_MILLIS = 60 * MINUTE_MILLIS;
+
+  private final StreamTimes streams = new StreamTimes();
+
+  @Test
+  void followsTheSlowestStreamUntilItIsIdleAlsoAfterASnapshot() {
+    addBatch(NOW_MILLIS, NOW_MILLIS - 5, NOW_MILLIS - 9, NOW_MILLIS - 7);
+    StreamTimes restored = new StreamTimes();
+    restored.readSnapshot(streams.writeSnapshot());
+
+    assertThat(computeWatermark(restored, MINUTE_MILLIS - 1).slowestStream())
+        .contains(new StreamTimes.Stream(1, 0, NOW_MILLIS - 9));
+    assertThat(computeWatermark(restored, MINUTE_MILLIS - 1).timeMillis()).isEqualTo(NOW_MILLIS - 9);
+    assertThat(computeWatermark(restored, MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS - 5);
+  }
+
+  @Test
+  void trailsByAtMostTheLimitAndNeverPassesPlanTime() {
+    addBatch(NOW_MILLIS, NOW_MILLIS + HOUR_MILLIS, NOW_MILLIS - 5 * HOUR_MILLIS);
+
+    assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - HOUR_MILLIS);
+  }
+
+  @Test
+  void ignoresTimesThatAreRejected() {
+    addBatch(NOW_MILLIS, NOW_MILLIS - 5 * HOUR_MILLIS, NOW_MILLIS / 1000, 20_270_105_100_000L);
+
+    assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 5 * HOUR_MILLIS);
+  }
+
+  @Test
+  void forgetsTimesAfterAResetPlanTime() {
+    addBatch(2 * NOW_MILLIS, 2 * NOW_MILLIS);
+    addBatch(NOW_MILLIS, NOW_MILLIS - 1);
+
+    assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 1);
+  }
+
+  /** Adds one run for each of {@code eventTimes}, whose index is its site, at expiry time 0. */
+  private void addBatch(long planTimeMillis, long... eventTimes) {
+    RunList runs = new RunList();
+    for (int siteId = 0; siteId < eventTimes.length; siteId++) {
+      runs.addRun(siteId, 0, 0, 1, eventTimes[siteId]);
+    }
+    BatchTimes.Builder times = BatchTimes.newBuilder().setLatestArrivalMillis(planTimeMillis);
+    streams.addBatch(
+        BatchHeader.newBuilder()
+            .setCutTimeMillis(planTimeMillis)
+            .setTimes(EventTimeLimits.applyOptions(times, TimeOptions.DEFAULTS))
+            .build(),
+        runs);
+  }
+
+  private static StreamTimes.Watermark computeWatermark(StreamTimes streams, long expiryTimeMillis) {
+    return streams.computeWatermark(expiryTimeMillis, MINUTE_MILLIS, HOUR_MILLIS).orElseThrow();
+  }
+}
