@@ -54,6 +54,8 @@ public final class InvariantChecker {
             new OutputsAreVisibleOnce(cluster, history),
             new TotalsAreBatchPrefix(history),
             new NothingIsDroppedSilently(history),
+            new PlanTimeFollowsTrueTime(cluster),
+            new OnlySendersMakeRecordsLate(cluster, history.getRecords()),
             new AlarmsAreJustified(cluster, history.getRecords()));
     cluster.getMessageFaults().addSendListener(this::handleSentMessage);
     cluster
