@@ -1,9 +1,9 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.job.CycleDayUpload;
 import io.tallystream.api.data.Field;
 import io.tallystream.cli.send.InputFile;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.job.CycleDayUpload;
 import io.tallystream.cluster.job.JobClient;
 import io.tallystream.cluster.job.JobStatus;
 import io.tallystream.cluster.job.LookupTableReader;
@@ -163,13 +163,20 @@ final class JobCommand {
         LookupTableUpload.Mode mode = merge ? LookupTableUpload.Mode.MERGE : replaceMode;
         if (CycleDayUpload.isCycleDayTable(client.getStatus(), tableName)) {
           result =
-              new CycleDayUpload(client, input.detectFormat().openReader(input.getContent(), CycleDayUpload.FILE_SCHEMA))
+              new CycleDayUpload(
+                      client,
+                      input
+                          .detectFormat()
+                          .openReader(input.getContent(), CycleDayUpload.FILE_SCHEMA))
                   .uploadRows(mode);
         } else {
           LookupTableUpload upload = new LookupTableUpload(client, tableName);
           result =
               upload.uploadRows(
-                  input.detectFormat().openReader(input.getContent(), upload.getTable().getSchema()), mode);
+                  input
+                      .detectFormat()
+                      .openReader(input.getContent(), upload.getTable().getSchema()),
+                  mode);
         }
       }
       client.waitUntilVisible(result.version());

@@ -54,8 +54,7 @@ final class PeriodCommand {
       if (period.toEpochDay() > lastClosedDay) {
         checkEnded(client, parameters);
         lastClosedDay = period.toEpochDay();
-        batch =
-            client.closePeriods(status, period);
+        batch = client.closePeriods(status, period);
       }
       if (status.version() > 0 || batch != status.firstBatch()) {
         client.waitUntilVisible(batch);

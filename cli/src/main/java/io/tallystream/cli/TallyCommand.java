@@ -50,6 +50,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       AuditCommand.class,
       JobCommand.class,
       PeriodCommand.class,
+      TimeCommand.class,
       BenchCommand.class,
       FeedCommand.class,
       CommandLine.HelpCommand.class,

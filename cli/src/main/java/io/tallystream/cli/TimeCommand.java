@@ -21,10 +21,13 @@ final class TimeCommand {
         status,
         String.join(
             "\n",
-            StatusText.formatLine("Plan time", Instant.ofEpochMilli(status.planTimeMillis()).toString()),
+            StatusText.formatLine(
+                "Plan time", Instant.ofEpochMilli(status.planTimeMillis()).toString()),
             StatusText.formatLine(
                 "Clocks",
-                clockMillis == null ? "no majority agrees" : Instant.ofEpochMilli(clockMillis).toString()),
+                clockMillis == null
+                    ? "no majority agrees"
+                    : Instant.ofEpochMilli(clockMillis).toString()),
             StatusText.formatLine("Watermark", StatusText.formatWatermark(status))));
   }
 

@@ -42,13 +42,30 @@ class PeriodTotalsIT {
               runTally("job", "upgrade", "-d", cluster.directory, "--job-option", "closed_through=")
                   .errors())
           .contains("cannot move back");
-      assertThat(runTally("job", "upgrade", "-d", cluster.directory, "--job-option", "closed_through=2062-11-15").errors())
+      assertThat(
+              runTally(
+                      "job",
+                      "upgrade",
+                      "-d",
+                      cluster.directory,
+                      "--job-option",
+                      "closed_through=2062-11-15")
+                  .errors())
           .contains("only 'tally period close'");
-      assertThat(runTally("job", "upgrade", "-d", cluster.directory, "--job-option", "watermark_max_lag=1h").errors())
+      assertThat(
+              runTally(
+                      "job",
+                      "upgrade",
+                      "-d",
+                      cluster.directory,
+                      "--job-option",
+                      "watermark_max_lag=1h")
+                  .errors())
           .contains("watermark_max_lag=\"1h\" is invalid");
       loadCycleDayChange(cluster, "02,1,2025-03-01");
       loadCycleDayChange(cluster, "02,20,2025-04-20");
-      assertThat(runTally("time", "accept", "-d", cluster.directory).requireSuccess()).contains("Plan time:");
+      assertThat(runTally("time", "accept", "-d", cluster.directory).requireSuccess())
+          .contains("Plan time:");
       String lateRows = "1,1,3,01,2025-01-20T00:00:00Z,8,0\n1,1,4,02,2025-01-20T00:00:00Z,16,0\n";
       cluster.postCsvRows("worker-1", lateRows);
       cluster.runClusterCommand("stop").requireSuccess();
@@ -75,8 +92,12 @@ class PeriodTotalsIT {
   }
 
   private void loadCycleDayChange(ClusterFixture cluster, String row) throws IOException {
-    Path file = Files.writeString(directory.resolve("change.csv"), "subscriber_id,cycle_day,effective_date\n" + row + "\n");
-    runTally("job", "load", "cycle_days", file, "--merge", "-d", cluster.directory).requireSuccess();
+    Path file =
+        Files.writeString(
+            directory.resolve("change.csv"),
+            "subscriber_id,cycle_day,effective_date\n" + row + "\n");
+    runTally("job", "load", "cycle_days", file, "--merge", "-d", cluster.directory)
+        .requireSuccess();
   }
 
   private static Tally.Result closePeriod(ClusterFixture cluster, String period) {

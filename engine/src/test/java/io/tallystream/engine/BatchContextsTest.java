@@ -16,7 +16,8 @@ class BatchContextsTest {
 
   @Test
   void resetWatermarkOpensOnlyTheWindowsThatStartAfterIt() {
-    long watermarkMillis = createContext(BatchTimes.newBuilder().setReopenedFromMillis(1000)).watermarkMillis();
+    long watermarkMillis =
+        createContext(BatchTimes.newBuilder().setReopenedFromMillis(1000)).watermarkMillis();
 
     assertThat(WINDOW.isClosed(990, watermarkMillis)).isTrue();
     assertThat(WINDOW.isClosed(1000, watermarkMillis)).isFalse();
@@ -24,10 +25,12 @@ class BatchContextsTest {
 
   @Test
   void takesZoneRulesFromThePlanAndNotFromTheJvm() {
-    TimeZoneRules.Builder rules = TimeZoneRules.newBuilder().setZoneId("Europe/Berlin").setInitialOffset(123);
+    TimeZoneRules.Builder rules =
+        TimeZoneRules.newBuilder().setZoneId("Europe/Berlin").setInitialOffset(123);
     BatchContext context = createContext(BatchTimes.newBuilder().setZoneRules(rules));
 
-    assertThat(context.zoneRules().orElseThrow().getOffset(Instant.EPOCH).getTotalSeconds()).isEqualTo(123);
+    assertThat(context.zoneRules().orElseThrow().getOffset(Instant.EPOCH).getTotalSeconds())
+        .isEqualTo(123);
   }
 
   private static BatchContext createContext(BatchTimes.Builder times) {

@@ -1,12 +1,12 @@
 package io.tallystream.cluster.job;
 
-import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
+import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;

@@ -53,7 +53,8 @@ public final class CycleDayUpload {
     long version = 0;
     readUndatedRow();
     if (undatedRow.getRowCount() > 0 || changesBySubscriber.isEmpty()) {
-      version = new LookupTableUpload(client, tableName).uploadRows(new UndatedRows(), mode).version();
+      version =
+          new LookupTableUpload(client, tableName).uploadRows(new UndatedRows(), mode).version();
     }
     if (!changesBySubscriber.isEmpty()) {
       client.openTable(CycleDayChanges.TABLE.name()).readRows(this::addLoadedChanges);
@@ -93,9 +94,11 @@ public final class CycleDayUpload {
   private void addLoadedChanges(Columns rows) {
     int changesField = rows.getSchema().getFieldIndex(CycleDayChanges.CHANGES.name());
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
-      SortedMap<Long, Integer> changes = changesBySubscriber.get(rows.getLong(SUBSCRIBER_ID, rowIndex));
+      SortedMap<Long, Integer> changes =
+          changesBySubscriber.get(rows.getLong(SUBSCRIBER_ID, rowIndex));
       if (changes != null) {
-        CycleDayChanges.parseChanges(rows.getString(changesField, rowIndex)).forEach(changes::putIfAbsent);
+        CycleDayChanges.parseChanges(rows.getString(changesField, rowIndex))
+            .forEach(changes::putIfAbsent);
       }
     }
   }

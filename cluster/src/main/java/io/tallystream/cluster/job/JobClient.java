@@ -1,8 +1,5 @@
 package io.tallystream.cluster.job;
 
-import io.tallystream.metering.PeriodTotalsJob;
-import io.tallystream.coordinator.TimeStatus;
-import java.time.LocalDate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
@@ -13,8 +10,10 @@ import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.metering.BuiltInJobs;
+import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -28,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +99,8 @@ public final class JobClient {
             .withChanges(Map.of(PeriodTotalsJob.CLOSED_THROUGH, lastStart.toString()));
     JobUpgrade upgrade =
         JobUpgrade.newBuilder()
-            .setVersion(JobVersions.createVersion(current.version() + 1, current.job(), "", parameters))
+            .setVersion(
+                JobVersions.createVersion(current.version() + 1, current.job(), "", parameters))
             .setClosesPeriod(true)
             .build();
     return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade));

@@ -20,7 +20,11 @@ class BatchTimeRulesTest {
 
   /** The last header of a cluster whose plan time release 0.1 froze in the future. */
   private static final BatchHeader FROZEN =
-      BatchHeader.newBuilder().setBatch(7).setCutTimeMillis(FUTURE_MILLIS).setWatermarkMillis(FUTURE_MILLIS).build();
+      BatchHeader.newBuilder()
+          .setBatch(7)
+          .setCutTimeMillis(FUTURE_MILLIS)
+          .setWatermarkMillis(FUTURE_MILLIS)
+          .build();
 
   @Test
   void planTimeInTheFutureAgesNoRecord() {
@@ -42,7 +46,8 @@ class BatchTimeRulesTest {
 
   @Test
   void heldJumpRejectsNothingByEitherTime() {
-    BatchTimes times = createCut(createHeader(), NOW_MILLIS, FUTURE_MILLIS, NOW_MILLIS + 1, false).getTimes();
+    BatchTimes times =
+        createCut(createHeader(), NOW_MILLIS, FUTURE_MILLIS, NOW_MILLIS + 1, false).getTimes();
 
     assertThat(times.getEarliestArrivalMillis()).isEqualTo(NOW_MILLIS);
     assertThat(times.getMaxEventTimeMillis()).isEqualTo(FUTURE_MILLIS + DAY_MILLIS);
@@ -53,9 +58,12 @@ class BatchTimeRulesTest {
     long outageMillis = DAY_MILLIS / 2;
     for (long runningMillis : List.of(0L, outageMillis / 2, outageMillis)) {
       long timeMillis = NOW_MILLIS + outageMillis + runningMillis;
-      BatchTimes times = createCut(createHeader(), timeMillis, timeMillis, NOW_MILLIS + runningMillis, false).getTimes();
+      BatchTimes times =
+          createCut(createHeader(), timeMillis, timeMillis, NOW_MILLIS + runningMillis, false)
+              .getTimes();
 
-      assertThat(timeMillis - times.getEarliestArrivalMillis()).isEqualTo(outageMillis - runningMillis);
+      assertThat(timeMillis - times.getEarliestArrivalMillis())
+          .isEqualTo(outageMillis - runningMillis);
     }
   }
 
@@ -67,8 +75,10 @@ class BatchTimeRulesTest {
     assertThat(selectRules("2999a", "Asia/Tokyo", 1).getZoneId()).isEqualTo("Asia/Tokyo");
   }
 
-  private static TimeZoneRules selectRules(String loggedVersion, String zoneId, long versionNumber) {
-    TimeZoneRules.Builder logged = TimeZoneRules.newBuilder().setZoneId("Europe/Berlin").setDatabaseVersion(loggedVersion);
+  private static TimeZoneRules selectRules(
+      String loggedVersion, String zoneId, long versionNumber) {
+    TimeZoneRules.Builder logged =
+        TimeZoneRules.newBuilder().setZoneId("Europe/Berlin").setDatabaseVersion(loggedVersion);
     return BatchTimeRules.selectZoneRules(
             BatchHeader.newBuilder().setTimes(BatchTimes.newBuilder().setZoneRules(logged)).build(),
             versionNumber,
@@ -82,9 +92,15 @@ class BatchTimeRulesTest {
   }
 
   private static BatchCut.Builder createCut(
-      BatchHeader previous, long planTimeMillis, long clockMillis, long expiryTimeMillis, boolean acceptClocks) {
+      BatchHeader previous,
+      long planTimeMillis,
+      long clockMillis,
+      long expiryTimeMillis,
+      boolean acceptClocks) {
     PlanClock.Reading clock =
-        new PlanClock.Reading(planTimeMillis, OptionalLong.of(clockMillis), clockMillis, clockMillis, 0, List.of());
-    return BatchTimeRules.createCut(previous, clock, expiryTimeMillis, OptionalLong.of(0), TimeOptions.DEFAULTS, acceptClocks);
+        new PlanClock.Reading(
+            planTimeMillis, OptionalLong.of(clockMillis), clockMillis, clockMillis, 0, List.of());
+    return BatchTimeRules.createCut(
+        previous, clock, expiryTimeMillis, OptionalLong.of(0), TimeOptions.DEFAULTS, acceptClocks);
   }
 }

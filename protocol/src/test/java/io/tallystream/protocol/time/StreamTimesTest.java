@@ -23,7 +23,8 @@ class StreamTimesTest {
 
     assertThat(computeWatermark(restored, MINUTE_MILLIS - 1).slowestStream())
         .contains(new StreamTimes.Stream(1, 0, NOW_MILLIS - 9));
-    assertThat(computeWatermark(restored, MINUTE_MILLIS - 1).timeMillis()).isEqualTo(NOW_MILLIS - 9);
+    assertThat(computeWatermark(restored, MINUTE_MILLIS - 1).timeMillis())
+        .isEqualTo(NOW_MILLIS - 9);
     assertThat(computeWatermark(restored, MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS - 5);
   }
 
@@ -64,7 +65,8 @@ class StreamTimesTest {
         runs);
   }
 
-  private static StreamTimes.Watermark computeWatermark(StreamTimes streams, long expiryTimeMillis) {
+  private static StreamTimes.Watermark computeWatermark(
+      StreamTimes streams, long expiryTimeMillis) {
     return streams.computeWatermark(expiryTimeMillis, MINUTE_MILLIS, HOUR_MILLIS).orElseThrow();
   }
 }

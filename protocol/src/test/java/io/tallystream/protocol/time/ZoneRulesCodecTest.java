@@ -21,7 +21,8 @@ class ZoneRulesCodecTest {
     for (String zoneId : zoneIds) {
       ZoneRules expected = ZoneId.of(zoneId).getRules();
       ZoneRules decoded =
-          ZoneRulesCodec.decodeRules(ZoneRulesCodec.encodeRules(ZoneId.of(zoneId), START.toEpochMilli()));
+          ZoneRulesCodec.decodeRules(
+              ZoneRulesCodec.encodeRules(ZoneId.of(zoneId), START.toEpochMilli()));
       List<Instant> times = new ArrayList<>(List.of(START, END));
       for (ZoneOffsetTransition next = expected.nextTransition(START);
           next != null && next.getInstant().isBefore(END);
