@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.Json;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,13 +28,13 @@ class AuditIT extends SharedClusterTestBase {
 
   @Test
   void correctionsAreBilledOnceAndEveryRecordIsAccountedFor() throws Exception {
-    String records = "1,5,0,011,1000,1,1\n1,5,1,011,1000,2," + TOO_LARGE + "\n";
+    String records = "1,5,0,011,1700000001000,1,1\n1,5,1,011,1700000001000,2," + TOO_LARGE + "\n";
     cluster.postCsvRows("worker-0", records);
     cluster.waitForTotals("011", 1, 1, 1);
     cluster.postCsvRows("worker-1", records);
     // Two different later records reuse the id of the first one.
-    cluster.postCsvRows("worker-1", "1,5,0,011,2000,10,10\n");
-    cluster.postCsvRows("worker-1", "1,5,0,011,3000,100,100\n");
+    cluster.postCsvRows("worker-1", "1,5,0,011,1700000002000,10,10\n");
+    cluster.postCsvRows("worker-1", "1,5,0,011,1700000003000,100,100\n");
     waitUpToTimeout().untilAsserted(() -> assertThat(reconcileSite(1)).isEqualTo("1,6,1,0,2,3,0"));
     assertThat(readRows("audit", "record", 1, 5, 0).at("/0/outcome").asText()).isEqualTo("billed");
     assertThat(readRows("audit", "record", 1, 5, 1).at("/0/reason").asText())
@@ -75,8 +80,48 @@ class AuditIT extends SharedClusterTestBase {
   }
 
   @Test
+  void conflictAlarmNamesTheSiteUntilItsRejectsAreDismissed() throws Exception {
+    cluster.postCsvRows("worker-0", "5,5,0,051,1700000001000,1,1\n");
+    cluster.waitForTotals("051", 1, 1, 1);
+    cluster.postCsvRows("worker-0", "5,5,0,052,1700000002000,7,7\n");
+    waitUpToTimeout().untilAsserted(() -> assertThat(readStatus()).contains("Site 5 reused"));
+    assertThat(readRows("audit", "record", 5, 5, 0).findValuesAsText("outcome"))
+        .containsExactly("billed", "rejected");
+
+    assertThat(runCommand("ledger", "dismiss").errors()).contains("--all");
+    assertThat(readRows("ledger", "dismiss", "--site", 5).at("/0/dismissed").asLong()).isOne();
+    assertThat(readRows("ledger", "rejects", "--site", 5)).isEmpty();
+    assertThat(readRows("audit", "record", 5, 5, 0).at("/1/resolution").asText())
+        .isEqualTo("dismissed");
+    waitUpToTimeout().untilAsserted(() -> assertThat(readStatus()).doesNotContain("Site 5 reused"));
+  }
+
+  @Test
+  void followDoesNotPassRowsThatItsReaderLeftInThePipe() throws Exception {
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.postCsvRows("worker-0", "6,5," + sequence + ",061,1700000001000,1,1\n");
+      cluster.waitForTotals("061", sequence + 1, sequence + 1, sequence + 1);
+    }
+    Object[] arguments = {
+      "ledger",
+      "follow",
+      "--directory",
+      cluster.directory,
+      "--from-batch",
+      readRows("audit", "record", 6, 5, 0).at("/0/batch").asLong(),
+      "--to-batch",
+      readRows("audit", "record", 6, 5, 2).at("/0/batch").asLong(),
+      "--cursor",
+      scratchDirectory.resolve("pipe.cursor")
+    };
+    assertThat(readFeed(arguments, 1)).containsExactly("1");
+    assertThat(readFeed(arguments, Long.MAX_VALUE)).endsWith("2", "3");
+    assertThat(readFeed(arguments, Long.MAX_VALUE)).isEmpty();
+  }
+
+  @Test
   void gapsListsMissingSequencesAndSilentSites() throws Exception {
-    cluster.postCsvRows("worker-0", "2,5,10,021,1000,1,1\n2,5,14,021,1000,1,1\n");
+    cluster.postCsvRows("worker-0", "2,5,10,021,1700000001000,1,1\n2,5,14,021,1700000001000,1,1\n");
     cluster.waitForTotals("021", 2, 2, 2);
     List<String> findings =
         runCommand("audit", "gaps", "--silent-after", "1ms", "--format", "csv")
@@ -99,7 +144,7 @@ class AuditIT extends SharedClusterTestBase {
       cluster.postCsvRows(
           "worker-0",
           IntStream.range(0, 50)
-              .mapToObj(index -> "3,5," + (offset + index) + ",03" + index + ",1000,1,1\n")
+              .mapToObj(index -> "3,5," + (offset + index) + ",03" + index + ",1700000001000,1,1\n")
               .collect(Collectors.joining()));
       cluster.waitForTotals("030", round + 1, round + 1, round + 1);
       JsonNode export = Json.parseJson(runCommand("ledger", "export", "--json").requireSuccess());
@@ -129,7 +174,7 @@ class AuditIT extends SharedClusterTestBase {
 
   @Test
   void httpRefusesBadRequestsAndNamesTheBatch() throws Exception {
-    cluster.postCsvRows("worker-0", "4,5,0,041,1000,1,1\n");
+    cluster.postCsvRows("worker-0", "4,5,0,041,1700000001000,1,1\n");
     cluster.waitForTotals("041", 1, 1, 1);
     for (String path :
         List.of(
@@ -153,6 +198,23 @@ class AuditIT extends SharedClusterTestBase {
             Json.parseJson(cluster.getPath("ledger-1", "/v1/batches/1").body()).path("partitions"))
         .hasSize(8);
     assertThat(runCommand("ledger", "get", "41").exitCode()).isEqualTo(ExitCode.FAILURE);
+  }
+
+  /** Returns the record counts of the first rows, and then closes the pipe. */
+  private static List<String> readFeed(Object[] arguments, long maxRowCount) throws Exception {
+    Process feed = Tally.createProcess(arguments).redirectError(Redirect.DISCARD).start();
+    List<String> counts = new ArrayList<>();
+    try (BufferedReader reader = feed.inputReader(StandardCharsets.UTF_8)) {
+      for (String line; counts.size() < maxRowCount && (line = reader.readLine()) != null; ) {
+        counts.add(Json.parseJson(line).path("record_count").asText());
+      }
+    }
+    assertThat(feed.waitFor(1, TimeUnit.MINUTES)).isTrue();
+    return counts;
+  }
+
+  private String readStatus() {
+    return runCommand("cluster", "status").output();
   }
 
   private String reconcileSite(int siteId) {

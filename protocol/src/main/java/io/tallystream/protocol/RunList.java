@@ -12,8 +12,8 @@ import io.tallystream.api.sink.SinkManifest;
  * the run count as a varint followed by five packed columns; an empty list may be zero bytes.
  */
 public final class RunList {
-  /** The limit on the runs in one encoded list. */
-  public static final int MAX_RUN_COUNT = 1 << 22;
+  /** The limit on the runs in one encoded list, unless it has at least a bit for each. */
+  private static final int MAX_UNSIZED_RUN_COUNT = 1 << 22;
 
   private final Columns columns = new Columns(SinkManifest.RUN_SCHEMA, 8);
 
@@ -31,7 +31,7 @@ public final class RunList {
       return PackedRows.EMPTY;
     }
     ByteReader input = new ByteReader(ByteStrings.toSlice(encoded));
-    int runCount = input.readCount(MAX_RUN_COUNT);
+    int runCount = readRunCount(input);
     return new PackedRows(runCount, input.readSlice(input.getRemaining()));
   }
 
@@ -43,7 +43,7 @@ public final class RunList {
 
   /** Appends the runs of one encoded list. */
   public void readRuns(ByteReader input) {
-    columns.readRows(input, input.readCount(MAX_RUN_COUNT));
+    columns.readRows(input, readRunCount(input));
   }
 
   public void writeRuns(ByteWriter output) {
@@ -87,5 +87,11 @@ public final class RunList {
 
   public long getMaxEventTime(int runIndex) {
     return columns.getLong(4, runIndex);
+  }
+
+  /** Different runs take at least a bit each, so every list of accepted runs can be read. */
+  private static int readRunCount(ByteReader input) {
+    long maxCount = Math.max(MAX_UNSIZED_RUN_COUNT, 8L * input.getRemaining());
+    return input.readCount((int) Math.min(Integer.MAX_VALUE, maxCount));
   }
 }

@@ -1,5 +1,6 @@
 package io.tallystream.simulation.invariant;
 
+import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
@@ -23,6 +24,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     if (alarm.contains("clock")) {
       return cluster.listNodes(Role.COORDINATOR).stream()
           .anyMatch(node -> node.getHost().getMaxClockErrorMillis() > 0);
+    }
+    if (alarm.contains(LedgerSettings.REJECT_BYTES.name())) {
+      return cluster.getSpec().settings().containsKey(LedgerSettings.REJECT_BYTES.name());
     }
     if (alarm.contains("sequence_conflict")) {
       return !records.getConflicts().isEmpty();

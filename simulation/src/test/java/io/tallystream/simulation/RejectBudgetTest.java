@@ -1,0 +1,42 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.protocol.RejectFilters;
+import io.tallystream.protocol.proto.RejectFilter;
+import io.tallystream.simulation.workload.TrafficProfile;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Sites whose records are often rejected, and a reject budget that they soon fill. */
+class RejectBudgetTest extends ScenarioTestBase {
+  @SeededTest
+  void refusesInputThroughALeaderChangeUntilRejectsAreDismissed(long seed) {
+    traffic = new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0.3, false);
+    shape.putSetting(LedgerSettings.REJECT_BYTES, 40_000);
+    startCluster(seed);
+    assertThat(waitForAlarm("is refused")).containsPattern("Site \\d+ has \\d+ open rejects");
+    int acknowledgedCount;
+    do { // Each site that is still admitted adds rejects, until it is refused too.
+      acknowledgedCount = getAcknowledgedCount();
+      simulator.runFor(10_000);
+      assertThat(simulator.getNowMillis()).isLessThan(600_000);
+    } while (getAcknowledgedCount() > acknowledgedCount);
+
+    faults.killNodes(List.of(getLeader())).endFault();
+    waitForAlarm("is refused");
+    simulator.runFor(10_000);
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+
+    AtomicReference<OptionalLong> batch = new AtomicReference<>(OptionalLong.empty());
+    RejectFilter all = RejectFilter.newBuilder().setLastBatch(Long.MAX_VALUE).build();
+    getLeader()
+        .runOnCoordinator(
+            leader -> leader.submitCommand(RejectFilters.createDismissal("id", all), batch::set));
+    run.waitUntil("the dismissal's batch", () -> batch.get().isPresent());
+    int refusedCount = acknowledgedCount;
+    run.waitUntil("input to resume", () -> getAcknowledgedCount() > refusedCount);
+  }
+}
