@@ -1,5 +1,6 @@
 package io.tallystream.ledger;
 
+import io.tallystream.ledger.audit.AuditScrubber;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.Messenger;
@@ -8,15 +9,18 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ArchiveRequest;
 import io.tallystream.protocol.proto.ArchiveResponse;
+import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +41,12 @@ public final class ArchiveHost {
     }
   }
 
+  private interface ScrubberCall<T> {
+    T callScrubber(AuditScrubber scrubber) throws IOException;
+  }
+
   private final NodeEnvironment environment;
+  private final RepairSender repairs;
   private final ClusterSpec cluster;
   private final Messenger messenger;
   private final TaskExecutor executor;
@@ -48,6 +57,7 @@ public final class ArchiveHost {
     this.environment = environment;
     this.cluster = cluster;
     this.messenger = messenger;
+    repairs = new RepairSender(cluster, nodeName, messenger);
     executor = environment.createSerialExecutor(nodeName + "-archive");
     for (NodeSpec shard : cluster.getNodes(Role.LEDGER)) {
       archivesByShard.put(shard.name(), new Archive(archivesByShard.size()));
@@ -61,10 +71,56 @@ public final class ArchiveHost {
     messenger.setHandler(
         Envelope.BodyCase.LEDGER,
         (sender, envelope) -> host.handleMessage(sender, envelope.getLedger()));
+    host.archivesByShard.values().forEach(host::scrubArchive);
     return host;
   }
 
+  private void scrubArchive(Archive archive) {
+    submitScrubberCall(
+        archive,
+        AuditScrubber::verifyItems,
+        List.<AuditRepair>of(),
+        requests -> {
+          repairs.sendRequests(requests);
+          environment
+              .getEventLoop()
+              .schedule(AuditScrubber.STEP_MILLIS, () -> scrubArchive(archive));
+        });
+  }
+
+  private void handleRepair(String sender, AuditRepair repair) {
+    for (Archive archive : archivesByShard.values()) {
+      if (archive.shardIndex == repair.getItem().getShardIndex()) {
+        submitScrubberCall(
+            archive,
+            scrubber -> scrubber.handleRepair(repair),
+            Optional.<AuditRepair>empty(),
+            answer -> answer.ifPresent(value -> repairs.sendRepair(sender, value)));
+      }
+    }
+  }
+
+  /** Delivers {@code fallback} if the archive is not open, or fails. */
+  private <T> void submitScrubberCall(
+      Archive archive, ScrubberCall<T> call, T fallback, Consumer<T> onResult) {
+    executor.submitTask(
+        () -> {
+          try {
+            return archive.store == null
+                ? fallback
+                : call.callScrubber(archive.store.getScrubber());
+          } catch (IOException failure) {
+            closeFailedStore(archive, failure);
+            return fallback;
+          }
+        },
+        onResult);
+  }
+
   private void handleMessage(String sender, LedgerMessage message) {
+    if (message.hasAuditRepair()) {
+      handleRepair(sender, message.getAuditRepair());
+    }
     Archive archive = archivesByShard.get(sender);
     if (archive == null || archive.busy || !message.hasArchiveRequest()) {
       return;
@@ -118,19 +174,23 @@ public final class ArchiveHost {
       }
       return Optional.of(response.build());
     } catch (IOException failure) {
-      LOGGER.warn(
-          "The archive of shard {} failed and will be opened again: {}",
-          archive.shardIndex,
-          failure.toString());
-      context
-          .metrics()
-          .getMetric("archive_failures_total", "Disk failures of the ledger's archive.")
-          .increment();
-      if (archive.store != null) {
-        archive.store.close();
-        archive.store = null;
-      }
+      closeFailedStore(archive, failure);
       return Optional.empty();
+    }
+  }
+
+  private void closeFailedStore(Archive archive, IOException failure) throws IOException {
+    LOGGER.warn(
+        "The archive of shard {} failed and will be opened again: {}",
+        archive.shardIndex,
+        failure.toString());
+    environment
+        .getMetrics()
+        .getMetric("archive_failures_total", "Disk failures of the ledger's archive.")
+        .increment();
+    if (archive.store != null) {
+      archive.store.close();
+      archive.store = null;
     }
   }
 }

@@ -135,6 +135,11 @@ public final class LedgerShard {
       case QUERY_REQUEST -> router.handleRequest(sender, message.getQueryRequest());
       case QUERY_RESPONSE -> router.handleResponse(message.getQueryResponse());
       case PUBLISHED_BATCH -> reader.notifyPublished();
+      case AUDIT_REPAIR -> {
+        if (session != null) {
+          session.handleRepair(sender, message.getAuditRepair());
+        }
+      }
       case ARCHIVE_RESPONSE -> {
         if (session != null) {
           session.handleArchiveResponse(sender, message.getArchiveResponse());

@@ -4,6 +4,7 @@ import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.ArchiveReplicator;
+import io.tallystream.ledger.audit.AuditScrubber;
 import io.tallystream.ledger.audit.AuditTrail;
 import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
@@ -15,6 +16,7 @@ import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ArchiveResponse;
+import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
@@ -55,6 +57,9 @@ final class ShardSession {
   private final QueryExecutor queries;
   private final SinkAuditRestorer auditRestorer;
   private final RejectMonitor rejects;
+  private final StorageTasks.Lane auditTasks;
+  private final AuditScrubber scrubber;
+  private final RepairSender repairs;
   private boolean compacting;
 
   /** Calls {@code onFailed} once the storage has failed and no task uses it any more. */
@@ -72,7 +77,13 @@ final class ShardSession {
     historyBytes = cluster.getSetting(LedgerSettings.HISTORY_BYTES);
     tasks = new StorageTasks(onFailed);
     compactionTasks = tasks.createLane(context.compactionExecutor());
-    StorageTasks.Lane auditTasks = tasks.createLane(context.auditExecutor());
+    auditTasks = tasks.createLane(context.auditExecutor());
+    scrubber = storage.auditStore().getScrubber();
+    repairs =
+        new RepairSender(
+            cluster,
+            cluster.getNodes(Role.LEDGER).get(context.spec().shardIndex()).name(),
+            context.messenger());
     auditRestorer = new SinkAuditRestorer(storage, auditTasks);
     rejects = new RejectMonitor(storage.auditTrail(), auditTasks, environment.getMetrics());
     floor = new VersionFloor(cluster.getSetting(LedgerSettings.READ_FLOOR_MILLIS));
@@ -112,6 +123,7 @@ final class ShardSession {
             floor,
             ContractMetrics.registerMetrics(environment.getMetrics()));
     eventLoop.execute(this::runTick);
+    eventLoop.execute(this::scrubAuditStore);
   }
 
   boolean hasFailed() {
@@ -136,6 +148,21 @@ final class ShardSession {
 
   void handleArchiveResponse(String sender, ArchiveResponse response) {
     archive.handleResponse(sender, response);
+  }
+
+  void handleRepair(String sender, AuditRepair repair) {
+    auditTasks.submitTask(
+        () -> scrubber.handleRepair(repair),
+        answer -> answer.ifPresent(value -> repairs.sendRepair(sender, value)));
+  }
+
+  private void scrubAuditStore() {
+    auditTasks.submitTask(
+        scrubber::verifyItems,
+        requests -> {
+          repairs.sendRequests(requests);
+          eventLoop.schedule(AuditScrubber.STEP_MILLIS, this::scrubAuditStore);
+        });
   }
 
   private long getPublishedBatch() {

@@ -17,7 +17,7 @@ class RejectBudgetTest extends ScenarioTestBase {
     traffic = new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0.3, false);
     shape.putSetting(LedgerSettings.REJECT_BYTES, 40_000);
     startCluster(seed);
-    assertThat(waitForAlarm("is refused")).containsPattern("Site \\d+ has \\d+ open rejects");
+    assertThat(waitForAlarm("sites is refused")).containsPattern("Site \\d+ has \\d+ open rejects");
     int acknowledgedCount;
     do { // Each site that is still admitted adds rejects, until it is refused too.
       acknowledgedCount = getAcknowledgedCount();
@@ -26,7 +26,7 @@ class RejectBudgetTest extends ScenarioTestBase {
     } while (getAcknowledgedCount() > acknowledgedCount);
 
     faults.killNodes(List.of(getLeader())).endFault();
-    waitForAlarm("is refused");
+    waitForAlarm("sites is refused");
     simulator.runFor(10_000);
     assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
 

@@ -69,6 +69,19 @@ final class AuditIndex {
     return batch == null ? carriedBatch : batch;
   }
 
+  /**
+   * Returns, as items of {@code batch}, the rejects that only later batches carry. They may be the
+   * only copy of rejects up to {@code batch}, so a truncation must keep them.
+   */
+  List<StoredAuditItem> moveCarriedRejects(long batch) {
+    return itemsByBatch.tailMap(batch, false).values().stream()
+        .flatMap(List::stream)
+        .filter(item -> item.getKind() == AuditItem.Kind.CARRIED_REJECTS_VALUE)
+        .filter(item -> item.getBatch() <= carriedBatch && item.getPayload().getLength() > 0)
+        .map(item -> item.toBuilder().setBatch(batch).build())
+        .toList();
+  }
+
   long sumRejectBytes(long endBatch) {
     return rejectBytes - sumValues(rejectBytesByBatch.tailMap(endBatch));
   }

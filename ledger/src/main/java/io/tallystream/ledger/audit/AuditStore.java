@@ -23,6 +23,7 @@ import io.tallystream.runtime.log.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,8 @@ import org.slf4j.LoggerFactory;
  * One copy of a shard's audit trail: the items of a gap-free prefix of the batches. The shard and
  * each coordinator hold one, and whichever is behind copies pages from another. Thread-safe.
  *
- * <p>If it finds damage, it throws, and is empty when opened again.
+ * <p>Its scrubber repairs single items. If a read meets damage first, or a file is missing, it
+ * throws, and is empty when opened again.
  */
 public final class AuditStore implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditStore.class);
@@ -52,6 +54,7 @@ public final class AuditStore implements Closeable {
   private final DataLog expirableLog;
   private final DataLog permanentLog;
   private final DataLog rejectLog;
+  private final AuditScrubber scrubber;
   private final List<StoredAuditItem> pendingItems = new ArrayList<>();
   private AuditIndex index = new AuditIndex();
   private AuditPosition position;
@@ -68,6 +71,7 @@ public final class AuditStore implements Closeable {
     expirableLog = resources.addResource(new DataLog(context, prefix + "-batches", 0));
     permanentLog = resources.addResource(new DataLog(context, prefix + "-final-rows", 0));
     rejectLog = resources.addResource(new DataLog(context, prefix + "-rejects", 0));
+    scrubber = new AuditScrubber(this, shardIndex);
     try {
       for (ByteSlice record : indexLog.takeRecoveredRecords()) {
         index.applyUpdate(ByteStrings.parseMessage(AuditIndexUpdate.parser(), record));
@@ -86,6 +90,10 @@ public final class AuditStore implements Closeable {
       throws IOException {
     return Resources.openWith(
         resources -> new AuditStore(context, shardIndex, retentionBytes, resources));
+  }
+
+  public AuditScrubber getScrubber() {
+    return scrubber;
   }
 
   long getRandomSeed() {
@@ -217,6 +225,7 @@ public final class AuditStore implements Closeable {
                     image.getAddedItemsList().stream()
                         .filter(item -> item.getBatch() <= lastBatch)
                         .toList())
+                .addAllAddedItems(index.moveCarriedRejects(lastBatch))
                 .build());
     return true;
   }
@@ -392,9 +401,34 @@ public final class AuditStore implements Closeable {
     return cause;
   }
 
+  synchronized List<StoredAuditItem> listItems(long batch) {
+    return List.copyOf(index.itemsByBatch.getOrDefault(batch, List.of()));
+  }
+
+  /** Returns the first batch after {@code batch} that has items, or 0. */
+  synchronized long findNextBatch(long batch) {
+    return Objects.requireNonNullElse(index.itemsByBatch.higherKey(batch), 0L);
+  }
+
+  synchronized ByteSlice readPayload(StoredAuditItem item) throws IOException {
+    return selectLog(item).readBytes(item.getPayload());
+  }
+
+  /** Durably stores {@code item} again, with the undamaged {@code payload}. */
+  synchronized void rewriteItem(StoredAuditItem item, ByteSlice payload) throws IOException {
+    if (!erased) {
+      StoredAuditItem rewritten =
+          item.toBuilder().setPayload(selectLog(item).appendBytes(payload)).build();
+      selectLog(item).sync();
+      Collections.replaceAll(
+          index.itemsByBatch.getOrDefault(item.getBatch(), new ArrayList<>()), item, rewritten);
+      indexLog.writeImage(index.toImage());
+    }
+  }
+
   private ByteSlice readItem(StoredAuditItem item) throws IOException {
     try {
-      return selectLog(item).readBytes(item.getPayload());
+      return readPayload(item);
     } catch (CorruptDataException damage) {
       throw eraseIndex(damage);
     }
@@ -406,9 +440,15 @@ public final class AuditStore implements Closeable {
     Set<Map.Entry<DataLog, Long>> verifiedFiles = new HashSet<>();
     for (List<StoredAuditItem> items : index.itemsByBatch.descendingMap().values()) {
       for (StoredAuditItem item : items) {
-        if (verifiedFiles.add(Map.entry(selectLog(item), item.getPayload().getFileId()))
-            || byteCount < VERIFIED_BYTES) {
-          byteCount += selectLog(item).readBytes(item.getPayload()).length();
+        boolean newFile =
+            item.getPayload().getLength() > 0
+                && verifiedFiles.add(Map.entry(selectLog(item), item.getPayload().getFileId()));
+        if (newFile) {
+          selectLog(item).checkFilesExist(List.of(item.getPayload()));
+        }
+        if (newFile || byteCount < VERIFIED_BYTES) {
+          scrubber.verifyItem(item);
+          byteCount += item.getPayload().getLength();
         }
       }
     }
@@ -450,14 +490,14 @@ public final class AuditStore implements Closeable {
         .build();
   }
 
-  private void reportDamage(CorruptDataException damage) {
+  void reportDamage(CorruptDataException damage) {
     LOGGER.error(
         "This copy of the audit trail is damaged and will be restored: {}", damage.getMessage());
     context
         .metrics()
         .getMetric(
             "ledger_audit_damage_total",
-            "Times that a damaged copy of the audit trail was dropped.")
+            "Times that damage was found in a copy of the audit trail.")
         .increment();
   }
 }

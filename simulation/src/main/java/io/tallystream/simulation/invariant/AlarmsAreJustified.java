@@ -1,7 +1,7 @@
 package io.tallystream.simulation.invariant;
 
-import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.workload.RecordHistory;

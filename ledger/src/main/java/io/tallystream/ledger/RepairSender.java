@@ -1,0 +1,31 @@
+package io.tallystream.ledger;
+
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.AuditRepair;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.LedgerMessage;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Sends repair messages from one holder of the audit trail to the others. */
+record RepairSender(ClusterSpec cluster, String nodeName, Messenger messenger) {
+  void sendRequests(List<AuditRepair> requests) {
+    for (AuditRepair request : requests) {
+      NodeSpec shard = cluster.getNodes(Role.LEDGER).get(request.getItem().getShardIndex());
+      Stream.concat(Stream.of(shard), cluster.getNodes(Role.COORDINATOR).stream())
+          .map(NodeSpec::name)
+          .filter(holder -> !holder.equals(nodeName))
+          .forEach(holder -> sendRepair(holder, request));
+    }
+  }
+
+  void sendRepair(String recipient, AuditRepair repair) {
+    messenger.sendMessage(
+        recipient,
+        Messenger.Lane.BULK,
+        Envelope.newBuilder().setLedger(LedgerMessage.newBuilder().setAuditRepair(repair)).build());
+  }
+}

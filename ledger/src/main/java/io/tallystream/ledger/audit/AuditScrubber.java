@@ -1,0 +1,129 @@
+package io.tallystream.ledger.audit;
+
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.AuditItemId;
+import io.tallystream.protocol.proto.AuditRepair;
+import io.tallystream.protocol.proto.StoredAuditItem;
+import io.tallystream.runtime.log.CorruptDataException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies every item of a store in the background, and replaces a damaged one with the bytes of
+ * another copy, so that damage cannot accumulate in rows that nobody reads. Use it on one thread.
+ */
+public final class AuditScrubber {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditScrubber.class);
+
+  /** The holder calls {@link #verifyItems} at this interval. */
+  public static final long STEP_MILLIS = 1000;
+
+  private static final long STEP_BYTES = 8 << 20;
+  private static final int MIN_STEPS_PER_PASS = 3600;
+  private static final int MAX_DAMAGED_ITEM_COUNT = 64;
+  private static final int MAX_REQUESTS_PER_STEP = 8;
+
+  private final AuditStore store;
+  private final int shardIndex;
+  private final List<StoredAuditItem> damagedItems = new ArrayList<>();
+  private long batch;
+  private int itemIndex;
+  private int stepCount;
+
+  AuditScrubber(AuditStore store, int shardIndex) {
+    this.store = store;
+    this.shardIndex = shardIndex;
+  }
+
+  /** Does one step of a pass, and returns the requests to send to the other holders. */
+  public List<AuditRepair> verifyItems() throws IOException {
+    stepCount++;
+    for (long byteCount = 0; byteCount < STEP_BYTES; ) {
+      List<StoredAuditItem> items = store.listItems(batch);
+      if (itemIndex < items.size()) {
+        byteCount += items.get(itemIndex).getPayload().getLength();
+        try {
+          verifyItem(items.get(itemIndex++));
+        } catch (CorruptDataException extensiveDamage) {
+          throw store.eraseIndex(extensiveDamage);
+        }
+      } else if (store.findNextBatch(batch) > 0) {
+        batch = store.findNextBatch(batch);
+        itemIndex = 0;
+      } else {
+        if (stepCount >= MIN_STEPS_PER_PASS) {
+          stepCount = 0;
+          batch = 0;
+        }
+        break;
+      }
+    }
+    damagedItems.removeIf(item -> !store.listItems(item.getBatch()).contains(item));
+    if (!damagedItems.isEmpty()) { // An item that no holder has must not hold up the others.
+      damagedItems.add(damagedItems.remove(0));
+    }
+    return damagedItems.stream()
+        .limit(MAX_REQUESTS_PER_STEP)
+        .map(item -> AuditRepair.newBuilder().setItem(identifyItem(item)).build())
+        .toList();
+  }
+
+  /** Applies an answer of another holder, or returns the answer to its request. */
+  public Optional<AuditRepair> handleRepair(AuditRepair repair) throws IOException {
+    AuditItemId id = repair.getItem();
+    StoredAuditItem item =
+        store.listItems(id.getBatch()).stream()
+            .filter(candidate -> identifyItem(candidate).equals(id))
+            .findFirst()
+            .orElse(null);
+    if (item == null) {
+      return Optional.empty();
+    }
+    if (repair.hasPayload()) {
+      if (damagedItems.remove(item)) {
+        store.rewriteItem(item, ByteStrings.toSlice(repair.getPayload()));
+        LOGGER.info("Repaired an item of batch {} in the audit trail", item.getBatch());
+      }
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          repair.toBuilder().setPayload(ByteStrings.wrapSlice(store.readPayload(item))).build());
+    } catch (CorruptDataException alsoDamaged) {
+      return Optional.empty();
+    }
+  }
+
+  /** Notes damage for repair, and throws if there is too much to repair item by item. */
+  void verifyItem(StoredAuditItem item) throws IOException {
+    try {
+      store.readPayload(item);
+    } catch (CorruptDataException damage) {
+      if (damagedItems.size() == MAX_DAMAGED_ITEM_COUNT) {
+        throw damage;
+      }
+      if (!damagedItems.contains(item)) {
+        damagedItems.add(item);
+        store.reportDamage(damage);
+      }
+    }
+  }
+
+  private AuditItemId identifyItem(StoredAuditItem item) {
+    List<StoredAuditItem> siblings =
+        store.listItems(item.getBatch()).stream()
+            .filter(other -> other.getKind() == item.getKind())
+            .toList();
+    return AuditItemId.newBuilder()
+        .setShardIndex(shardIndex)
+        .setBatch(item.getBatch())
+        .setKind(item.getKind())
+        .setItemIndex(siblings.indexOf(item))
+        .addAllItemLengths(siblings.stream().map(other -> other.getPayload().getLength()).toList())
+        .build();
+  }
+}
