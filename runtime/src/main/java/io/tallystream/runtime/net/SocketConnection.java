@@ -46,6 +46,7 @@ final class SocketConnection implements Connection, RawSocket.Listener {
   private boolean messageReceived;
   private boolean flushRequested;
   private boolean readEnabled = true;
+  private boolean writeFailed;
   private boolean closed;
 
   SocketConnection(NettyNetwork network, Audience audience) {
@@ -310,7 +311,15 @@ final class SocketConnection implements Connection, RawSocket.Listener {
           socket.writeBytes(output);
         }
       } while (output.limit() > 0 && !output.hasRemaining());
+    } catch (SSLException failure) {
+      // The engine writes its alert, and throws at the next call.
+      if (!closed && output.position() > 0) {
+        unsentBytes = SharedBuffers.copyRemaining(output.flip());
+      }
+      failConnection(failure);
+      return;
     } catch (IOException failure) {
+      writeFailed = true;
       failConnection(failure);
       return;
     }
@@ -357,7 +366,26 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     close();
   }
 
+  /**
+   * A peer that refuses the credential sends an alert and resets, which a write may notice first.
+   */
+  private void readPendingAlert(TlsCodec codec) {
+    ByteBuffer input = network.getBuffers().input.clear();
+    codec.restoreInput(input);
+    try {
+      getSocket().readBytes(input);
+      codec.decryptRecords(input.flip(), plaintext -> {}, () -> {});
+    } catch (SSLException alert) {
+      tlsFailure = TlsCodec.describeFailure(alert);
+    } catch (IOException reset) {
+      // The peer gave no reason.
+    }
+  }
+
   private void releaseSocket() {
+    if (writeFailed && !messageReceived && tls != null && tlsFailure == null) {
+      readPendingAlert(tls);
+    }
     flushMessages();
     cancelSetupTimeout();
     outgoing.clear();
