@@ -20,6 +20,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Group commit: aligned blocks, one sync for three](group-commit.md) | A block costs about a millisecond of CPU in wake-ups and syncs whatever it holds, so neighbours end their blocks together and share one `fdatasync`. |
 | [Incremental checkpoints, in short chains that only workers know of](incremental-checkpoints.md) | Increments cut the checkpoint bytes by a third or more, but on a virtual machine the log's growth into new page cache costs most of the saved CPU for the first minutes. |
 | [The job API and job versions](job-api.md) | Jobs are written against row views over primitive columns, and everything that can change (code, options, closed periods, lookup tables) is part of a batch's plan, so a replay needs nothing else. |
+| [One outcome per record, and one behaviour per JAR](job-outcomes.md) | Defaults are stated, split records are settled in the ledger, expiry keeps totals, every version has one class loader, and workers compare samples. |
 | [JVM options: less compilation, and a heap that neither balloons nor shrinks](jvm-options.md) | Twelve JVMs that each compile the same libraries and grow their own heap cost more than the record path; four groups of options cut 0.46 cores and 8 GB. |
 | [Kafka source](kafka-source.md) | The source is a stateless client that derives an id from topic id, partition, leader epoch and offset, and accounts for unused offsets and undecodable messages with placeholder frames. |
 | [Where one leader stops being enough](leader-capacity.md) | The leader needs 0.2 cores at 1,000 workers and 0.35 with 400,000 sites as well; it falls behind between 3,000 and 5,000 workers, and from about 800,000 sites a snapshot can cost it the leadership. |
