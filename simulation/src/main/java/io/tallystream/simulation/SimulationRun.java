@@ -1,12 +1,14 @@
 package io.tallystream.simulation;
 
 import io.tallystream.simulation.cluster.ClusterShape;
+import io.tallystream.simulation.cluster.DurableState;
 import io.tallystream.simulation.cluster.LedgerReader;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.fault.FaultInjector;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.invariant.InvariantChecker;
 import io.tallystream.simulation.model.BatchHistory;
+import io.tallystream.simulation.model.BlockContents;
 import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.model.PeriodTotalsModel;
 import io.tallystream.simulation.model.SharedChargesModel;
@@ -47,7 +49,11 @@ public final class SimulationRun {
     this.simulator = simulator;
     cluster = new SimulatedCluster(simulator, shape.createSpec(), model);
     workload = new Workload(cluster, profile);
-    history = new BatchHistory(workload.getHistory(), model);
+    BlockContents blocks =
+        new BlockContents(
+            workload.getHistory(), contents -> new DurableState(cluster).addBlocksTo(contents));
+    cluster.getMessageFaults().addSendListener(message -> blocks.handleMessage(message.envelope()));
+    history = new BatchHistory(workload.getHistory(), model, blocks, cluster::mayLackOriginals);
     checker = new InvariantChecker(cluster, history);
     reader = new LedgerReader(cluster, checker::checkLedgerRead);
     faults = new Faults(cluster, workload.listHosts());
@@ -171,7 +177,10 @@ public final class SimulationRun {
         () -> workload.getHistory().getUnacknowledgedCount() == 0);
     waitUntil("all acknowledged records to be planned", () -> countUnplannedRecords() == 0);
     waitUntil(
-        "all batches to be published", () -> getPublishedBatch() == history.getPlannedBatch());
+        "all resends to be compared and all batches to be published",
+        () ->
+            history.getExclusions().listPending().isEmpty()
+                && getPublishedBatch() == history.getPlannedBatch());
   }
 
   long countUnplannedRecords() {

@@ -3,6 +3,7 @@ package io.tallystream.coordinator.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
@@ -21,9 +22,11 @@ class MetadataTest {
   private final Metadata metadata = new Metadata();
 
   @Test
-  void excludesResentRecordsAndFlagsLaterEventTimes() {
+  void version1CutExcludesResentRecordsAndFlagsLaterEventTimes() {
     metadata.applyEntry(createCut(0, 10, 100));
-    metadata.applyEntry(createCut(6, 10, 200));
+    MetadataEntry resend = ByteStrings.parseMessage(MetadataEntry.parser(), createCut(6, 10, 200));
+    metadata.applyEntry(
+        ByteSlice.wrap(resend.toBuilder().setFormatVersion(1).build().toByteArray()));
 
     BatchPlan plan = metadata.getPlan(2);
     assertThat(plan.getManifest().getRecordCount()).isEqualTo(6);

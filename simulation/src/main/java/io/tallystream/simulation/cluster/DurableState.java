@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.simulation.model.BlockContents;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.storage.StorageService;
@@ -111,6 +112,11 @@ public final class DurableState {
             }
           }
         });
+  }
+
+  public void addBlocksTo(BlockContents contents) {
+    copiesByBlock.forEach(
+        (key, copies) -> contents.addBlock(key.segment, key.index, copies.get(0).content));
   }
 
   /** Recovery trusts file summaries, so it may list a copy that injected corruption has hit. */

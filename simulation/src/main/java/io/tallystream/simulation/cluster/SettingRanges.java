@@ -52,6 +52,8 @@ final class SettingRanges {
           new Range(IngestSettings.MAX_PENDING_BYTES, 0.2, 1_024, 20_000),
           new Range(IngestSettings.READ_WINDOW_BYTES, 0.2, 1_024, 20_000),
           new Range(StorageSettings.MAX_LOG_BYTES, 0.3, 8_192, 100_000),
+          new Range(StorageSettings.RETAINED_BLOCK_BYTES, 0.3, 1, 30_000),
+          new Range(StorageSettings.RESEND_INDEX_BYTES, 0.15, 1_024, 100_000),
           new Range(StorageSettings.LOG_FILE_BYTES, 0.9, 256, 16_384),
           new Range(StorageSettings.SYNC_DELAY_MILLIS, 0.3, 1, 50),
           new Range(StorageSettings.MAX_UNSYNCED_BYTES, 0.2, 1_024, 20_000),

@@ -15,6 +15,7 @@ import io.tallystream.runtime.Metrics;
 import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.Simulator;
+import io.tallystream.worker.storage.StorageSettings;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -115,6 +116,21 @@ public final class SimulatedCluster {
   }
 
   /** Notes that a scenario has altered a worker's output, which is beyond the fault model. */
+  /**
+   * Returns whether every copy of a released block may be gone. Nothing repairs those, so losses
+   * add up over the whole run.
+   */
+  public boolean mayLackOriginals() {
+    SortedMap<String, Long> counts = simulator.getOccurrenceCounts();
+    long lossCount =
+        listNodes(Role.WORKER).stream().mapToLong(SimulatedNode::getDamageCount).sum()
+            + 2 * counts.getOrDefault("worker_removed", 0L);
+    return lossCount >= spec.getDurableDomainCount()
+        || counts.containsKey("fault_full_disk")
+        || spec.settings().containsKey(StorageSettings.RETAINED_BLOCK_BYTES.name())
+        || spec.settings().containsKey(StorageSettings.RESEND_INDEX_BYTES.name());
+  }
+
   public void recordAlteredOutput() {
     hasAlteredOutput = true;
   }

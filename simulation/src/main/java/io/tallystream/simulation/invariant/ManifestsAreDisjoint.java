@@ -1,6 +1,7 @@
 package io.tallystream.simulation.invariant;
 
 import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.simulation.model.BatchHistory;
@@ -34,15 +35,24 @@ record ManifestsAreDisjoint(BatchHistory history) implements Invariant {
           }
         });
     long rangeRecordCount =
-        plan.getRangesList().stream().mapToLong(PlanRange::getRecordCount).sum();
+        plan.getRangesList().stream()
+            .filter(range -> !range.getRejectsOnly())
+            .mapToLong(PlanRange::getRecordCount)
+            .sum();
+    long excludedCount =
+        plan.getRangesList().stream()
+            .filter(range -> !range.getRejectsOnly())
+            .flatMap(range -> range.getExclusionsList().stream())
+            .mapToLong(Exclusion::getRecordCount)
+            .sum();
     if (manifest.getRecordCount() != acceptedIds.size()
-        || manifest.getRecordCount() + manifest.getDuplicateCount() != rangeRecordCount) {
+        || manifest.getRecordCount() + excludedCount != rangeRecordCount) {
       throw createViolation(
-          "batch=%d has recordCount=%d and duplicateCount=%d, but %d accepted ids and %d records in its ranges"
+          "batch=%d has recordCount=%d and excludedCount=%d, but %d accepted ids and %d records in its ranges"
               .formatted(
                   batch,
                   manifest.getRecordCount(),
-                  manifest.getDuplicateCount(),
+                  excludedCount,
                   acceptedIds.size(),
                   rangeRecordCount));
     }
@@ -50,8 +60,8 @@ record ManifestsAreDisjoint(BatchHistory history) implements Invariant {
 
   private SentRecord getSentRecord(SentRecord.Id id) {
     SentRecord record = history.getRecords().findOriginal(id);
-    if (record == null || !record.isSent()) {
-      throw createViolation("a plan names %s, which no site sent".formatted(id));
+    if (record == null) {
+      throw createViolation("a plan names %s, which no site produced".formatted(id));
     }
     return record;
   }

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 
 /** Every plan that a coordinator has applied, with the output that the model expects of it. */
@@ -23,12 +23,18 @@ public final class BatchHistory {
 
   private final RecordHistory records;
   private final JobModel model;
+  private final ExclusionModel exclusions;
   private final List<BatchPlan> plans = new ArrayList<>();
   private final List<ExpectedOutput> outputs = new ArrayList<>(List.of(new ExpectedOutput(null)));
   private final Map<SegmentId, IntervalSet> plannedBlocksBySegment = new HashMap<>();
   private long releasedBatch;
 
-  public BatchHistory(RecordHistory records, JobModel model) {
+  public BatchHistory(
+      RecordHistory records,
+      JobModel model,
+      BlockContents blocks,
+      BooleanSupplier mayLackOriginals) {
+    exclusions = new ExclusionModel(records, blocks, mayLackOriginals);
     this.records = records;
     this.model = model;
   }
@@ -53,6 +59,10 @@ public final class BatchHistory {
 
   public RecordHistory getRecords() {
     return records;
+  }
+
+  public ExclusionModel getExclusions() {
+    return exclusions;
   }
 
   public long getPlannedBatch() {
@@ -107,7 +117,7 @@ public final class BatchHistory {
     releasedBatch = batch;
   }
 
-  /** Appends the plan of the next batch, whose manifest must name only records that were sent. */
+  /** Appends the plan of the next batch, whose blocks must hold only records that were sent. */
   public void addPlan(BatchPlan plan) {
     ExpectedOutput output = new ExpectedOutput(outputs.get(plans.size()));
     plans.add(plan);
@@ -117,11 +127,7 @@ public final class BatchHistory {
       getPlannedBlocks(SegmentId.fromProto(blocks.getSegment()))
           .addInterval(blocks.getStart(), blocks.getEnd());
     }
-    List<SentRecord> accepted = new ArrayList<>();
-    visitIds(
-        plan.getManifest().getAcceptedRuns(),
-        (id, maxEventTime) -> accepted.add(Objects.requireNonNull(records.findOriginal(id))));
-    accepted.forEach(record -> record.setBatch(plans.size()));
+    List<SentRecord> accepted = exclusions.applyPlan(plan, output);
     List<SentRecord> jobInput = new ArrayList<>();
     for (SentRecord record : accepted) {
       Placeholder placeholder = record.getPlaceholder();
@@ -136,14 +142,5 @@ public final class BatchHistory {
       }
     }
     model.applyBatch(plan.getManifest().getHeader(), jobInput, output);
-    visitIds(
-        plan.getManifest().getExcludedRuns(),
-        (id, maxEventTime) -> {
-          SentRecord conflict = records.findConflict(id);
-          if (conflict != null && conflict.isInRun(maxEventTime)) {
-            conflict.setBatch(plans.size());
-            output.addReject(conflict, "sequence_conflict");
-          }
-        });
   }
 }

@@ -15,13 +15,22 @@ public final class SentRecord {
   /** The fields of {@link UsageRecord#SCHEMA}, in order and as stored. */
   public record Usage(
       long subscriberId, long eventTime, long ratingGroup, long uplinkBytes, long downlinkBytes) {
+    public static Usage readRow(Columns rows, int row) {
+      return new Usage(
+          rows.getLong(0, row),
+          rows.getLong(1, row),
+          rows.getLong(2, row),
+          rows.getLong(3, row),
+          rows.getLong(4, row));
+    }
+
     public List<Long> listValues() {
       return List.of(subscriberId, eventTime, ratingGroup, uplinkBytes, downlinkBytes);
     }
   }
 
   /** The fields of a placeholder in the reject output: each one's valid value nearest to zero. */
-  static final Usage PLACEHOLDER_USAGE = new Usage(Digits.encodeDigits("0"), 0, 0, 0, 0);
+  public static final Usage PLACEHOLDER_USAGE = new Usage(Digits.encodeDigits("0"), 0, 0, 0, 0);
 
   private final Id id;
   private final Usage usage;
@@ -58,21 +67,13 @@ public final class SentRecord {
     return acknowledged;
   }
 
-  /** Returns the latest batch that holds the record or rejects it as a conflict, or 0. */
+  /** Returns the first batch that gives a copy of the record its outcome, or 0. */
   public long getBatch() {
     return batch;
   }
 
   public boolean isPlanned() {
     return batch > 0;
-  }
-
-  /**
-   * Returns whether a run with this record's id holds this record, and not an earlier one with the
-   * same id. A record that reuses an id is later than every original of its stream.
-   */
-  public boolean isInRun(long runMaxEventTime) {
-    return runMaxEventTime >= usage.eventTime;
   }
 
   public void setBatch(long newBatch) {

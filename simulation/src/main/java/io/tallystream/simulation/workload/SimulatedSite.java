@@ -149,15 +149,23 @@ final class SimulatedSite {
 
   /** Sends an arbitrary range again, usually a recent one. It may include held-back records. */
   void resendRange(int maxRecordCount) {
+    List<SentRecord> records = drawRange(maxRecordCount);
+    if (!records.isEmpty()) {
+      simulator.countOccurrence("site_resend");
+      sendRecords(random.nextInt(2), records);
+    }
+  }
+
+  private List<SentRecord> drawRange(int maxRecordCount) {
     List<SentRecord> records =
         (simulator.drawChance(0.8) ? currentStream : streams.get(random.nextInt(streams.size())))
             .records;
-    if (!records.isEmpty()) {
-      simulator.countOccurrence("site_resend");
-      int start = records.size() - (int) simulator.drawLogUniform(1, records.size());
-      int end = Math.min(records.size(), start + random.nextInt(1, maxRecordCount + 1));
-      sendRecords(random.nextInt(2), List.copyOf(records.subList(start, end)));
+    if (records.isEmpty()) {
+      return List.of();
     }
+    int start = records.size() - (int) simulator.drawLogUniform(1, records.size());
+    int end = Math.min(records.size(), start + random.nextInt(1, maxRecordCount + 1));
+    return List.copyOf(records.subList(start, end));
   }
 
   void startNewStream() {
@@ -166,21 +174,58 @@ final class SimulatedSite {
   }
 
   /**
-   * Restarts the sequence of an ended stream with new records. Only a stream that is wholly in
-   * batches qualifies: otherwise either of two records with one id could rightly be the first.
+   * Restarts the sequence of an ended stream with new records, as after a reboot. They may overtake
+   * the stream's own records, and continue past its end.
    */
   void reuseIds(List<SentRecord.Usage> usages) {
-    for (Stream ended : reusableStreams) {
-      if (ended.records.size() >= usages.size()
-          && ended.records.stream().allMatch(SentRecord::isPlanned)) {
-        simulator.countOccurrence("site_id_reuse");
-        reusableStreams.remove(ended);
-        Stream restarted = new Stream(ended.streamId, ended.firstSequence, new ArrayList<>());
-        streams.add(restarted);
-        sendRecords(0, appendRecords(restarted, usages, null));
-        return;
+    if (!reusableStreams.isEmpty()) {
+      simulator.countOccurrence("site_id_reuse");
+      Stream ended = reusableStreams.get(random.nextInt(reusableStreams.size()));
+      Stream restarted = new Stream(ended.streamId, ended.firstSequence, new ArrayList<>());
+      streams.add(restarted);
+      sendRecords(0, appendRecords(restarted, usages, null));
+    }
+  }
+
+  /**
+   * Sends a range again with some of its records changed, as in a corrected file: in one field, or
+   * into or out of a placeholder. A recent range may share a block with its originals.
+   */
+  void resendEditedRange(int maxRecordCount) {
+    List<SentRecord> originals = drawRange(maxRecordCount);
+    if (originals.isEmpty()) {
+      return;
+    }
+    simulator.countOccurrence("site_edited_resend");
+    SentRecord.Id firstId = originals.get(0).getId();
+    Stream edited = new Stream(firstId.streamId(), firstId.sequence(), new ArrayList<>());
+    streams.add(edited);
+    for (SentRecord original : originals) {
+      if (simulator.drawChance(0.6)) {
+        edited.records.add(original);
+      } else if (simulator.drawChance(0.2)) {
+        Placeholder placeholder = new Placeholder(random.nextBoolean() ? "" : "edited");
+        appendRecords(edited, List.of(SentRecord.PLACEHOLDER_USAGE), placeholder);
+      } else {
+        appendRecords(edited, List.of(editUsage(original)), null);
       }
     }
+    sendRecords(random.nextInt(2), List.copyOf(edited.records));
+  }
+
+  private SentRecord.Usage editUsage(SentRecord record) {
+    SentRecord.Usage usage = record.getUsage();
+    if (record.getPlaceholder() != null) {
+      long nowMillis = SimulatedHost.START_WALL_CLOCK_MILLIS + simulator.getNowMillis();
+      return new SentRecord.Usage(Workload.getSubscriberId(0), nowMillis, 0, 1, 1);
+    }
+    int fieldIndex = random.nextInt(5);
+    return new SentRecord.Usage(
+        fieldIndex == 0 ? Workload.getSubscriberId(0) : usage.subscriberId(),
+        usage.eventTime() + (fieldIndex == 1 ? random.nextInt(-2, 3) : 0),
+        usage.ratingGroup() ^ (fieldIndex == 2 ? 1 : 0),
+        usage.uplinkBytes() ^ (fieldIndex == 3 ? 1 : 0),
+        usage.downlinkBytes() ^ (fieldIndex == 4 ? 1 : 0));
   }
 
   private Stream createStream() {

@@ -94,15 +94,16 @@ public final class Workload {
       site.producePlaceholders(random.nextInt(1, profile.maxFrameRecords() + 1));
     }
     if (simulator.drawChance(profile.malformedProbability())) {
-      site.sendMalformedInput(drawFrame(site, true));
+      site.sendMalformedInput(drawFrame(site));
     }
     boolean delayed = simulator.drawChance(profile.delayProbability());
-    site.produceFrame(drawFrame(site, true), delayed ? simulator.drawLogUniform(10, 5_000) : 0);
+    site.produceFrame(drawFrame(site), delayed ? simulator.drawLogUniform(10, 5_000) : 0);
     if (simulator.drawChance(profile.resendProbability())) {
       site.resendRange(3 * profile.maxFrameRecords());
     }
     if (simulator.drawChance(profile.restartProbability())) {
-      site.reuseIds(drawFrame(site, false));
+      site.resendEditedRange(3 * profile.maxFrameRecords());
+      site.reuseIds(drawFrame(site));
       site.startNewStream();
     }
     if (remainingOverflowFrameCount > 0 && simulator.drawChance(0.2)) {
@@ -114,11 +115,11 @@ public final class Workload {
     }
   }
 
-  private List<SentRecord.Usage> drawFrame(SimulatedSite site, boolean allowLateEvents) {
+  private List<SentRecord.Usage> drawFrame(SimulatedSite site) {
     List<SentRecord.Usage> usages = new ArrayList<>();
     for (int count = random.nextInt(profile.maxFrameRecords()); count >= 0; count--) {
       int rank = (int) simulator.drawLogUniform(1, profile.subscriberCount()) - 1;
-      boolean late = allowLateEvents && simulator.drawChance(0.2);
+      boolean late = simulator.drawChance(0.2);
       boolean wrongUnit =
           late
               && profile.wrongTimeProbability() > 0

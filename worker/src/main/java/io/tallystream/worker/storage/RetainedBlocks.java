@@ -36,7 +36,6 @@ final class RetainedBlocks {
   /** The heap that the log's and this class's indexes take for one block. */
   private static final int HEAP_BYTES_PER_BLOCK = 320;
 
-  private final WorkerContext context;
   private final RecordStore store;
   private final long maxBytes;
   private final long maxBlockCount;
@@ -47,7 +46,6 @@ final class RetainedBlocks {
   private long unlistedBytes;
 
   RetainedBlocks(WorkerContext context, RecordStore store) {
-    this.context = context;
     this.store = store;
     maxBytes = context.getScaledSetting(StorageSettings.RETAINED_BLOCK_BYTES);
     maxBlockCount =

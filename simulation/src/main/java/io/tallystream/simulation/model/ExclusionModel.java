@@ -1,0 +1,193 @@
+package io.tallystream.simulation.model;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.Columns;
+import io.tallystream.metering.UsageRecord;
+import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.AcceptedRecords;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.Exclusion;
+import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.protocol.proto.Outcome;
+import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.simulation.workload.RecordHistory;
+import io.tallystream.simulation.workload.SentRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Derives the outcome of every stored copy of a record from the order and the content of the
+ * blocks: the first copy of an id is accepted, and a later one is a duplicate only if it is equal.
+ * A plan may choose when a later copy gets its outcome, but not which.
+ */
+public final class ExclusionModel {
+  private final RecordHistory records;
+  private final BlockContents blocks;
+  private final BooleanSupplier mayLackOriginals;
+
+  /** One element for each excluded copy that has no outcome yet. */
+  private final Map<SentRecord.Id, List<SentRecord>> pendingById = new LinkedHashMap<>();
+
+  ExclusionModel(RecordHistory records, BlockContents blocks, BooleanSupplier mayLackOriginals) {
+    this.records = records;
+    this.blocks = blocks;
+    this.mayLackOriginals = mayLackOriginals;
+  }
+
+  public List<SentRecord> listPending() {
+    return pendingById.values().stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Checks the plan's outcomes, adds its rejects to {@code output}, and returns what it accepts.
+   */
+  List<SentRecord> applyPlan(BatchPlan plan, ExpectedOutput output) {
+    long batch = plan.getManifest().getHeader().getBatch();
+    applyOutcomes(plan, output);
+    List<SentRecord> accepted = new ArrayList<>();
+    for (PlanRange range : plan.getRangesList()) {
+      if (range.getRejectsOnly()) {
+        continue;
+      }
+      for (SentRecord record : blocks.listRecords(range.getBlocks())) {
+        if (getOriginal(record).isPlanned()) {
+          pendingById.computeIfAbsent(record.getId(), id -> new ArrayList<>()).add(record);
+        } else {
+          records.setOriginal(record);
+          record.setBatch(batch);
+          accepted.add(record);
+        }
+      }
+    }
+    List<SentRecord.Id> manifestIds = listIds(plan.getManifest().getAcceptedRuns());
+    check(
+        manifestIds.equals(accepted.stream().map(SentRecord::getId).toList()),
+        () -> "batch=%d accepts %s, expected %s".formatted(batch, manifestIds, accepted));
+    return accepted;
+  }
+
+  private void applyOutcomes(BatchPlan plan, ExpectedOutput output) {
+    Manifest manifest = plan.getManifest();
+    long batch = manifest.getHeader().getBatch();
+    List<SentRecord.Id> duplicateIds = listIds(manifest.getExcludedRuns());
+    check(
+        duplicateIds.size() == manifest.getDuplicateCount(),
+        () -> "wrong duplicate_count in " + manifest);
+    List<SentRecord> conflicts = new ArrayList<>();
+    int unverifiedCount = 0;
+    for (PlanRange range : plan.getRangesList()) {
+      if (!range.getRejectsOnly()) {
+        continue;
+      }
+      List<SentRecord> stored = blocks.listRecords(range.getBlocks());
+      for (Exclusion exclusion : range.getExclusionsList()) {
+        int start = exclusion.getFirstRecordIndex();
+        boolean conflict = exclusion.getOutcome() == Outcome.SEQUENCE_CONFLICT;
+        for (SentRecord record : stored.subList(start, start + exclusion.getRecordCount())) {
+          check(
+              duplicateIds.remove(record.getId())
+                  && (conflict
+                      ? !isDuplicate(record)
+                      : !isEmpty(record) && mayLackOriginals.getAsBoolean()),
+              () ->
+                  "batch=%d wrongly rejects %s as %s"
+                      .formatted(batch, record, exclusion.getOutcome()));
+          removePending(record.getId(), copy -> copy == record, batch);
+          output.addReject(record, conflict ? "sequence_conflict" : "unverified_duplicate");
+          if (conflict) {
+            conflicts.add(record);
+          } else {
+            unverifiedCount++;
+          }
+        }
+      }
+    }
+    duplicateIds.forEach(id -> removePending(id, this::isDuplicate, batch));
+    check(
+        manifest.getConflictCount() == conflicts.size()
+            && manifest.getUnverifiedCount() == unverifiedCount,
+        () -> "wrong conflict_count or unverified_count in " + manifest);
+    checkConflictOriginals(manifest, conflicts);
+  }
+
+  private void checkConflictOriginals(Manifest manifest, List<SentRecord> conflicts) {
+    List<List<Object>> expected =
+        conflicts.stream()
+            .map(this::getOriginal)
+            .filter(original -> original.getPlaceholder() == null)
+            .map(original -> List.<Object>of(original.getId(), original.getUsage()))
+            .toList();
+    List<List<Object>> actual = new ArrayList<>();
+    for (AcceptedRecords originals : manifest.getConflictOriginalsList()) {
+      Columns rows = new Columns(UsageRecord.SCHEMA, 0);
+      RowCodec.appendRows(originals.getRows(), rows);
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        SentRecord.Id id =
+            new SentRecord.Id(
+                originals.getSiteId(), originals.getStreamId(), originals.getFirstSequence() + row);
+        actual.add(List.of(id, SentRecord.Usage.readRow(rows, row)));
+      }
+    }
+    Optional<String> difference = Rows.findDifference(actual, expected);
+    check(difference.isEmpty(), () -> "conflict_originals has " + difference.orElseThrow());
+  }
+
+  private void removePending(SentRecord.Id id, Predicate<SentRecord> isDecided, long batch) {
+    List<SentRecord> copies = pendingById.getOrDefault(id, List.of());
+    // An empty placeholder is a duplicate whatever the original, so it is the safer guess.
+    Optional<SentRecord> decided =
+        copies.stream().filter(isDecided).max(Comparator.comparing(ExclusionModel::isEmpty));
+    check(
+        decided.isPresent(),
+        () ->
+            "batch=%d gives %s an outcome that none of its pending copies %s has; the original is %s"
+                .formatted(batch, id, copies, records.findOriginal(id)));
+    SentRecord record = decided.orElseThrow();
+    copies.remove(record);
+    if (copies.isEmpty()) {
+      pendingById.remove(id);
+    }
+    if (!record.isPlanned()) {
+      record.setBatch(batch);
+    }
+  }
+
+  private boolean isDuplicate(SentRecord copy) {
+    SentRecord original = getOriginal(copy);
+    return copy == original || isEmpty(copy) || (isSourceError(copy) && isSourceError(original));
+  }
+
+  private static boolean isEmpty(SentRecord record) {
+    Placeholder placeholder = record.getPlaceholder();
+    return placeholder != null && placeholder.reason().isEmpty();
+  }
+
+  private static boolean isSourceError(SentRecord record) {
+    return record.getPlaceholder() != null && !isEmpty(record);
+  }
+
+  private SentRecord getOriginal(SentRecord record) {
+    return Objects.requireNonNull(records.findOriginal(record.getId()));
+  }
+
+  private static List<SentRecord.Id> listIds(ByteString encodedRuns) {
+    List<SentRecord.Id> ids = new ArrayList<>();
+    BatchHistory.visitIds(encodedRuns, (id, maxEventTime) -> ids.add(id));
+    return ids;
+  }
+
+  private static void check(boolean condition, Supplier<String> detail) {
+    if (!condition) {
+      throw new AssertionError("ExclusionModel: " + detail.get());
+    }
+  }
+}
