@@ -1,5 +1,6 @@
 package io.tallystream.simulation.model;
 
+import io.tallystream.metering.CycleDayChanges;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
@@ -25,15 +26,20 @@ import java.util.random.RandomGenerator;
 
 /**
  * The model of {@code period-totals}. Simulated time starts shortly before February 2026. Its
- * operator loads cycle days, in one or more chunks, and closes periods of January.
+ * operator loads cycle days, in one or more chunks, changes them from a date, and closes periods of January.
  */
 public final class PeriodTotalsModel implements JobModel {
   private static final LocalDate FIRST_CLOSED_DAY = LocalDate.of(2025, 12, 31);
   private static final int[] CYCLE_DAYS = {1, 2, 15, 31};
 
+  private static final int CHANGED_CYCLE_DAY = 15;
+
   private final FinalizingSums sums;
   private final Map<Object, Object> cycleDays = new HashMap<>();
   private final Map<Object, Object> stagedCycleDays = new HashMap<>();
+
+  /** By subscriber, the date from which the cycle day is {@link #CHANGED_CYCLE_DAY}. */
+  private final Map<Object, Object> changeDays = new HashMap<>();
 
   public PeriodTotalsModel(int partitionCount) {
     sums = new FinalizingSums(getJob().getSchemas(), partitionCount);
@@ -72,14 +78,23 @@ public final class PeriodTotalsModel implements JobModel {
   @Override
   public ControlCommand drawCommand(
       RandomGenerator random, JobRegistry registry, int partitionCount) {
-    return random.nextInt(6) == 0
-        ? drawClose(random, registry)
-        : drawChunk(random, registry, partitionCount);
+    return switch (random.nextInt(7)) {
+      case 0 -> drawClose(random, registry);
+      case 1 -> drawChange(random, registry, partitionCount);
+      default -> drawChunk(random, registry, partitionCount);
+    };
   }
 
   private long findPeriodStart(SentRecord.Usage usage) {
     long cycleDay = (long) cycleDays.getOrDefault(usage.subscriberId(), 1L);
     LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(usage.eventTime()), ZoneOffset.UTC);
+    long changeDay = (long) changeDays.getOrDefault(usage.subscriberId(), Long.MAX_VALUE);
+    if (date.toEpochDay() >= changeDay && cycleDay != CHANGED_CYCLE_DAY) {
+      while (date.getDayOfMonth() != CHANGED_CYCLE_DAY && date.toEpochDay() > changeDay) {
+        date = date.minusDays(1);
+      }
+      return date.toEpochDay();
+    }
     while (date.getDayOfMonth() != Math.min(cycleDay, date.lengthOfMonth())) {
       date = date.minusDays(1);
     }
@@ -87,6 +102,13 @@ public final class PeriodTotalsModel implements JobModel {
   }
 
   private void applyChunk(LookupChunk chunk) {
+    if (chunk.getTableName().equals(CycleDayChanges.TABLE.name())) {
+      for (LookupChunk.PartitionRows part : chunk.getPartitionsList()) {
+        Rows.decodeRows(CycleDayChanges.TABLE.getSchema(), part.getRows())
+            .forEach(row -> changeDays.put(row.get(0), row.get(1)));
+      }
+      return;
+    }
     if (chunk.getChunkIndex() == 0) {
       stagedCycleDays.clear();
     }
@@ -116,6 +138,24 @@ public final class PeriodTotalsModel implements JobModel {
                 JobVersions.createVersion(
                     registry.getVersion().getNumber() + 1, PeriodTotalsJob.NAME, "", parameters))
             .addLookupTableNames(PeriodTotalsJob.CYCLE_DAYS.name())
+            .addLookupTableNames(CycleDayChanges.TABLE.name())
+            .build());
+  }
+
+  private static ControlCommand drawChange(
+      RandomGenerator random, JobRegistry registry, int partitionCount) {
+    LocalDate date = FIRST_CLOSED_DAY.plusDays(List.of(10, 20, 31, 32).get(random.nextInt(4)));
+    Columns rows = new Columns(CycleDayChanges.TABLE.getSchema(), 1);
+    int rowIndex = rows.addRows(1);
+    rows.setLong(0, rowIndex, Workload.getSubscriberId(random.nextInt(12)));
+    rows.setLong(1, rowIndex, date.toEpochDay());
+    rows.setString(2, rowIndex, date + "=" + CHANGED_CYCLE_DAY);
+    return JobCommands.createLookupChunk(
+        LookupChunks.encodeChunk(CycleDayChanges.TABLE, rows, partitionCount)
+            .setJobVersionNumber(registry.getVersion().getNumber())
+            .setLoadId("change-" + random.nextLong())
+            .setLast(true)
+            .setMerge(true)
             .build());
   }
 
