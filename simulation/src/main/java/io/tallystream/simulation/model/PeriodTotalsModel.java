@@ -1,12 +1,12 @@
 package io.tallystream.simulation.model;
 
-import io.tallystream.metering.CycleDayChanges;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.coordinator.metadata.JobRegistry;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
+import io.tallystream.metering.CycleDayChanges;
 import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -26,7 +26,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The model of {@code period-totals}. Simulated time starts shortly before February 2026. Its
- * operator loads cycle days, in one or more chunks, changes them from a date, and closes periods of January.
+ * operator loads cycle days, in one or more chunks, changes them from a date, and closes periods of
+ * January.
  */
 public final class PeriodTotalsModel implements JobModel {
   private static final LocalDate FIRST_CLOSED_DAY = LocalDate.of(2025, 12, 31);
