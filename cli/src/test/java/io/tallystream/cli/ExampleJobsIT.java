@@ -92,7 +92,11 @@ class ExampleJobsIT {
       for (int index = 0; index < 6; index++) {
         readings.append(
             "1,1,%d,%s,%d,%d\n"
-                .formatted(index, index % 2 == 0 ? "boiler" : "pump", 1000 * index, 91 + index));
+                .formatted(
+                    index,
+                    index % 2 == 0 ? "boiler" : "pump",
+                    1_767_225_600_000L + 1000 * index,
+                    91 + index));
       }
       cluster.sendFile(writeFile(readings.toString())).requireSuccess();
 
@@ -102,7 +106,7 @@ class ExampleJobsIT {
                   assertThat(cluster.getPath("ledger-0", "/v1/totals").body().lines())
                       .singleElement()
                       .asString()
-                      .contains("\"sensor\":\"boiler\"", "1970-01-01T00:00:04", "\"reading\":95"));
+                      .contains("\"sensor\":\"boiler\"", "2026-01-01T00:00:04", "\"reading\":95"));
     }
   }
 

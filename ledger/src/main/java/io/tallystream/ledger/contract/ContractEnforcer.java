@@ -19,6 +19,7 @@ import io.tallystream.api.sink.SinkState;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.CommitResponse;
@@ -26,6 +27,7 @@ import io.tallystream.protocol.proto.CommitResult;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionCommit;
@@ -36,7 +38,9 @@ import io.tallystream.protocol.proto.ShardStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -343,7 +347,17 @@ public final class ContractEnforcer {
         manifest.getRecordCount(),
         manifest.getDuplicateCount(),
         totals.getConflicts(),
-        totals.getRejected());
+        totals.getRejected() + (reseeding ? 0 : countRejectedSplitRecords()));
+  }
+
+  private long countRejectedSplitRecords() {
+    Map<Integer, EncodedRows> parts = new TreeMap<>();
+    for (int partition : spec.listPartitions()) {
+      parts.put(partition, chains.get(spec.getLocalIndex(partition)).getNextSplitRecords());
+    }
+    return SplitRecords.settleRecords(parts).values().stream()
+        .mapToLong(SplitRecords.Outcomes::rejectedCount)
+        .sum();
   }
 
   private ControlTotals sumNextTotals() {

@@ -6,6 +6,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.CommitDetails;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.PartitionOutput;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.List;
 final class PartitionChain {
   private static final long UNSEEDED = -1;
 
-  private record Link(long outputHash, ControlTotals totals) {}
+  private record Link(long outputHash, ControlTotals totals, EncodedRows splitRecords) {}
 
   private final List<Link> links = new ArrayList<>();
   private long baseBatch = UNSEEDED;
@@ -35,6 +36,10 @@ final class PartitionChain {
 
   ControlTotals getNextTotals() {
     return links.get(0).totals();
+  }
+
+  EncodedRows getNextSplitRecords() {
+    return links.get(0).splitRecords();
   }
 
   /** Returns COMMITTED if {@code output} extends the chain, and otherwise why it does not. */
@@ -60,7 +65,7 @@ final class PartitionChain {
 
   void addCommit(CommitSummary commit) {
     CommitDetails details = ByteStrings.parseMessage(CommitDetails.parser(), commit.details());
-    links.add(new Link(commit.head().outputHash(), details.getTotals()));
+    links.add(new Link(commit.head().outputHash(), details.getTotals(), details.getSplitRecords()));
   }
 
   void publishCommits(long batch) {
