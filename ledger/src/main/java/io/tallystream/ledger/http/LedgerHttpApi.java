@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -122,13 +123,21 @@ public final class LedgerHttpApi {
               report.readReport(
                   batch,
                   table ->
-                      environment
-                          .getComputeExecutor()
-                          .submitTask(
-                              () -> format.createResponse(table.batch(), table.rows()),
-                              responder::sendResponse),
+                      encodeAndSend(
+                          () -> format.createResponse(table.batch(), table.rows()), responder),
                   createFailureSender(responder));
         });
+  }
+
+  private void encodeAndSend(Callable<HttpResponse> encoder, HttpResponder responder) {
+    environment
+        .getComputeExecutor()
+        .submitTask(
+            encoder,
+            responder::sendResponse,
+            failure ->
+                responder.sendResponse(
+                    HttpResponse.createError(500, "cannot encode the response: " + failure)));
   }
 
   private Runnable prepareStatus(QueryParameters parameters, HttpResponder responder) {
@@ -147,10 +156,7 @@ public final class LedgerHttpApi {
     return () ->
         reader.readBatch(
             batch,
-            details ->
-                environment
-                    .getComputeExecutor()
-                    .submitTask(() -> JsonDocuments.createBatch(details), responder::sendResponse),
+            details -> encodeAndSend(() -> JsonDocuments.createBatch(details), responder),
             createFailureSender(responder));
   }
 

@@ -238,6 +238,12 @@ public final class RowScan<T> {
               encodingCount--;
               pages.add(page);
               advanceScan();
+            },
+            cause -> {
+              encodingCount--;
+              failure =
+                  new ReadFailure(ReadFailure.Kind.UNAVAILABLE, "cannot encode a page: " + cause);
+              advanceScan();
             });
   }
 
