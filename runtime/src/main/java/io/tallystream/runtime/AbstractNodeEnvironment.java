@@ -20,4 +20,9 @@ public abstract class AbstractNodeEnvironment implements NodeEnvironment {
   public final Metrics getMetrics() {
     return metrics;
   }
+
+  @Override
+  public long getMaxHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
 }

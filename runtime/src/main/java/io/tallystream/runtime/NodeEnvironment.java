@@ -35,6 +35,9 @@ public interface NodeEnvironment {
   /** Returns the CPU time of the whole machine, without blocking. */
   MachineCpuTime readMachineCpuTime();
 
+  /** Returns the limit on the heap of the whole process. */
+  long getMaxHeapBytes();
+
   Metrics getMetrics();
 
   /** Stops the node at once, as a crash would, after logging {@code cause}. Any thread may call. */

@@ -147,17 +147,13 @@ final class ResendVerifier {
         finishRound(current);
       }
     }
-    if (round == null && nowMillis >= nextRoundMillis && !verdicts.isFull()) {
+    if (round == null && nowMillis >= nextRoundMillis && verdicts.needsVerdicts()) {
       startRound();
     }
   }
 
   private void startRound() {
     List<FrameRange> page = selectPage();
-    if (page.isEmpty()) {
-      nextRoundExhaustive = false;
-      return;
-    }
     Round started = new Round(page, nextRoundExhaustive);
     round = started;
     started.deadlineMillis = context.getMonotonicMillis() + REQUEST_TIMEOUT_MILLIS;

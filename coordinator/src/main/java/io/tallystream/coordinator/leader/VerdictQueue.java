@@ -39,8 +39,9 @@ final class VerdictQueue {
     this.pending = pending;
   }
 
-  boolean isFull() {
-    return byteCount >= MAX_QUEUED_BYTES;
+  /** Returns whether a pending record lacks a verdict, and the queue has room for more. */
+  boolean needsVerdicts() {
+    return byteCount < MAX_QUEUED_BYTES && decided.getRecordCount() < pending.getRecordCount();
   }
 
   /** Returns the parts of {@code records} without a verdict in the queue. */

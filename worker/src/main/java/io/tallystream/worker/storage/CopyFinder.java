@@ -37,7 +37,7 @@ final class CopyFinder {
   CopyFinder(WorkerContext context, BlockStore blocks) {
     this.context = context;
     this.blocks = blocks;
-    index = new FrameIndex(context.getScaledSetting(StorageSettings.RESEND_INDEX_BYTES) / 2);
+    index = new FrameIndex(StorageSettings.getFrameIndexBytes(context));
     indexBytesGauge = context.getMetric("frame_index_bytes", "Heap of the index of stored frames.");
   }
 

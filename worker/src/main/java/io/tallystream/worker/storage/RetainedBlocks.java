@@ -48,8 +48,7 @@ final class RetainedBlocks {
   RetainedBlocks(WorkerContext context, RecordStore store) {
     this.store = store;
     maxBytes = context.getScaledSetting(StorageSettings.RETAINED_BLOCK_BYTES);
-    maxBlockCount =
-        context.getScaledSetting(StorageSettings.RESEND_INDEX_BYTES) / 2 / HEAP_BYTES_PER_BLOCK;
+    maxBlockCount = StorageSettings.getFrameIndexBytes(context) / 2 / HEAP_BYTES_PER_BLOCK;
     maxUnlistedBytes = context.getSetting(StorageSettings.MAX_LOG_BYTES) / 32;
     bytesGauge =
         context.getMetric("retained_block_bytes", "Released blocks kept to compare resends with.");

@@ -22,17 +22,17 @@ public final class StorageSettings {
   public static final Setting RETAINED_BLOCK_BYTES =
       new Setting(
           "retained_block_bytes",
-          16L << 30,
+          40L << 30,
           0,
           1L << 50,
           "Released blocks that a worker keeps, to compare resends with; less if the disk is short.");
   public static final Setting RESEND_INDEX_BYTES =
       new Setting(
           "resend_index_bytes",
-          256 << 20,
+          512 << 20,
           1 << 10,
           1L << 40,
-          "Heap for a worker's indexes of retained blocks and their frames, which it also bounds.");
+          "Heap for a worker's indexes of retained blocks and their frames; at most a sixth of the heap.");
   public static final Setting LOG_FILE_BYTES =
       new Setting(
           "log_file_bytes",
@@ -114,4 +114,10 @@ public final class StorageSettings {
           SCRUB_INTERVAL_MILLIS);
 
   private StorageSettings() {}
+
+  /** Returns the heap for the frame index, which is twice that for the retained blocks. */
+  static long getFrameIndexBytes(WorkerContext context) {
+    long heapShareBytes = context.environment().getMaxHeapBytes() / 6;
+    return Math.min(context.getScaledSetting(RESEND_INDEX_BYTES), heapShareBytes) / 3 * 2;
+  }
 }
