@@ -72,7 +72,30 @@ groups:
           summary: Acknowledged records were rejected and are not billed.
 
       - alert: TallystreamKafkaDataLost
-        expr: tallystream_kafka_expired_offsets_total + tallystream_kafka_deleted_topics_total > 0
+        expr: tallystream_kafka_expired_offsets_total + tallystream_kafka_skipped_offsets_total + tallystream_kafka_deleted_topics_total > 0
         labels: { severity: critical }
         annotations:
-          summary: Kafka deleted messages that may not be billed. Restarting the source clears this alert.
+          summary: Kafka messages were deleted or skipped, and may not be billed. Restarting the source clears this alert.
+
+      - alert: TallystreamKafkaPartitionStopped
+        expr: tallystream_kafka_blocked_partitions > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A Kafka partition is stopped at a corrupt batch or at a record without an id.
+
+      - alert: TallystreamKafkaLag
+        # Kafka does not answer, the lag exceeds 5 minutes of reading, or a site is limited.
+        expr: >
+          tallystream_kafka_lag_offsets < 0
+          or min_over_time(tallystream_kafka_lag_offsets[5m]) > on() group_left() sum(increase(tallystream_kafka_acknowledged_messages_total[5m]))
+          or tallystream_kafka_deferred_sites > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Kafka messages have waited for more than 5 minutes.
+
+      - alert: TallystreamKafkaSourceDown
+        expr: time() - tallystream_kafka_status_time_seconds > 120
+        labels: { severity: critical }
+        annotations:
+          summary: "The Kafka source on {{ $labels.instance }} has stopped writing its metrics file."

@@ -1,12 +1,16 @@
 package io.tallystream.cli;
 
 import io.tallystream.client.ClientOptions;
+import io.tallystream.cluster.HistoryClient;
 import io.tallystream.cluster.Json;
+import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.monitor.MetricsExporter;
 import io.tallystream.kafka.KafkaOptions;
 import io.tallystream.kafka.KafkaSource;
+import io.tallystream.kafka.MissingIds;
+import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Reader;
@@ -78,6 +82,25 @@ final class KafkaCommand implements Callable<Integer> {
       description = "A properties file for the Kafka client, for example with TLS or SASL.")
   private @Nullable Path propertiesFile;
 
+  @Option(
+      names = "--missing-ids",
+      paramLabel = "ACTION",
+      description =
+          "For a record without stream_id and sequence: stop (its partition; the default), reject, or offset (derive an id from its position; a record that is produced twice is billed twice).")
+  private MissingIds missingIds = MissingIds.STOP;
+
+  @Option(
+      names = "--allow-compaction",
+      description = "Read compacted topics, although Kafka may remove unread messages from them.")
+  private boolean compactionAllowed;
+
+  @Option(
+      names = "--state-directory",
+      paramLabel = "DIR",
+      description =
+          "Holds a copy of the group's offsets, for alarms. Default: kafka in --directory.")
+  private @Nullable Path stateDirectory;
+
   @Mixin private SenderOptions senderOptions;
 
   @Option(
@@ -88,7 +111,7 @@ final class KafkaCommand implements Callable<Integer> {
 
   @Option(
       names = "--until-caught-up",
-      description = "Exit once the group has no lag; with 1 if Kafka deleted unread data.")
+      description = "Exit once the group has no lag; with 1 after an alarm.")
   private boolean untilCaughtUp;
 
   @Option(names = "--json", description = "With --until-caught-up, print one JSON object.")
@@ -98,18 +121,30 @@ final class KafkaCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = directoryOption.openCluster().getConfig();
     ClientOptions clientOptions = senderOptions.createClientOptions(config);
-    KafkaSource source = KafkaSource.startSource(createKafkaOptions(config), clientOptions);
+    HistoryClient history =
+        new HistoryClient(
+            config, new NodeHttpClient(config, Principal.Kind.GATEWAY, clientOptions.credential()));
+    KafkaSource source =
+        KafkaSource.startSource(
+            createKafkaOptions(config),
+            new KafkaSource.Target(config.spec().clusterId(), clientOptions, history::readHistory));
+    KafkaSource.Status status;
     try (source) {
       Runtime.getRuntime().addShutdownHook(new Thread(source::stopConsumers));
-      while (source.refreshStatus().lagOffsets() != 0 || !untilCaughtUp) {
+      status = source.refreshStatus();
+      while (!untilCaughtUp || !source.isCaughtUp()) {
         writeMetrics(source);
         Thread.sleep(STATUS_INTERVAL.toMillis());
+        status = source.refreshStatus();
       }
     }
     writeMetrics(source);
-    KafkaSource.Status status = source.getStatus();
     printStatus(status);
-    return status.expiredOffsets() + status.deletedTopics() == 0
+    return status.expiredOffsets()
+                + status.deletedTopics()
+                + status.skippedOffsets()
+                + status.blockedPartitions()
+            == 0
         ? ExitCode.SUCCESS
         : ExitCode.FAILURE;
   }
@@ -131,6 +166,9 @@ final class KafkaCommand implements Callable<Integer> {
           topics,
           Objects.requireNonNullElse(group, defaultGroup),
           consumerCount,
+          missingIds,
+          compactionAllowed,
+          Objects.requireNonNullElse(stateDirectory, directoryOption.directory.resolve("kafka")),
           values);
     } catch (IllegalArgumentException invalid) {
       throw new ConfigurationException(String.valueOf(invalid.getMessage()), invalid);
@@ -139,8 +177,12 @@ final class KafkaCommand implements Callable<Integer> {
 
   private void writeMetrics(KafkaSource source) throws IOException {
     if (metricsFile != null) {
+      // The node exporter, which reads this file, has the standard process metrics of its own.
+      String text =
+          MetricsExporter.formatMetrics(source.getMetrics())
+              .replaceAll("\\b(?=process_)", "tallystream_kafka_");
       Path temporaryFile = Path.of(metricsFile + ".new");
-      Files.writeString(temporaryFile, MetricsExporter.formatMetrics(source.getMetrics()));
+      Files.writeString(temporaryFile, text);
       Files.move(temporaryFile, metricsFile, StandardCopyOption.ATOMIC_MOVE);
     }
   }

@@ -9,8 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** A broker, a cluster and the {@code tally kafka} processes between them. */
 final class KafkaFixture implements AutoCloseable {
@@ -46,10 +50,13 @@ final class KafkaFixture implements AutoCloseable {
         createCommand(topic, Stream.of("--until-caught-up", "--json"), options));
   }
 
+  List<String> readMetricLines(Process source) throws IOException {
+    return Files.readAllLines(directory.resolve("source-" + sources.indexOf(source) + ".prom"));
+  }
+
   long readMetric(Process source, String name) throws IOException {
     String prefix = "tallystream_kafka_" + name + " ";
-    return Files.readAllLines(directory.resolve("source-" + sources.indexOf(source) + ".prom"))
-        .stream()
+    return readMetricLines(source).stream()
         .filter(line -> line.startsWith(prefix))
         .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
         .findFirst()
@@ -74,6 +81,30 @@ final class KafkaFixture implements AutoCloseable {
     return reasons.stream().filter(reason -> reason.contains(text)).toList();
   }
 
+  static String formatRecord(String subscriberId, String idFields) {
+    return "{%s\"subscriber_id\":\"%s\",\"event_time\":1767225600000,\"uplink_bytes\":1,\"downlink_bytes\":10}"
+        .formatted(idFields, subscriberId);
+  }
+
+  void sendRecords(String topic, String subscriberId, int count) throws Exception {
+    sendMessages(
+        topic, Collections.nCopies(count, formatRecord(subscriberId, "")).toArray(String[]::new));
+  }
+
+  void sendMessages(String topic, String... values) throws Exception {
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>(topic, value)).get();
+      }
+    }
+  }
+
+  void assertRecordCount(String subscriberId, long count) throws InterruptedException {
+    cluster.waitForTotals(subscriberId, count, 10 * count, count);
+    cluster.waitForEmptyBacklog();
+    cluster.waitForTotals(subscriberId, count, 10 * count, count);
+  }
+
   void stopSources() {
     sources.forEach(source -> source.destroyForcibly().onExit().join());
   }
@@ -91,6 +122,9 @@ final class KafkaFixture implements AutoCloseable {
     arguments.addAll(List.of("--bootstrap-server", broker.address));
     if (!List.of(options).contains("--group")) {
       arguments.addAll(List.of("--group", GROUP));
+    }
+    if (!List.of(options).contains("--missing-ids")) {
+      arguments.add("--missing-ids=offset");
     }
     mode.forEach(arguments::add);
     arguments.addAll(List.of(options));

@@ -1,6 +1,7 @@
 package io.tallystream.cli;
 
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
+import static io.tallystream.cli.KafkaFixture.formatRecord;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,16 +10,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,7 +51,7 @@ class KafkaIT {
     String first = formatRecord("1", "\"site_id\":7,\"stream_id\":1,\"sequence\":0,");
     String second = formatRecord("1", "\"site_id\":7,\"stream_id\":1,\"sequence\":1,");
     String withoutId = formatRecord("1", "");
-    sendMessages(
+    kafka.sendMessages(
         "mixed",
         first,
         withoutId,
@@ -70,7 +67,7 @@ class KafkaIT {
       assertThat(Json.parseJson(status).get("undecodable_messages").asLong()).isEqualTo(3);
     }
 
-    assertRecordCount("1", 4);
+    kafka.assertRecordCount("1", 4);
     assertThat(kafka.readRejectReasons("topic=mixed"))
         .satisfiesExactlyInAnyOrder(
             reason -> assertThat(reason).contains("offset=3", "invalid JSON", "value=not JSON"),
@@ -95,44 +92,24 @@ class KafkaIT {
       }
     }
     kafka.runUntilCaughtUp("transactions", "--group", "transactions").requireSuccess();
-    assertRecordCount("2", 60);
-  }
-
-  @Test
-  void billsNothingTwiceWhenACompactedLogIsReadAgain() throws Exception {
-    kafka.broker.createTopic(
-        "compacted",
-        1,
-        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
-    try (KafkaProducer<String, String> producer = kafka.broker.createProducer(Map.of())) {
-      for (int key = 0; key < 100; key++) {
-        producer.send(new ProducerRecord<>("compacted", "key" + key, formatRecord("3", ""))).get();
-      }
-      kafka.runUntilCaughtUp("compacted", "--group", "before-compaction").requireSuccess();
-      for (int key = 1; key < 100; key += 2) {
-        producer.send(new ProducerRecord<>("compacted", "key" + key, formatRecord("3", ""))).get();
-      }
-      waitUpToTimeout().until(() -> countRetainedMessages("compacted") <= 110);
-    }
-    kafka.runUntilCaughtUp("compacted", "--group", "after-compaction").requireSuccess();
-    assertRecordCount("3", 150);
+    kafka.assertRecordCount("2", 60);
   }
 
   @Test
   void billsReusedOffsetsOfARecreatedTopic() throws Exception {
     kafka.broker.createTopic("recreated", 1, Map.of());
-    sendRecords("recreated", "4", 5);
+    kafka.sendRecords("recreated", "4", 5);
     Process source = kafka.startSource("recreated", "--group", "recreated");
-    assertRecordCount("4", 5);
+    kafka.assertRecordCount("4", 5);
 
     // The paused source keeps position 5, which the new topic passes.
     Tally.sendSignal("STOP", source.toHandle());
     kafka.broker.admin.deleteTopics(List.of("recreated")).all().get();
     kafka.broker.createTopic("recreated", 1, Map.of());
-    sendRecords("recreated", "4", 8);
+    kafka.sendRecords("recreated", "4", 8);
     Tally.sendSignal("CONT", source.toHandle());
 
-    assertRecordCount("4", 13);
+    kafka.assertRecordCount("4", 13);
     kafka.waitForMetric(source, "deleted_topics_total", 1);
     assertThat(kafka.readMetric(source, "expired_offsets_total")).isZero();
   }
@@ -140,10 +117,10 @@ class KafkaIT {
   @Test
   void billsReusedOffsetsOfATruncatedLog() throws Exception {
     kafka.broker.createTopic("truncated", 1, Map.of());
-    sendRecords("truncated", "5", 3);
+    kafka.sendRecords("truncated", "5", 3);
     Path segment = kafka.broker.dataDirectory.resolve("truncated-0/00000000000000000000.log");
     long syncedBytes = Files.size(segment);
-    sendRecords("truncated", "5", 4);
+    kafka.sendRecords("truncated", "5", 4);
     kafka.runUntilCaughtUp("truncated", "--group", "truncated").requireSuccess();
 
     // As after a power loss: the broker forgets four messages that were already billed.
@@ -152,20 +129,20 @@ class KafkaIT {
       file.truncate(syncedBytes);
     }
     kafka.broker.startBroker();
-    sendRecords("truncated", "5", 10);
+    kafka.sendRecords("truncated", "5", 10);
     assertThat(kafka.broker.readEndOffset(new TopicPartition("truncated", 0))).isEqualTo(13);
 
     Tally.Result result = kafka.runUntilCaughtUp("truncated", "--group", "truncated");
     assertThat(result.errors()).contains("reading again from offset=3");
-    assertRecordCount("5", 17);
+    kafka.assertRecordCount("5", 17);
   }
 
   @Test
   void raisesAlarmForOffsetsThatExpiredUnread() throws Exception {
     kafka.broker.createTopic("expired", 1, Map.of());
-    sendRecords("expired", "6", 2);
+    kafka.sendRecords("expired", "6", 2);
     kafka.runUntilCaughtUp("expired", "--group", "expired").requireSuccess();
-    sendRecords("expired", "6", 8);
+    kafka.sendRecords("expired", "6", 8);
     TopicPartition partition = new TopicPartition("expired", 0);
     kafka
         .broker
@@ -179,7 +156,7 @@ class KafkaIT {
     assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
     assertThat(result.errors()).contains("ALARM", "offsets 2 to 6");
     assertThat(Json.parseJson(result.output()).get("expired_offsets").asLong()).isEqualTo(5);
-    assertRecordCount("6", 5);
+    kafka.assertRecordCount("6", 5);
     assertThat(kafka.readRejectReasons("topic=expired"))
         .singleElement()
         .asString()
@@ -189,7 +166,7 @@ class KafkaIT {
   @Test
   void commitsNoOffsetBeforeItsAcknowledgement() throws Exception {
     kafka.broker.createTopic("unacknowledged", 1, Map.of());
-    sendRecords("unacknowledged", "7", 1);
+    kafka.sendRecords("unacknowledged", "7", 1);
     Process source = kafka.startSource("unacknowledged", "--group", "unacknowledged");
     waitUpToTimeout().until(() -> readCommittedOffset("unacknowledged") == 1);
 
@@ -199,7 +176,7 @@ class KafkaIT {
             .toList();
     workers.forEach(worker -> Tally.sendSignal("STOP", worker));
     try {
-      sendRecords("unacknowledged", "7", 3);
+      kafka.sendRecords("unacknowledged", "7", 3);
       kafka.waitForMetric(source, "lag_offsets", 3);
       Thread.sleep(2000);
       source.destroy();
@@ -209,7 +186,7 @@ class KafkaIT {
       workers.forEach(worker -> Tally.sendSignal("CONT", worker));
     }
     kafka.runUntilCaughtUp("unacknowledged", "--group", "unacknowledged").requireSuccess();
-    assertRecordCount("7", 4);
+    kafka.assertRecordCount("7", 4);
   }
 
   @Test
@@ -227,7 +204,7 @@ class KafkaIT {
   @Test
   void usesTheGatewayCredentialUnderTls(@TempDir Path directory) throws Exception {
     kafka.broker.createTopic("secured", 1, Map.of());
-    sendRecords("secured", "8", 3);
+    kafka.sendRecords("secured", "8", 3);
     try (ClusterFixture secured = new ClusterFixture(directory.resolve("cluster"))) {
       secured.createTlsCluster();
       Tally.runTally(
@@ -235,6 +212,7 @@ class KafkaIT {
               "-d",
               secured.directory,
               "--topic=secured",
+              "--missing-ids=offset",
               "--until-caught-up",
               "--bootstrap-server=" + kafka.broker.address)
           .requireSuccess();
@@ -257,30 +235,6 @@ class KafkaIT {
         .doesNotContain("kafka-clients");
   }
 
-  private static String formatRecord(String subscriberId, String idFields) {
-    return "{%s\"subscriber_id\":\"%s\",\"event_time\":1000,\"uplink_bytes\":1,\"downlink_bytes\":10}"
-        .formatted(idFields, subscriberId);
-  }
-
-  private void sendRecords(String topic, String subscriberId, int count) throws Exception {
-    sendMessages(
-        topic, Collections.nCopies(count, formatRecord(subscriberId, "")).toArray(String[]::new));
-  }
-
-  private void sendMessages(String topic, String... values) throws Exception {
-    try (KafkaProducer<String, String> producer = kafka.broker.createProducer(Map.of())) {
-      for (String value : values) {
-        producer.send(new ProducerRecord<>(topic, value)).get();
-      }
-    }
-  }
-
-  private void assertRecordCount(String subscriberId, long count) throws InterruptedException {
-    kafka.cluster.waitForTotals(subscriberId, count, 10 * count, count);
-    kafka.cluster.waitForEmptyBacklog();
-    kafka.cluster.waitForTotals(subscriberId, count, 10 * count, count);
-  }
-
   /** The group has the name of its topic. */
   private long readCommittedOffset(String topic) throws Exception {
     return kafka
@@ -291,23 +245,5 @@ class KafkaIT {
         .get()
         .get(new TopicPartition(topic, 0))
         .offset();
-  }
-
-  private int countRetainedMessages(String topic) throws Exception {
-    TopicPartition partition = new TopicPartition(topic, 0);
-    long endOffset = kafka.broker.readEndOffset(partition);
-    try (KafkaConsumer<String, String> consumer =
-        new KafkaConsumer<>(
-            Map.of("bootstrap.servers", kafka.broker.address),
-            new StringDeserializer(),
-            new StringDeserializer())) {
-      consumer.assign(List.of(partition));
-      consumer.seek(partition, 0);
-      int messageCount = 0;
-      while (consumer.position(partition) < endOffset) {
-        messageCount += consumer.poll(Duration.ofMillis(100)).count();
-      }
-      return messageCount;
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tallystream.kafka;
 
+import io.tallystream.client.ClientStatus;
 import io.tallystream.client.Frame;
 import io.tallystream.client.TallyClient;
 import java.time.Duration;
@@ -9,24 +10,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeoutException;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,60 +37,74 @@ final class ConsumerSession implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ConsumerSession.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
-  private static final long MAX_PENDING_BYTES = 16 << 20;
+  private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofMillis(500);
 
+  /** The Kafka client names the partition of corrupt data only in its message. */
+  private static final Pattern CORRUPTION_MESSAGE =
+      Pattern.compile(
+          "(?:Record (?:batch )?for partition|Received exception when fetching the next record from"
+              + "|Encountered corrupt message when fetching offset \\d+ for topic-partition) (\\S+)-(\\d+)");
+
+  /** What all consumers of a source share. */
+  record Context(
+      TopicInspector inspector,
+      OffsetAuditor auditor,
+      HistoryTracker history,
+      SourceMetrics metrics) {}
+
+  private final Consumer<byte[], byte[]> consumer;
   private final TopicInspector inspector;
+  private final OffsetAuditor auditor;
+  private final SourceMetrics metrics;
   private final Map<String, Uuid> topicIds;
   private final TallyClient client;
   private final FrameEncoder encoder;
-  private final SourceMetrics metrics;
-  private final Consumer<byte[], byte[]> consumer;
   private final PendingOffsets pendingOffsets;
-  private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
-  private Map<TopicPartition, OffsetAndMetadata> committedPositions = Map.of();
-  private @Nullable AuthorizationException commitRefusal;
+  private final OffsetCommitter committer;
+  private final SiteDeferral deferral = new SiteDeferral();
+  private final Map<TopicPartition, PartitionState> partitions = new HashMap<>();
+  private int limitedSiteCount;
 
   /** {@code topicIds} were read before this call, and so before any fetch. */
   ConsumerSession(
-      KafkaOptions options,
-      TopicInspector inspector,
+      Context context,
+      Consumer<byte[], byte[]> consumer,
       Map<String, Uuid> topicIds,
       TallyClient client,
-      FrameEncoder encoder,
-      SourceMetrics metrics) {
-    this.inspector = inspector;
+      FrameEncoder encoder) {
+    inspector = context.inspector();
+    auditor = context.auditor();
+    metrics = context.metrics();
+    this.consumer = consumer;
     this.topicIds = topicIds;
     this.client = client;
     this.encoder = encoder;
-    this.metrics = metrics;
-    pendingOffsets = new PendingOffsets(metrics.acknowledgedMessages);
-    consumer =
-        new KafkaConsumer<>(
-            options.createConsumerProperties(),
-            new ByteArrayDeserializer(),
-            new ByteArrayDeserializer());
+    pendingOffsets = new PendingOffsets(client, metrics.acknowledgedMessages);
+    committer =
+        new OffsetCommitter(
+            consumer, partitions, pendingOffsets, auditor, context.history(), this::handleRewind);
   }
 
   /** Returns when {@code isStopped} is true, or a topic was created or deleted. */
   void forwardMessages(BooleanSupplier isStopped) throws InterruptedException {
     consumer.subscribe(topicIds.keySet(), new RebalanceListener());
-    long maintenanceDueNanos = System.nanoTime();
+    long checkDueNanos = System.nanoTime();
     while (!isStopped.getAsBoolean() && pollOnce()) {
-      if (System.nanoTime() - maintenanceDueNanos >= 0) {
+      if (System.nanoTime() - checkDueNanos >= 0) {
         if (!hasSameTopics()) {
           return;
         }
-        commitInBackground();
-        maintenanceDueNanos = System.nanoTime() + MAINTENANCE_INTERVAL.toNanos();
+        checkDueNanos = System.nanoTime() + TOPIC_CHECK_INTERVAL.toNanos();
       }
+      committer.commitIfDue();
     }
   }
 
   /** Leaves the group, which first commits what is acknowledged. */
   @Override
   public void close() {
-    consumer.close(CloseOptions.timeout(HANDOVER_TIMEOUT.multipliedBy(2)));
+    metrics.deferredSites.add(-limitedSiteCount);
+    consumer.close(CloseOptions.timeout(HANDOVER_TIMEOUT.multipliedBy(3)));
   }
 
   /**
@@ -105,12 +118,7 @@ final class ConsumerSession implements AutoCloseable {
   /** Returns false, having sent nothing, if the topics have changed. */
   private boolean pollOnce() throws InterruptedException {
     pendingOffsets.collectAcknowledged();
-    // A paused consumer keeps its partitions while the cluster is unavailable.
-    if (pendingOffsets.getPendingBytes() >= MAX_PENDING_BYTES) {
-      consumer.pause(consumer.assignment());
-    } else {
-      consumer.resume(consumer.paused());
-    }
+    applyDeferral();
     ConsumerRecords<byte[], byte[]> messages;
     try {
       messages = consumer.poll(POLL_TIMEOUT);
@@ -123,126 +131,246 @@ final class ConsumerSession implements AutoCloseable {
         resetPosition(logStart.getKey(), logStart.getValue(), outOfRange);
       }
       return true;
+    } catch (KafkaException failure) {
+      Matcher corruption = CORRUPTION_MESSAGE.matcher(String.valueOf(failure.getMessage()));
+      if (!corruption.lookingAt()) {
+        throw failure;
+      }
+      blockPartition(
+          new TopicPartition(corruption.group(1), Integer.parseInt(corruption.group(2))),
+          "the batch is corrupt; repair the broker's log or set the group's offset past the batch, as in docs/kafka.md: "
+              + KafkaSourceException.describeCauses(failure));
+      return true;
     }
     if (messages.nextOffsets().isEmpty()) {
       return true;
     } else if (!hasSameTopics()) {
       return false;
     }
-    sendMessages(messages);
+    if (deferral.getSiteIds().isEmpty()) {
+      sendAllSites(messages);
+    } else {
+      for (TopicPartition partition : messages.nextOffsets().keySet()) {
+        sendSelectedSites(partition, messages);
+      }
+    }
     return true;
   }
 
-  private void sendMessages(ConsumerRecords<byte[], byte[]> messages) throws InterruptedException {
-    Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
-    for (Map.Entry<TopicPartition, OffsetAndMetadata> next : messages.nextOffsets().entrySet()) {
-      PartitionCursor cursor = getCursor(next.getKey());
-      for (ConsumerRecord<byte[], byte[]> message : messages.records(next.getKey())) {
-        encoder.addMessage(cursor, message);
-      }
-      cursor.advanceTo(next.getValue());
-      positions.put(next.getKey(), cursor.getPosition());
+  private void applyDeferral() {
+    ClientStatus status = client.getStatus();
+    deferral.updateState(
+        status, partitions.values().stream().anyMatch(PartitionState::hasDroppedFrames));
+    Set<Long> limitedSiteIds = new TreeSet<>(status.limitedBytesBySite().keySet());
+    limitedSiteIds.addAll(deferral.getSiteIds());
+    if (limitedSiteIds.size() > limitedSiteCount) {
+      LOG.warn("The cluster limits site_ids={}: {}", limitedSiteIds, status.lastProblem());
     }
-    sendFrames(encoder.takeFrames(), positions, messages.count());
+    metrics.deferredSites.add(limitedSiteIds.size() - limitedSiteCount);
+    limitedSiteCount = limitedSiteIds.size();
+    partitions.forEach(
+        (partition, state) -> {
+          if (state.selectCursor(deferral.isDropping())) {
+            consumer.seek(partition, state.getCursor().getPosition());
+          }
+          // A paused consumer keeps its partitions while the cluster is unavailable.
+          if (deferral.isFull() || state.getCursor().getOffset() >= state.getEndOffset()) {
+            consumer.pause(List.of(partition));
+          } else {
+            consumer.resume(List.of(partition));
+          }
+        });
   }
 
-  private void sendFrames(
-      List<Frame> frames, Map<TopicPartition, OffsetAndMetadata> positions, int messageCount)
+  /** Encodes all partitions together, which joins the runs of a site that uses several. */
+  private void sendAllSites(ConsumerRecords<byte[], byte[]> messages) throws InterruptedException {
+    Map<TopicPartition, PartitionCursor> positions = new HashMap<>();
+    int messageCount = 0;
+    for (TopicPartition partition : messages.nextOffsets().keySet()) {
+      messageCount += encodeMessages(partition, messages);
+      positions.put(partition, getState(partition).getCursor().copyCursor());
+    }
+    pendingOffsets.sendFrames(
+        encoder.takeFrames(), positions, messageCount, committer.getKnownBatch());
+  }
+
+  private void sendSelectedSites(TopicPartition partition, ConsumerRecords<byte[], byte[]> messages)
       throws InterruptedException {
-    // Each message counts as a byte, so that polls without frames are bounded too.
-    long byteCount = TallyClient.estimateMemoryBytes(frames) + messageCount;
-    pendingOffsets.addSend(client.sendFrames(frames), positions, messageCount, byteCount);
+    PartitionState state = getState(partition);
+    PartitionCursor start = state.getCursor().copyCursor();
+    boolean catchingUp = state.isCatchingUp();
+    int messageCount = encodeMessages(partition, messages);
+    List<Frame> frames = encoder.takeFrames();
+    if (catchingUp) {
+      frames.removeIf(frame -> !deferral.getSiteIds().contains(frame.siteId()));
+    } else if (deferral.isDropping()
+        && frames.removeIf(frame -> deferral.getSiteIds().contains(frame.siteId()))) {
+      state.markDropped(start);
+    }
+    pendingOffsets.sendFrames(
+        frames,
+        Map.of(partition, state.getTrailingCursor().copyCursor()),
+        catchingUp ? 0 : messageCount,
+        committer.getKnownBatch());
+  }
+
+  /** Moves the partition's cursor past the messages that it encodes, and returns their number. */
+  private int encodeMessages(TopicPartition partition, ConsumerRecords<byte[], byte[]> messages) {
+    PartitionState state = getState(partition);
+    PartitionCursor cursor = state.getCursor();
+    List<ConsumerRecord<byte[], byte[]>> records = messages.records(partition);
+    if (!records.isEmpty() && cursor.hasDiverged(records.get(0).leaderEpoch())) {
+      long logStart =
+          Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+      rewindAfterTruncation(partition, new OffsetAndMetadata(logStart));
+      return 0;
+    }
+    int count = 0;
+    while (count < records.size()
+        && records.get(count).offset() < state.getEndOffset()
+        && encoder.addMessage(cursor, records.get(count))) {
+      count++;
+    }
+    if (count == records.size()) {
+      cursor.advanceTo(Objects.requireNonNull(messages.nextOffsets().get(partition)));
+      return count;
+    }
+    ConsumerRecord<byte[], byte[]> next = records.get(count);
+    cursor.advanceTo(
+        new OffsetAndMetadata(
+            next.offset(),
+            count == 0 ? cursor.getPosition().leaderEpoch() : records.get(count - 1).leaderEpoch(),
+            ""));
+    if (next.offset() < state.getEndOffset()) {
+      blockPartition(
+          partition,
+          "the record has no stream_id and sequence. Give records ids, or choose --missing-ids=reject, or --missing-ids=offset, which bills a record twice if it is produced twice");
+    }
+    return count;
+  }
+
+  private void blockPartition(TopicPartition partition, String cause) {
+    PartitionState state = getState(partition);
+    state.blockAtCursor();
+    consumer.seek(partition, state.getCursor().getPosition());
+    auditor.reportBlock(partition, state.getCursor().getOffset(), cause);
   }
 
   private void resetPosition(
       TopicPartition partition, long logStart, OffsetOutOfRangeException outOfRange)
       throws InterruptedException {
-    PartitionCursor cursor = getCursor(partition);
-    long offset = cursor.getPosition().offset();
+    long offset = getState(partition).getTrailingCursor().getOffset();
     OffsetAndMetadata position = new OffsetAndMetadata(logStart);
-    List<Frame> reports = List.of();
+    String reason = "";
     if (offset < logStart) {
-      String reason =
+      reason =
           "expired_offsets topic=%s partition=%s: Kafka deleted offsets %s to %s before they were committed"
               .formatted(partition.topic(), partition.partition(), offset, logStart - 1);
       LOG.error("ALARM {}", reason);
       metrics.expiredOffsets.add(logStart - offset);
-      reports =
-          List.of(
-              Frame.createReject(
-                  cursor.getSiteId(), cursor.getExpiryStreamId(), logStart - 1, reason));
+      getState(partition).seekTo(position);
+      followCursor(partition);
+    } else if (outOfRange instanceof LogTruncationException truncation) {
+      rewindAfterTruncation(
+          partition, truncation.divergentOffsets().getOrDefault(partition, position));
     } else {
-      if (outOfRange instanceof LogTruncationException truncation) {
-        position = truncation.divergentOffsets().getOrDefault(partition, position);
-      }
-      LOG.warn(
-          "Kafka truncated {} below offset={}; reading again from offset={}",
-          partition,
-          offset,
-          position.offset());
-      metrics.truncations.increment();
+      rewindAfterTruncation(partition, position);
     }
-    cursor.seekTo(position);
-    consumer.seek(partition, position);
-    sendFrames(reports, Map.of(partition, cursor.getPosition()), 0);
+    sendPosition(partition, reason);
   }
 
-  private void commitInBackground() {
-    if (commitRefusal != null) {
-      throw commitRefusal;
-    }
-    Map<TopicPartition, OffsetAndMetadata> positions = pendingOffsets.collectAcknowledged();
-    if (!positions.isEmpty() && !positions.equals(committedPositions)) {
-      // After any other failure, the next commit repeats the positions.
-      consumer.commitAsync(
-          positions,
-          (ignored, failure) -> {
-            if (failure == null) {
-              committedPositions = positions;
-            } else if (failure instanceof AuthorizationException refusal) {
-              commitRefusal = refusal;
-            }
-          });
-    }
+  private void rewindAfterTruncation(TopicPartition partition, OffsetAndMetadata divergence) {
+    PartitionState state = getState(partition);
+    PartitionCursor trailing = state.getTrailingCursor();
+    OffsetAndMetadata position =
+        divergence.offset() <= trailing.getOffset() ? divergence : trailing.getPosition();
+    LOG.warn(
+        "Kafka truncated {} below offset={}; reading again from offset={}",
+        partition,
+        state.getCursor().getOffset(),
+        position.offset());
+    metrics.truncations.increment();
+    state.seekTo(position);
+    followCursor(partition);
   }
 
-  private PartitionCursor getCursor(TopicPartition partition) {
-    return Objects.requireNonNull(cursors.get(partition), partition::toString);
+  private void handleRewind(TopicPartition partition) {
+    PartitionCursor cursor = getState(partition).getCursor();
+    LOG.warn(
+        "The cluster's history lacks acknowledged records; reading {} again from offset={}",
+        partition,
+        cursor.getOffset());
+    metrics.rewinds.increment();
+    followCursor(partition);
+    pendingOffsets.addPosition(partition, cursor.copyCursor());
+  }
+
+  /** Continues at a cursor that has jumped, and drops what was known about the old position. */
+  private void followCursor(TopicPartition partition) {
+    consumer.seek(partition, getState(partition).getCursor().getPosition());
+    pendingOffsets.removePartitions(List.of(partition));
+    auditor.clearBlock(partition);
+  }
+
+  /** Has the position committed, after a reject that records the offsets lost before it, if any. */
+  private void sendPosition(TopicPartition partition, String lossReason)
+      throws InterruptedException {
+    PartitionCursor cursor = getState(partition).getCursor().copyCursor();
+    pendingOffsets.sendFrames(
+        lossReason.isEmpty()
+            ? List.of()
+            : List.of(
+                Frame.createReject(
+                    cursor.getSiteId(),
+                    cursor.getLossStreamId(),
+                    cursor.getOffset() - 1,
+                    lossReason)),
+        Map.of(partition, cursor),
+        0,
+        committer.getKnownBatch());
+  }
+
+  private PartitionState getState(TopicPartition partition) {
+    return Objects.requireNonNull(partitions.get(partition), partition::toString);
   }
 
   private final class RebalanceListener implements ConsumerRebalanceListener {
     @Override
-    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-      Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(Set.copyOf(partitions));
-      for (TopicPartition partition : partitions) {
-        Uuid topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
-        PartitionCursor cursor =
-            new PartitionCursor(topicId, partition.partition(), committed.get(partition));
-        cursors.put(partition, cursor);
-        consumer.seek(partition, cursor.getPosition());
-      }
-      committedPositions = Map.of();
-      metrics.assignments.add(partitions.size());
-    }
-
-    /** Commits if it can do so quickly, which only saves the next owner from sending again. */
-    @Override
-    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+    public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
+      Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(Set.copyOf(assigned));
       try {
-        client.flush(HANDOVER_TIMEOUT);
-        consumer.commitSync(pendingOffsets.collectAcknowledged(), HANDOVER_TIMEOUT);
-      } catch (TimeoutException | KafkaException failure) {
-        LOG.info("{} will be read again from the last commit: {}", partitions, failure.toString());
+        committer.updateHistory(false);
+        for (TopicPartition partition : assigned) {
+          Uuid topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
+          OffsetAuditor.Start start = auditor.findStart(partition, topicId, commits.get(partition));
+          partitions.put(partition, new PartitionState(start));
+          followCursor(partition);
+          sendPosition(partition, start.skipReason());
+        }
+        committer.updateHistory(true);
       } catch (InterruptedException interruption) {
         throw new InterruptException(interruption);
       }
-      onPartitionsLost(partitions);
+      metrics.assignments.add(assigned.size());
     }
 
     @Override
-    public void onPartitionsLost(Collection<TopicPartition> partitions) {
-      pendingOffsets.removePartitions(partitions);
-      partitions.forEach(cursors::remove);
+    public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
+      try {
+        committer.commitBeforeHandover(HANDOVER_TIMEOUT);
+      } catch (KafkaException failure) {
+        LOG.info("{} will be read again from the last commit: {}", revoked, failure.toString());
+      } catch (InterruptedException interruption) {
+        throw new InterruptException(interruption);
+      }
+      onPartitionsLost(revoked);
+    }
+
+    @Override
+    public void onPartitionsLost(Collection<TopicPartition> lost) {
+      pendingOffsets.removePartitions(lost);
+      lost.forEach(partitions::remove);
+      lost.forEach(auditor::clearBlock);
     }
   }
 }

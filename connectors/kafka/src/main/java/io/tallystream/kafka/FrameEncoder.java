@@ -12,8 +12,10 @@ import io.tallystream.formats.RunGrouper;
 import io.tallystream.protocol.Placeholder;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.runtime.Metrics.Metric;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -24,6 +26,8 @@ final class FrameEncoder {
   /** A character takes at most three bytes of UTF-8. */
   private static final int MAX_REASON_LENGTH = Placeholder.MAX_REASON_BYTES / 3;
 
+  private static final int ID_FIELD_COUNT = 3;
+
   private static final Pattern CONTROL_CHARACTERS = Pattern.compile("\\p{Cc}");
 
   /** A receiver counts a frame that arrives before its predecessor as a gap. */
@@ -32,44 +36,60 @@ final class FrameEncoder {
           .thenComparingLong(Frame::streamId)
           .thenComparingLong(Frame::firstSequence);
 
+  /** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
+  private static final int REGISTRY_PREFIX_BYTES = 5;
+
   private final Schema inputSchema;
+  private final KafkaOptions options;
   private final JsonMessageReader reader;
+  private final JsonMessageReader idReader;
   private final Metric undecodableMessages;
   private final Columns rows;
+  private final Columns ids;
   private final int siteField;
   private final List<Frame> placeholders = new ArrayList<>();
 
-  FrameEncoder(Schema inputSchema, Metric undecodableMessages) throws IOException {
+  FrameEncoder(Schema inputSchema, KafkaOptions options, Metric undecodableMessages)
+      throws IOException {
     this.inputSchema = inputSchema;
+    this.options = options;
     this.undecodableMessages = undecodableMessages;
     reader = new JsonMessageReader(inputSchema);
+    idReader = new JsonMessageReader(Schema.of());
     rows = new Columns(RecordReader.appendIdFields(inputSchema), 0);
+    ids = new Columns(RecordReader.appendIdFields(Schema.of()), 0);
     siteField = inputSchema.getFieldCount();
   }
 
-  /** Adds the next message of the partition that {@code cursor} follows. */
-  void addMessage(PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
+  /**
+   * Adds the next message of the partition that {@code cursor} follows. Returns false, and adds
+   * nothing, if {@link MissingIds#STOP} applies to it.
+   */
+  boolean addMessage(PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
     if (message.value() == null) {
-      return; // A tombstone holds no record.
+      return true; // A tombstone holds no record.
     }
+    byte[] value = removeRegistryPrefix(message.value());
     int firstRow = rows.getRowCount();
     try {
-      reader.readMessage(message.value(), rows);
-      if (!hasOwnIds(firstRow)) {
-        rows.setLong(siteField, firstRow, cursor.getSiteId());
-        rows.setLong(siteField + 1, firstRow, takeOffsetId(cursor, message));
-        rows.setLong(siteField + 2, firstRow, message.offset());
+      reader.readMessage(value, rows);
+      if (hasOwnIds(rows, firstRow)) {
+        return true;
+      } else if (options.missingIds() == MissingIds.STOP) {
+        rows.truncateRows(firstRow);
+        return false;
+      } else if (options.missingIds() == MissingIds.REJECT) {
+        throw new MalformedDataException("the record has no stream_id and sequence");
       }
+      rows.setLong(siteField, firstRow, cursor.getSiteId());
+      rows.setLong(siteField + 1, firstRow, takeOffsetId(cursor, message));
+      rows.setLong(siteField + 2, firstRow, message.offset());
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
       undecodableMessages.increment();
-      placeholders.add(
-          Frame.createReject(
-              cursor.getSiteId(),
-              takeOffsetId(cursor, message),
-              message.offset(),
-              describeError(message, invalid)));
+      addInvalidMessage(cursor, message, value, invalid);
     }
+    return true;
   }
 
   /** Returns the frames of the messages that were added since the last call. */
@@ -93,8 +113,93 @@ final class FrameEncoder {
     return frames;
   }
 
+  /**
+   * Adds each valid line that has ids, and rejects each invalid record under its own id, so that a
+   * correction and a resend are not both billed. The rest is one reject under the offset's id.
+   */
+  private void addInvalidMessage(
+      PartitionCursor cursor,
+      ConsumerRecord<byte[], byte[]> message,
+      byte[] value,
+      MalformedDataException invalid) {
+    if (rejectUnderOwnId(message, value, invalid)) {
+      return;
+    }
+    ByteArrayOutputStream remainder = new ByteArrayOutputStream();
+    MalformedDataException remainderError = null;
+    boolean hasIdentifiedLine = false;
+    for (int start = 0, end = 0; start < value.length; start = end) {
+      do {
+        end++;
+      } while (end < value.length && value[end - 1] != '\n');
+      byte[] line = Arrays.copyOfRange(value, start, end);
+      if (new String(line, UTF_8).isBlank()) {
+        continue;
+      }
+      int firstRow = rows.getRowCount();
+      try {
+        reader.readMessage(line, rows);
+        if (!hasOwnIds(rows, firstRow)) {
+          throw new MalformedDataException(
+              "a record among several needs all of site_id, stream_id and sequence");
+        }
+        hasIdentifiedLine = true;
+      } catch (MalformedDataException lineError) {
+        rows.truncateRows(firstRow);
+        if (rejectUnderOwnId(message, line, lineError)) {
+          hasIdentifiedLine = true;
+        } else {
+          remainder.writeBytes(line);
+          remainderError = remainderError == null ? lineError : remainderError;
+        }
+      }
+    }
+    if (!hasIdentifiedLine) {
+      rejectUnderOffsetId(cursor, message, describeError(message, message.value(), invalid));
+    } else if (remainderError != null) {
+      rejectUnderOffsetId(
+          cursor, message, describeError(message, remainder.toByteArray(), remainderError));
+    }
+  }
+
+  /** Returns false unless {@code text} is one JSON object with a valid id. */
+  private boolean rejectUnderOwnId(
+      ConsumerRecord<byte[], byte[]> message, byte[] text, MalformedDataException invalid) {
+    ids.clear();
+    try {
+      idReader.readMessage(text, ids);
+      if (ids.getRowCount() != 1 || !hasOwnIds(ids, 0)) {
+        return false;
+      }
+    } catch (MalformedDataException noId) {
+      return false;
+    }
+    placeholders.add(
+        Frame.createReject(
+            ids.getLong(0, 0),
+            ids.getLong(1, 0),
+            ids.getLong(2, 0),
+            describeError(message, text, invalid)));
+    return true;
+  }
+
+  private void rejectUnderOffsetId(
+      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message, String reason) {
+    long streamId = takeOffsetId(cursor, message);
+    placeholders.add(Frame.createReject(cursor.getSiteId(), streamId, message.offset(), reason));
+  }
+
+  private static byte[] removeRegistryPrefix(byte[] value) {
+    return value.length > REGISTRY_PREFIX_BYTES
+            && value[0] == 0
+            && value[REGISTRY_PREFIX_BYTES] == '{'
+        ? Arrays.copyOfRange(value, REGISTRY_PREFIX_BYTES, value.length)
+        : value;
+  }
+
   /** Returns true if every row from {@code firstRow} has an id, or false for one row without. */
-  private boolean hasOwnIds(int firstRow) {
+  private static boolean hasOwnIds(Columns rows, int firstRow) {
+    int siteField = rows.getSchema().getFieldCount() - ID_FIELD_COUNT;
     int rowCount = rows.getRowCount() - firstRow;
     if (rowCount == 0) {
       throw new MalformedDataException("the message has no record");
@@ -117,12 +222,15 @@ final class FrameEncoder {
 
   /**
    * Returns the message's stream id, and declares the unused sequences before it empty. A gap of
-   * more than one frame stays open, which bounds both the filler and the rate of gaps.
+   * more than one frame stays open, which bounds both the filler and the rate of gaps. So does any
+   * gap that compaction may have left.
    */
   private long takeOffsetId(PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
     long streamId = cursor.getStreamId(message.leaderEpoch());
     long unusedCount = cursor.takeSequence(streamId, message.offset());
-    if (unusedCount > 0 && unusedCount <= SiteMessage.MAX_FRAME_RECORDS) {
+    if (!options.compactionAllowed()
+        && unusedCount > 0
+        && unusedCount <= SiteMessage.MAX_FRAME_RECORDS) {
       placeholders.add(
           Frame.createEmptyRange(
               cursor.getSiteId(), streamId, message.offset() - unusedCount, (int) unusedCount));
@@ -131,8 +239,7 @@ final class FrameEncoder {
   }
 
   private static String describeError(
-      ConsumerRecord<byte[], byte[]> message, MalformedDataException invalid) {
-    byte[] value = message.value();
+      ConsumerRecord<byte[], byte[]> message, byte[] value, MalformedDataException invalid) {
     String reason =
         "undecodable_message topic=%s partition=%s offset=%s: %s; value=%s"
             .formatted(

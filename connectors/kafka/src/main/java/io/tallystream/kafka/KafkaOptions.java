@@ -1,5 +1,6 @@
 package io.tallystream.kafka;
 
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,8 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
  * What a {@link KafkaSource} reads.
  *
  * @param consumerCount the number of consumers, each with its own thread and worker connection
+ * @param compactionAllowed whether to read topics whose unread messages Kafka may remove
+ * @param stateDirectory holds a copy of the group's positions, for alarms
  * @param properties settings of the Kafka client, such as TLS and SASL
  */
 public record KafkaOptions(
@@ -17,6 +20,9 @@ public record KafkaOptions(
     List<String> topics,
     String group,
     int consumerCount,
+    MissingIds missingIds,
+    boolean compactionAllowed,
+    Path stateDirectory,
     Map<String, String> properties) {
   private static final int MAX_CONSUMER_COUNT = 256;
 
@@ -59,7 +65,7 @@ public record KafkaOptions(
     return merged;
   }
 
-  Map<String, Object> createConsumerProperties() {
+  Map<String, Object> createConsumerProperties(int consumerIndex) {
     Map<String, Object> merged = createAdminProperties();
     // Large polls give long frames, and amortize the check of the topic ids.
     merged.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 32_768);
@@ -72,6 +78,9 @@ public record KafkaOptions(
       merged.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 6_000);
       merged.putIfAbsent(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG, 1_000);
     }
+    // Members with one instance id fence each other.
+    merged.computeIfPresent(
+        ConsumerConfig.GROUP_INSTANCE_ID_CONFIG, (name, id) -> id + "-" + consumerIndex);
     merged.put(ConsumerConfig.GROUP_ID_CONFIG, group);
     merged.putAll(REQUIRED_PROPERTIES);
     return merged;

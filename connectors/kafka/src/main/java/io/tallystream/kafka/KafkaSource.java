@@ -1,22 +1,29 @@
 package io.tallystream.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.client.TallyClient;
+import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.runtime.Metrics;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class KafkaSource implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration HISTORY_INTERVAL = Duration.ofMillis(250);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -36,23 +43,42 @@ public final class KafkaSource implements AutoCloseable {
    *
    * @param lagOffsets the offsets that the whole group has not committed, or -1 if unknown
    * @param expiredOffsets the offsets that Kafka deleted before the group committed them
+   * @param skippedOffsets the unread offsets that someone moved the group past
+   * @param blockedPartitions those that this source cannot read any further
    */
   public record Status(
       long acknowledgedMessages,
       long undecodableMessages,
       long expiredOffsets,
       long deletedTopics,
-      long lagOffsets) {}
+      long lagOffsets,
+      long skippedOffsets,
+      long blockedPartitions) {}
+
+  /**
+   * The cluster that receives the records.
+   *
+   * @param clientOptions must have a schema
+   * @param historyReader returns empty while no leader answers
+   */
+  public record Target(
+      String clusterId,
+      ClientOptions clientOptions,
+      Supplier<Optional<HistoryStatus>> historyReader) {}
 
   private final KafkaOptions options;
   private final TopicInspector inspector;
   private final SourceMetrics metrics = new SourceMetrics();
   private final List<Thread> threads = new ArrayList<>();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
+  private final CountDownLatch closeSignal = new CountDownLatch(1);
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+  private final HistoryTracker history;
+  private final OffsetAuditor auditor;
   private Map<String, Uuid> knownTopicIds;
+  private boolean caughtUp;
 
-  private KafkaSource(KafkaOptions options, TopicInspector inspector) {
+  private KafkaSource(KafkaOptions options, Target target, TopicInspector inspector) {
     this.options = options;
     this.inspector = inspector;
     try {
@@ -65,16 +91,27 @@ public final class KafkaSource implements AutoCloseable {
         throw new KafkaException("topic=%s does not exist".formatted(topic));
       }
     }
+    inspector.checkNotCompacted();
+    String fileName = target.clusterId() + "-" + URLEncoder.encode(options.group(), UTF_8);
+    auditor =
+        new OffsetAuditor(
+            options,
+            new StoredPosition.Owner(target.clusterId(), inspector.readKafkaClusterId()),
+            new PositionFile(options.stateDirectory().resolve(fileName)),
+            inspector::readLogStart,
+            metrics);
+    history = new HistoryTracker(target.clusterId(), target.historyReader());
+    history.refreshSnapshot();
   }
 
-  /** Checks that the topics exist, and starts the consumers. {@code clientOptions} has a schema. */
-  public static KafkaSource startSource(KafkaOptions options, ClientOptions clientOptions)
+  /** Checks the topics, and starts the consumers. */
+  public static KafkaSource startSource(KafkaOptions options, Target target)
       throws KafkaSourceException {
     TopicInspector inspector = null;
     KafkaSource source;
     try {
       inspector = new TopicInspector(options);
-      source = new KafkaSource(options, inspector);
+      source = new KafkaSource(options, target, inspector);
     } catch (KafkaException failure) {
       if (inspector != null) {
         inspector.close();
@@ -83,11 +120,17 @@ public final class KafkaSource implements AutoCloseable {
     }
     LOG.info("Reading {}", options);
     for (int index = 0; index < options.consumerCount(); index++) {
-      Thread thread = new Thread(() -> source.runConsumer(clientOptions), "consumer-" + index);
-      thread.setDaemon(true);
-      source.threads.add(thread);
-      thread.start();
+      int consumerIndex = index;
+      source.threads.add(
+          source.startThread(
+              "consumer-" + index,
+              RETRY_DELAY,
+              source.stopSignal,
+              () -> source.runSession(target.clientOptions(), consumerIndex)));
     }
+    // The consumers' last commits need the history too.
+    source.startThread(
+        "history", HISTORY_INTERVAL, source.closeSignal, source.history::refreshSnapshot);
     return source;
   }
 
@@ -95,11 +138,15 @@ public final class KafkaSource implements AutoCloseable {
     return metrics.registry;
   }
 
-  /** Asks Kafka for the lag. Call it regularly, from one thread: it also detects deleted topics. */
+  /** Asks Kafka for the lag. Call it regularly, from one thread: it also raises alarms. */
   public Status refreshStatus() throws KafkaSourceException {
     try {
+      caughtUp = false;
+      metrics.statusTime.set(System.currentTimeMillis());
       reportDeletedTopics();
-      metrics.lagOffsets.set(inspector.readLag());
+      inspector.checkNotCompacted();
+      measureLag();
+      auditor.savePositions();
     } catch (RetriableException unavailable) {
       metrics.lagOffsets.set(-1);
     } catch (KafkaException failure) {
@@ -109,17 +156,19 @@ public final class KafkaSource implements AutoCloseable {
     if (failure != null) {
       throw new KafkaSourceException(failure);
     }
-    return getStatus();
-  }
-
-  /** Returns the counters, and the lag as of the last {@link #refreshStatus}. */
-  public Status getStatus() {
     return new Status(
         metrics.acknowledgedMessages.value().get(),
         metrics.undecodableMessages.value().get(),
         metrics.expiredOffsets.value().get(),
         metrics.deletedTopics.value().get(),
-        metrics.lagOffsets.value().get());
+        metrics.lagOffsets.value().get(),
+        metrics.skippedOffsets.value().get(),
+        metrics.blockedPartitions.value().get());
+  }
+
+  /** Returns whether, at the last {@link #refreshStatus}, all that can be read was committed. */
+  public boolean isCaughtUp() {
+    return caughtUp;
   }
 
   /** Lets the consumers commit and leave the group, and waits up to ten seconds for them. */
@@ -133,22 +182,37 @@ public final class KafkaSource implements AutoCloseable {
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
     }
+    auditor.savePositions();
   }
 
   @Override
   public void close() {
     stopConsumers();
+    closeSignal.countDown();
     inspector.close();
   }
 
-  private void reportDeletedTopics() {
+  /**
+   * Throws if the address now leads to another Kafka cluster, whose topics would seem recreated.
+   */
+  private Map<String, Uuid> readTopicIds() {
     Map<String, Uuid> topicIds = inspector.readTopicIds();
+    String kafkaClusterId = inspector.readKafkaClusterId();
+    if (!kafkaClusterId.equals(auditor.getOwner().kafkaClusterId())) {
+      throw new KafkaException(
+          "%s is now Kafka cluster=%s instead of %s; start the source again"
+              .formatted(
+                  options.bootstrapServers(), kafkaClusterId, auditor.getOwner().kafkaClusterId()));
+    }
+    return topicIds;
+  }
+
+  private void reportDeletedTopics() {
+    Map<String, Uuid> topicIds = readTopicIds();
     knownTopicIds.forEach(
         (topic, topicId) -> {
           if (!topicId.equals(topicIds.get(topic))) {
-            LOG.error(
-                "ALARM topic={} with id={} was deleted, with any unread messages", topic, topicId);
-            metrics.deletedTopics.increment();
+            auditor.reportDeletedTopic(topic, topicId.toString());
           }
         });
     knownTopicIds = topicIds;
@@ -158,35 +222,78 @@ public final class KafkaSource implements AutoCloseable {
     return stopSignal.getCount() == 0;
   }
 
-  private void runConsumer(ClientOptions clientOptions) {
-    // A session bounds its unacknowledged frames without blocking.
-    try (TallyClient client =
-        TallyClient.connect(clientOptions.withMaxPendingBytes(Integer.MAX_VALUE))) {
-      Schema schema = Objects.requireNonNull(clientOptions.schema(), "clientOptions.schema");
-      do {
-        try {
-          client.flush(FLUSH_TIMEOUT); // Holds the bound across sessions.
-          runSession(client, schema);
-        } catch (RetriableException | TimeoutException unavailable) {
-          LOG.warn("Retrying from the committed offsets: {}", unavailable.getMessage());
-        }
-      } while (!stopSignal.await(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS));
-    } catch (Throwable failure) {
-      firstFailure.compareAndSet(null, failure);
-      stopSignal.countDown();
+  private void measureLag() {
+    HistoryTracker.Snapshot snapshot = history.getSnapshot();
+    long lagOffsets = 0;
+    boolean complete = snapshot != null;
+    for (TopicInspector.Progress progress : inspector.readProgress()) {
+      OffsetAuditor.Start start =
+          auditor.findStart(progress.partition(), progress.topicId(), progress.commit());
+      long offset = start.cursor().getOffset();
+      // A position is past the end from a truncation until its consumer has noticed it.
+      lagOffsets += Math.abs(progress.endOffset() - offset);
+      complete &=
+          offset == auditor.getReadableEnd(progress.partition(), progress.endOffset())
+              && !start.needsCommit()
+              && snapshot != null
+              && start.checkpoints().isContainedIn(snapshot.status());
     }
+    metrics.lagOffsets.set(lagOffsets);
+    caughtUp = complete;
   }
 
-  private void runSession(TallyClient client, Schema schema)
+  private interface Step {
+    void runStep() throws IOException, InterruptedException;
+  }
+
+  /** Repeats {@code step} until {@code endSignal}. Its failure stops the source. */
+  private Thread startThread(String name, Duration interval, CountDownLatch endSignal, Step step) {
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                do {
+                  step.runStep();
+                } while (!endSignal.await(interval.toMillis(), TimeUnit.MILLISECONDS));
+              } catch (Throwable failure) {
+                firstFailure.compareAndSet(null, failure);
+                stopSignal.countDown();
+              }
+            },
+            name);
+    thread.setDaemon(true);
+    thread.start();
+    return thread;
+  }
+
+  /** Closing the client drops its unacknowledged frames, which the next session reads again. */
+  private void runSession(ClientOptions clientOptions, int consumerIndex)
       throws IOException, InterruptedException {
-    Map<String, Uuid> topicIds = inspector.readTopicIds();
-    if (!topicIds.isEmpty()) {
+    try {
+      Map<String, Uuid> topicIds = readTopicIds();
+      if (topicIds.isEmpty()) {
+        return;
+      }
       metrics.sessions.increment();
-      FrameEncoder encoder = new FrameEncoder(schema, metrics.undecodableMessages);
-      try (ConsumerSession session =
-          new ConsumerSession(options, inspector, topicIds, client, encoder, metrics)) {
+      Schema schema = Objects.requireNonNull(clientOptions.schema(), "clientOptions.schema");
+      FrameEncoder encoder = new FrameEncoder(schema, options, metrics.undecodableMessages);
+      // A session bounds its unacknowledged frames without blocking.
+      try (TallyClient client =
+              TallyClient.connect(clientOptions.withMaxPendingBytes(Integer.MAX_VALUE));
+          ConsumerSession session =
+              new ConsumerSession(
+                  new ConsumerSession.Context(inspector, auditor, history, metrics),
+                  new KafkaConsumer<>(
+                      options.createConsumerProperties(consumerIndex),
+                      new ByteArrayDeserializer(),
+                      new ByteArrayDeserializer()),
+                  topicIds,
+                  client,
+                  encoder)) {
         session.forwardMessages(this::isStopped);
       }
+    } catch (RetriableException unavailable) {
+      LOG.warn("Retrying from the committed offsets: {}", unavailable.getMessage());
     }
   }
 }

@@ -1,26 +1,20 @@
 package io.tallystream.kafka;
 
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The read position in one partition, and the ids of its messages that have none of their own.
  *
- * <p>Kafka reuses an offset after a topic is recreated or a log is truncated, but never under the
- * same topic id and leader epoch. So the topic id gives the site id, the partition and the epoch
- * give the stream id, and the offset is the sequence. This derivation must never change: a message
- * that is read again would be billed again.
+ * <p>Kafka reuses an offset after a topic is recreated or a log is truncated, but, unless its disks
+ * are restored, never under the same topic id and leader epoch. So the topic id gives the site id,
+ * the partition and the epoch give the stream id, and the offset is the sequence. This derivation
+ * must never change: a message that is read again would be billed again.
  */
 final class PartitionCursor {
   private static final long NO_STREAM = -1;
   private static final long STREAM_IDS_PER_PARTITION = 10_000_000_000L;
-  private static final String METADATA_FORMAT = "tallystream-1 %s %s %s";
-  private static final Pattern METADATA_PATTERN =
-      Pattern.compile(METADATA_FORMAT.formatted("(\\S+)", "(-1|\\d{1,18})", "(\\d{1,18})"));
 
   private final Uuid topicId;
   private final int partition;
@@ -31,21 +25,25 @@ final class PartitionCursor {
 
   private long nextSequence;
 
-  /** Resumes from {@code committed}, unless it is null or belongs to an earlier topic's id. */
-  PartitionCursor(Uuid topicId, int partition, @Nullable OffsetAndMetadata committed) {
+  /** Starts at offset 0. */
+  PartitionCursor(Uuid topicId, int partition) {
     this.topicId = topicId;
     this.partition = partition;
-    if (committed == null) {
-      return;
-    }
-    Matcher metadata = METADATA_PATTERN.matcher(committed.metadata());
-    if (!metadata.matches()) {
-      position = committed; // An operator has reset the group's offsets.
-    } else if (metadata.group(1).equals(topicId.toString())) {
-      position = committed;
-      streamId = Long.parseLong(metadata.group(2));
-      nextSequence = Long.parseLong(metadata.group(3));
-    }
+  }
+
+  PartitionCursor copyCursor() {
+    PartitionCursor copy = new PartitionCursor(topicId, partition);
+    copy.position = position;
+    copy.streamId = streamId;
+    copy.nextSequence = nextSequence;
+    return copy;
+  }
+
+  /** Continues after a source's commit, whose metadata is {@code stored}. */
+  void resumeAt(OffsetAndMetadata commit, StoredPosition stored) {
+    position = commit;
+    streamId = stored.streamId();
+    nextSequence = stored.nextSequence();
   }
 
   long getSiteId() {
@@ -56,8 +54,8 @@ final class PartitionCursor {
     return partition * STREAM_IDS_PER_PARTITION + leaderEpoch.orElse(0);
   }
 
-  /** Returns the stream of the reports of expired offsets, which no leader epoch can reach. */
-  long getExpiryStreamId() {
+  /** Returns the stream of the reports of unread offsets, which no leader epoch can reach. */
+  long getLossStreamId() {
     return (partition + 1L) * STREAM_IDS_PER_PARTITION - 1;
   }
 
@@ -80,11 +78,24 @@ final class PartitionCursor {
     streamId = NO_STREAM;
   }
 
-  /** Returns the position in the form from which the constructor resumes. */
+  /**
+   * Returns whether the next message proves that the log before it was replaced. The Kafka client
+   * compares only end offsets, and misses a new leader that never had the last message's epoch.
+   */
+  boolean hasDiverged(Optional<Integer> nextLeaderEpoch) {
+    return nextLeaderEpoch.orElse(Integer.MAX_VALUE) < position.leaderEpoch().orElse(0);
+  }
+
+  long getOffset() {
+    return position.offset();
+  }
+
   OffsetAndMetadata getPosition() {
-    return new OffsetAndMetadata(
-        position.offset(),
-        position.leaderEpoch(),
-        METADATA_FORMAT.formatted(topicId, streamId, nextSequence));
+    return position;
+  }
+
+  StoredPosition toStoredPosition(StoredPosition.Owner owner, HistoryCheckpoints checkpoints) {
+    return new StoredPosition(
+        owner, topicId.toString(), position.offset(), streamId, nextSequence, checkpoints);
   }
 }

@@ -1,66 +1,130 @@
 package io.tallystream.kafka;
 
+import io.tallystream.client.Frame;
+import io.tallystream.client.TallyClient;
 import io.tallystream.runtime.Metrics.Metric;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
-/** Holds back each position until everything that was sent before it is acknowledged. */
+/**
+ * Sends frames, and holds back each position until everything that was sent before it is
+ * acknowledged and the cluster has planned a later batch, which identifies the history that has it.
+ */
 final class PendingOffsets {
-  private record Send(
-      CompletableFuture<?> outcome,
-      Map<TopicPartition, OffsetAndMetadata> positions,
-      int messageCount,
-      long byteCount) {}
+  private static final long NO_BATCH = -1;
 
-  private final Deque<Send> sends = new ArrayDeque<>();
-  private final Map<TopicPartition, OffsetAndMetadata> acknowledgedPositions = new HashMap<>();
+  /** The results of one poll or of several. */
+  private static final class Send {
+    final Map<TopicPartition, PartitionCursor> positions = new HashMap<>();
+    CompletableFuture<?> outcome = CompletableFuture.completedFuture(null);
+    long messageCount;
+
+    /** A batch that was planned before the frames were sent. */
+    long earlierBatch = NO_BATCH;
+
+    void mergeLater(Send later) {
+      positions.putAll(later.positions);
+      messageCount += later.messageCount;
+      earlierBatch = Math.max(earlierBatch, later.earlierBatch);
+    }
+  }
+
+  private final TallyClient client;
   private final Metric acknowledgedMessages;
-  private long pendingBytes;
+  private final Deque<Send> sends = new ArrayDeque<>();
 
-  PendingOffsets(Metric acknowledgedMessages) {
+  /** Acknowledged before {@link #awaitingSinceNanos}, and waiting for the history. */
+  private Send awaiting = new Send();
+
+  /** Acknowledged after it. */
+  private Send acknowledged = new Send();
+
+  private long awaitingSinceNanos;
+
+  PendingOffsets(TallyClient client, Metric acknowledgedMessages) {
+    this.client = client;
     this.acknowledgedMessages = acknowledgedMessages;
   }
 
-  void addSend(
-      CompletableFuture<?> outcome,
-      Map<TopicPartition, OffsetAndMetadata> positions,
+  void sendFrames(
+      List<Frame> frames,
+      Map<TopicPartition, PartitionCursor> positions,
       int messageCount,
-      long byteCount) {
-    sends.add(new Send(outcome, new HashMap<>(positions), messageCount, byteCount));
-    pendingBytes += byteCount;
+      long earlierBatch)
+      throws InterruptedException {
+    Send send = new Send();
+    send.positions.putAll(positions);
+    send.outcome = client.sendFrames(frames);
+    send.messageCount = messageCount;
+    send.earlierBatch = frames.isEmpty() ? NO_BATCH : earlierBatch;
+    sends.add(send);
   }
 
-  long getPendingBytes() {
-    return pendingBytes;
+  /** Adds a position that needs no frame. */
+  void addPosition(TopicPartition partition, PartitionCursor position) {
+    Send send = new Send();
+    send.positions.put(partition, position);
+    sends.add(send);
   }
 
-  /**
-   * Returns the positions that may be committed.
-   *
-   * @throws java.util.concurrent.CompletionException if the oldest send has failed
-   */
-  Map<TopicPartition, OffsetAndMetadata> collectAcknowledged() {
-    while (!sends.isEmpty() && sends.element().outcome().isDone()) {
-      sends.element().outcome().join();
-      Send send = sends.remove();
-      acknowledgedPositions.putAll(send.positions());
-      acknowledgedMessages.add(send.messageCount());
-      pendingBytes -= send.byteCount();
+  boolean hasPositions() {
+    return streamSends().anyMatch(send -> !send.positions.isEmpty());
+  }
+
+  /** Throws {@link java.util.concurrent.CompletionException} if a send has failed. */
+  void collectAcknowledged() {
+    Send previous = acknowledged;
+    for (Iterator<Send> iterator = sends.iterator(); iterator.hasNext(); ) {
+      Send send = iterator.next();
+      if (send.outcome.isDone()) {
+        // Merging bounds the queue behind a send that stays unacknowledged.
+        send.outcome.join();
+        previous.mergeLater(send);
+        iterator.remove();
+      } else {
+        previous = send;
+      }
     }
-    return Map.copyOf(acknowledgedPositions);
+    acknowledgedMessages.add(acknowledged.messageCount);
+    acknowledged.messageCount = 0;
   }
 
-  /** Forgets the positions of partitions that another consumer now owns. */
+  /** Returns the positions that may now be committed with {@code history}. */
+  Map<TopicPartition, PartitionCursor> takeCommittable(HistoryTracker.Snapshot history) {
+    collectAcknowledged();
+    Map<TopicPartition, PartitionCursor> committable = Map.of();
+    if (history.requestNanos() - awaitingSinceNanos > 0
+        && history.status().batch() > awaiting.earlierBatch) {
+      committable = Map.copyOf(awaiting.positions);
+      awaiting.positions.clear();
+    }
+    if (awaiting.positions.isEmpty()) {
+      awaiting = acknowledged;
+      acknowledged = new Send();
+      awaitingSinceNanos = System.nanoTime();
+    }
+    return committable;
+  }
+
+  /** Forgets the positions of partitions that are read again or that another consumer now owns. */
   void removePartitions(Collection<TopicPartition> partitions) {
-    for (TopicPartition partition : partitions) {
-      acknowledgedPositions.remove(partition);
-      sends.forEach(send -> send.positions().remove(partition));
-    }
+    streamSends().forEach(send -> partitions.forEach(send.positions::remove));
+  }
+
+  /** After a fork, whose batch numbers are used again. */
+  void forgetBatches() {
+    streamSends().forEach(send -> send.earlierBatch = NO_BATCH);
+  }
+
+  private Stream<Send> streamSends() {
+    return Stream.concat(Stream.of(awaiting, acknowledged), sends.stream());
   }
 }

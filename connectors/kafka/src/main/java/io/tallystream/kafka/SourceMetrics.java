@@ -10,13 +10,30 @@ final class SourceMetrics {
       registry.getMetric(
           "kafka_acknowledged_messages_total", "Acknowledged messages, repeated reads included.");
   final Metric undecodableMessages =
-      registry.getMetric("kafka_undecodable_messages_total", "Messages sent to the reject output.");
+      registry.getMetric(
+          "kafka_undecodable_messages_total",
+          "Messages with a record that was sent to the reject output.");
   final Metric expiredOffsets =
       registry.getMetric(
           "kafka_expired_offsets_total", "Alarm: offsets deleted before the group committed them.");
   final Metric deletedTopics =
       registry.getMetric(
           "kafka_deleted_topics_total", "Alarm: topics deleted, with any unread messages.");
+  final Metric skippedOffsets =
+      registry.getMetric(
+          "kafka_skipped_offsets_total", "Alarm: unread offsets that the group was moved past.");
+  final Metric blockedPartitions =
+      registry.getMetric(
+          "kafka_blocked_partitions",
+          "Alarm: partitions stopped at a corrupt batch or a missing id.");
+  final Metric deferredSites =
+      registry.getMetric(
+          "kafka_deferred_sites", "Sites whose records wait for a limit of the cluster.");
+  final Metric rewinds =
+      registry.getMetric(
+          "kafka_history_rewinds_total", "Partitions read again after a fork or a restore.");
+  final Metric statusTime =
+      registry.getMetric("kafka_status_time_millis", "Time of these values since the Unix epoch.");
   final Metric truncations =
       registry.getMetric("kafka_log_truncations_total", "Times a broker lost the end of a log.");
   final Metric assignments =

@@ -2,10 +2,12 @@ package io.tallystream.kafka;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -15,11 +17,22 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 
-/** Reads what a consumer cannot: the topics' ids and the whole group's lag. Thread-safe. */
+/**
+ * Reads what a consumer cannot: the topics' ids and settings, and the whole group's progress.
+ * Thread-safe.
+ */
 final class TopicInspector implements AutoCloseable {
+  /** How far the group has read one partition. */
+  record Progress(
+      TopicPartition partition, Uuid topicId, @Nullable OffsetAndMetadata commit, long endOffset) {}
+
   private final KafkaOptions options;
   private final Admin admin;
 
@@ -38,30 +51,70 @@ final class TopicInspector implements AutoCloseable {
     return idsByName;
   }
 
-  /** Returns the distance between the group's committed offsets and the ends of the logs. */
-  long readLag() {
-    Map<String, TopicDescription> topics = describeTopics();
-    Map<TopicPartition, OffsetAndMetadata> committed =
-        getResult(admin.listConsumerGroupOffsets(options.group()).partitionsToOffsetAndMetadata());
-    Map<TopicPartition, OffsetSpec> requests = new HashMap<>();
-    Map<TopicPartition, Long> positions = new HashMap<>();
-    for (TopicDescription topic : topics.values()) {
-      for (int index = 0; index < topic.partitions().size(); index++) {
-        TopicPartition partition = new TopicPartition(topic.name(), index);
-        requests.put(partition, OffsetSpec.latest());
-        PartitionCursor cursor =
-            new PartitionCursor(topic.topicId(), index, committed.get(partition));
-        positions.put(partition, cursor.getPosition().offset());
+  String readKafkaClusterId() {
+    return getResult(admin.describeCluster().clusterId());
+  }
+
+  long readLogStart(TopicPartition partition) {
+    return getResult(
+            admin.listOffsets(Map.of(partition, OffsetSpec.earliest())).partitionResult(partition))
+        .offset();
+  }
+
+  /** Throws if Kafka may remove a message because a later one has the same key. */
+  void checkNotCompacted() {
+    if (options.compactionAllowed()) {
+      return;
+    }
+    List<ConfigResource> topics =
+        options.topics().stream()
+            .map(name -> new ConfigResource(ConfigResource.Type.TOPIC, name))
+            .toList();
+    for (var topic : admin.describeConfigs(topics).values().entrySet()) {
+      String name = topic.getKey().name();
+      try {
+        ConfigEntry policy = getResult(topic.getValue()).get(TopicConfig.CLEANUP_POLICY_CONFIG);
+        if (policy != null
+            && String.valueOf(policy.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+          throw new KafkaException(
+              "topic=%s has cleanup.policy=%s, so Kafka removes messages before they are read; set cleanup.policy=delete, or pass --allow-compaction if every message has its own key"
+                  .formatted(name, policy.value()));
+        }
+      } catch (UnknownTopicOrPartitionException deleted) {
+        // A deleted topic has its own alarm.
+      } catch (AuthorizationException refusal) {
+        throw new KafkaException(
+            "cannot check the cleanup.policy of topic=%s; grant DescribeConfigs, or pass --allow-compaction"
+                .formatted(name),
+            refusal);
       }
     }
-    ListOffsetsOptions readCommitted = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
-    // A position is past the end from a truncation until its consumer has noticed it.
-    return getResult(admin.listOffsets(requests, readCommitted).all()).entrySet().stream()
-        .mapToLong(
+  }
+
+  /**
+   * Returns each partition's commit and high watermark. The end of the committed messages would
+   * hide those behind an open transaction.
+   */
+  List<Progress> readProgress() {
+    Map<String, TopicDescription> topics = describeTopics();
+    Map<TopicPartition, OffsetAndMetadata> commits =
+        getResult(admin.listConsumerGroupOffsets(options.group()).partitionsToOffsetAndMetadata());
+    Map<TopicPartition, OffsetSpec> requests = new HashMap<>();
+    for (TopicDescription topic : topics.values()) {
+      for (int index = 0; index < topic.partitions().size(); index++) {
+        requests.put(new TopicPartition(topic.name(), index), OffsetSpec.latest());
+      }
+    }
+    ListOffsetsOptions isolation = new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED);
+    return getResult(admin.listOffsets(requests, isolation).all()).entrySet().stream()
+        .map(
             end ->
-                Math.abs(
-                    end.getValue().offset() - Objects.requireNonNull(positions.get(end.getKey()))))
-        .sum();
+                new Progress(
+                    end.getKey(),
+                    Objects.requireNonNull(topics.get(end.getKey().topic())).topicId(),
+                    commits.get(end.getKey()),
+                    end.getValue().offset()))
+        .toList();
   }
 
   @Override

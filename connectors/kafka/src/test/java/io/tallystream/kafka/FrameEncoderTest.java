@@ -9,7 +9,9 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.client.Frame;
 import io.tallystream.protocol.Placeholder;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -24,13 +26,11 @@ class FrameEncoderTest {
   private static final Uuid TOPIC_ID = new Uuid(12, 5);
   private static final String RECORD = "{\"volume\": 1}";
 
-  private final FrameEncoder encoder;
-  private PartitionCursor cursor = new PartitionCursor(TOPIC_ID, 2, null);
+  private FrameEncoder encoder;
+  private PartitionCursor cursor = new PartitionCursor(TOPIC_ID, 2);
 
   FrameEncoderTest() throws IOException {
-    encoder =
-        new FrameEncoder(
-            Schema.of(Field.ofInteger("volume")), new SourceMetrics().undecodableMessages);
+    configureEncoder(MissingIds.OFFSET, false);
   }
 
   @Test
@@ -47,7 +47,12 @@ class FrameEncoderTest {
   void fillsGapsInIdOrderAcrossARestartUpToOneFrame() {
     addMessage(0, 0, RECORD);
     cursor.advanceTo(new OffsetAndMetadata(2));
-    cursor = new PartitionCursor(TOPIC_ID, 2, cursor.getPosition());
+    String metadata =
+        cursor
+            .toStoredPosition(StoredPosition.Owner.UNKNOWN, HistoryCheckpoints.EMPTY)
+            .formatText();
+    cursor = new PartitionCursor(TOPIC_ID, 2);
+    cursor.resumeAt(new OffsetAndMetadata(2), StoredPosition.parseText(metadata));
     addMessage(0, 5, "{");
     addMessage(0, 6, RECORD);
     addMessage(0, 7 + 65_537, RECORD);
@@ -69,12 +74,48 @@ class FrameEncoderTest {
   }
 
   @Test
-  void ignoresCommitOfAnotherTopicIdAndHonorsAnOperatorsReset() {
-    cursor.advanceTo(new OffsetAndMetadata(7));
-    assertThat(new PartitionCursor(new Uuid(1, 1), 2, cursor.getPosition()).getPosition().offset())
-        .isZero();
-    assertThat(new PartitionCursor(TOPIC_ID, 2, new OffsetAndMetadata(4)).getPosition().offset())
-        .isEqualTo(4);
+  void declaresNoOffsetEmptyThatCompactionMayHaveRemoved() throws IOException {
+    configureEncoder(MissingIds.OFFSET, true);
+    addMessage(0, 0, RECORD);
+    addMessage(0, 5, RECORD);
+    assertThat(describeFrames()).hasSize(2).allMatch(frame -> frame.endsWith("data"));
+  }
+
+  @Test
+  void billsNoRecordWithoutAnIdUnlessAsked() throws IOException {
+    configureEncoder(MissingIds.STOP, false);
+    assertThat(addMessage(0, 0, RECORD)).isFalse();
+    assertThat(describeFrames()).isEmpty();
+    configureEncoder(MissingIds.REJECT, false);
+    assertThat(addMessage(0, 0, RECORD)).isTrue();
+    assertThat(describeFrames()).containsExactly("9/20000000000 0+1 reject");
+  }
+
+  @Test
+  void rejectsEachInvalidRecordUnderItsOwnIdAndKeepsItsNeighbors() {
+    addMessage(0, 0, formatLine(0, "1") + formatLine(1, "\"5,000\"") + "\n" + formatLine(2, "1"));
+    addMessage(0, 1, formatLine(3, "true").replace(",", ",\n"));
+    addMessage(
+        0,
+        2,
+        formatLine(4, "1")
+            + "{\"site_id\": 1, \"stream_id\": 2, \"sequence\": 5\n"
+            + formatLine(6, "1"));
+    assertThat(describeFrames())
+        .containsExactly(
+            "1/2 0+1 data",
+            "1/2 1+1 reject",
+            "1/2 2+1 data",
+            "1/2 3+1 reject",
+            "1/2 4+1 data",
+            "1/2 6+1 data",
+            "9/20000000000 2+1 reject");
+  }
+
+  @Test
+  void skipsTheSchemaIdOfARegistrysSerializer() {
+    addMessage(0, 0, "\0\0\0\0\7" + formatLine(0, "1"));
+    assertThat(describeFrames()).containsExactly("1/2 0+1 data");
   }
 
   @Property
@@ -92,12 +133,27 @@ class FrameEncoderTest {
     assertThat(describeFrames()).containsExactly("9/20000000000 0+1 reject");
   }
 
-  private void addMessage(int leaderEpoch, long offset, String value) {
-    addMessage(leaderEpoch, offset, value.getBytes(UTF_8));
+  private static String formatLine(long sequence, String volume) {
+    return "{\"volume\": %s, \"site_id\": 1, \"stream_id\": 2, \"sequence\": %s}\n"
+        .formatted(volume, sequence);
   }
 
-  private void addMessage(int leaderEpoch, long offset, byte[] value) {
-    encoder.addMessage(
+  private void configureEncoder(MissingIds missingIds, boolean compactionAllowed)
+      throws IOException {
+    encoder =
+        new FrameEncoder(
+            Schema.of(Field.ofInteger("volume")),
+            new KafkaOptions(
+                "", List.of(), "", 1, missingIds, compactionAllowed, Path.of(""), Map.of()),
+            new SourceMetrics().undecodableMessages);
+  }
+
+  private boolean addMessage(int leaderEpoch, long offset, String value) {
+    return addMessage(leaderEpoch, offset, value.getBytes(UTF_8));
+  }
+
+  private boolean addMessage(int leaderEpoch, long offset, byte[] value) {
+    return encoder.addMessage(
         cursor,
         new ConsumerRecord<>(
             "usage",

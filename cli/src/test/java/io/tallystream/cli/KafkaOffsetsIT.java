@@ -1,0 +1,296 @@
+package io.tallystream.cli;
+
+import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
+import static io.tallystream.cli.KafkaFixture.formatRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.cluster.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The group's offsets stop describing what the cluster has, or a partition cannot be read. Each
+ * test has its own topic, a group of that name, and its own key.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class KafkaOffsetsIT {
+  private KafkaFixture kafka;
+
+  @BeforeAll
+  void startProcesses(@TempDir Path directory) throws Exception {
+    kafka = new KafkaFixture(directory);
+    kafka.cluster.createCluster("--set", "max_site_openings_per_hour=100");
+  }
+
+  @AfterEach
+  void stopSources() {
+    kafka.stopSources();
+  }
+
+  @AfterAll
+  void stopProcesses() {
+    kafka.close();
+  }
+
+  @Test
+  void resumesOffsetsOfRelease01AndReportsOnlyAResetThatSkips() throws Exception {
+    kafka.broker.createTopic("reset", 1, Map.of());
+    kafka.sendRecords("reset", "1", 5);
+    Uuid topicId =
+        kafka
+            .broker
+            .admin
+            .describeTopics(List.of("reset"))
+            .allTopicNames()
+            .get()
+            .get("reset")
+            .topicId();
+    setOffset("reset", new OffsetAndMetadata(2, "tallystream-1 " + topicId + " 0 2"));
+    readTopic("reset").requireSuccess();
+    kafka.assertRecordCount("1", 3);
+
+    setOffset("reset", new OffsetAndMetadata(3));
+    readTopic("reset").requireSuccess();
+
+    kafka.sendRecords("reset", "1", 4);
+    setOffset("reset", new OffsetAndMetadata(9));
+    Tally.Result skipped = readTopic("reset");
+    assertThat(skipped.exitCode()).isEqualTo(ExitCode.FAILURE);
+    assertThat(skipped.errors()).contains("ALARM skipped_offsets");
+    assertThat(Json.parseJson(skipped.output()).get("skipped_offsets").asLong()).isEqualTo(4);
+    kafka.assertRecordCount("1", 3);
+    assertThat(kafka.readRejectReasons("topic=reset"))
+        .singleElement()
+        .asString()
+        .contains("offsets 5 to 8");
+  }
+
+  @Test
+  void reportsATopicThatWasRecreatedWhileTheSourceWasStopped() throws Exception {
+    kafka.broker.createTopic("recreated", 1, Map.of());
+    kafka.sendRecords("recreated", "2", 1);
+    readTopic("recreated").requireSuccess();
+    kafka.sendRecords("recreated", "2", 10);
+    kafka.broker.admin.deleteTopics(List.of("recreated")).all().get();
+    kafka.broker.createTopic("recreated", 1, Map.of());
+    kafka.sendRecords("recreated", "2", 3);
+
+    Tally.Result result = readTopic("recreated");
+    assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
+    assertThat(result.errors()).contains("ALARM topic=recreated", "was deleted");
+    kafka.assertRecordCount("2", 4);
+  }
+
+  @Test
+  void stopsOnlyThePartitionsWithACorruptBatchOrAMissingId(@TempDir Path directory)
+      throws Exception {
+    kafka.broker.createTopic("blocked", 3, Map.of());
+    Path segment = kafka.broker.dataDirectory.resolve("blocked-0/00000000000000000000.log");
+    try (KafkaProducer<String, String> producer = kafka.broker.createProducer(Map.of())) {
+      for (int index = 0; index < 9; index++) {
+        String value = index == 4 ? formatRecord("3", "") : formatIdentified("3", 3, 1, index);
+        producer.send(new ProducerRecord<>("blocked", index % 3, null, value)).get();
+      }
+    }
+    byte[] log = Files.readAllBytes(segment);
+    log[2 * log.length / 3 - 10] ^= 1;
+    Files.write(segment, log, StandardOpenOption.WRITE);
+    Path properties = Files.writeString(directory.resolve("static"), "group.instance.id=host");
+
+    Tally.Result blocked = readTopic("blocked", "--missing-ids", "stop");
+    assertThat(blocked.exitCode()).isEqualTo(ExitCode.FAILURE);
+    assertThat(blocked.errors())
+        .contains("partition=0 is stopped at offset=1: the batch is corrupt")
+        .contains("partition=1 is stopped at offset=1: the record has no stream_id");
+    kafka.assertRecordCount("3", 5);
+
+    setOffset("blocked", new OffsetAndMetadata(2));
+    assertThat(readTopic("blocked", "--kafka-config", properties).errors())
+        .contains("offsets 1 to 1");
+    kafka.assertRecordCount("3", 8);
+  }
+
+  @Test
+  void refusesACompactedLogByDefaultAndBillsNothingTwiceWhenItIsReadAgain() throws Exception {
+    kafka.broker.createTopic(
+        "compacted",
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    try (KafkaProducer<String, String> producer = kafka.broker.createProducer(Map.of())) {
+      for (int key = 0; key < 100; key++) {
+        producer.send(new ProducerRecord<>("compacted", "key" + key, formatRecord("9", ""))).get();
+      }
+      Tally.Result refused = kafka.runUntilCaughtUp("compacted");
+      assertThat(refused.exitCode()).isEqualTo(ExitCode.FAILURE);
+      assertThat(refused.errors()).contains("cleanup.policy=compact");
+      kafka
+          .runUntilCaughtUp("compacted", "--group", "before-compaction", "--allow-compaction")
+          .requireSuccess();
+      for (int key = 1; key < 100; key += 2) {
+        producer.send(new ProducerRecord<>("compacted", "key" + key, formatRecord("9", ""))).get();
+      }
+      waitUpToTimeout().until(() -> countRetainedMessages("compacted") <= 110);
+    }
+    kafka
+        .runUntilCaughtUp("compacted", "--group", "after-compaction", "--allow-compaction")
+        .requireSuccess();
+    kafka.assertRecordCount("9", 150);
+  }
+
+  @Test
+  void countsMessagesBehindAnOpenTransactionAsLag() throws Exception {
+    kafka.broker.createTopic("open", 1, Map.of());
+    try (KafkaProducer<String, String> producer =
+        kafka.broker.createProducer(Map.of("transactional.id", "open"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("open", formatRecord("4", ""))).get();
+      kafka.sendRecords("open", "4", 5);
+      Process source = kafka.startSource("open", "--group", "open");
+      kafka.waitForMetric(source, "lag_offsets", 6);
+      assertThat(kafka.readMetricLines(source))
+          .noneMatch(line -> line.matches("(# \\w+ )?process_.*"))
+          .anyMatch(line -> line.startsWith("tallystream_kafka_status_time_seconds 1"));
+      producer.abortTransaction();
+    }
+    kafka.assertRecordCount("4", 5);
+  }
+
+  @Test
+  void billsOtherSitesBehindALimitedOneAndReadsItAgainLater() throws Exception {
+    kafka.broker.createTopic("limited", 1, Map.of());
+    for (int message = 0; message < 50; message++) {
+      kafka.sendMessages(
+          "limited",
+          IntStream.range(5000 * message, 5000 * (message + 1))
+              .mapToObj(streamId -> formatIdentified("5", 7, streamId, 0))
+              .collect(Collectors.joining("\n")));
+    }
+    kafka.sendMessages("limited", formatIdentified("6", 8, 1, 0));
+    Process source = kafka.startSource("limited", "--group", "limited", "--consumers", 1);
+    kafka.cluster.waitForTotals("6", 1, 10, 1);
+    kafka.waitForMetric(source, "deferred_sites", 1);
+    assertThat(kafka.readMetric(source, "lag_offsets")).isEqualTo(51);
+
+    kafka.cluster.runClusterCommand("stop").requireSuccess();
+    Path configuration = kafka.cluster.directory.resolve("cluster.conf");
+    Files.writeString(
+        configuration,
+        Files.readString(configuration)
+            .replaceFirst("(max_site_openings_per_hour\\W+)100", "$11000000"));
+    kafka.cluster.runClusterCommand("start").requireSuccess();
+    waitUpToTimeout().until(() -> kafka.readMetric(source, "lag_offsets") == 0);
+    kafka.assertRecordCount("5", 250_000);
+    kafka.assertRecordCount("6", 1);
+  }
+
+  @Test
+  void readsAgainWhatARestoredClusterLacksAndRefusesAnotherCluster(@TempDir Path directory)
+      throws Exception {
+    kafka.broker.createTopic("restored", 1, Map.of());
+    kafka.sendRecords("restored", "7", 2);
+    readTopic("restored").requireSuccess();
+    Path data = kafka.cluster.directory.resolve("data");
+    Path backup = directory.resolve("backup");
+    kafka.cluster.runClusterCommand("stop").requireSuccess();
+    runProgram("cp", "-a", data, backup);
+    kafka.cluster.runClusterCommand("start").requireSuccess();
+    kafka.sendRecords("restored", "7", 3);
+    readTopic("restored").requireSuccess();
+    kafka.assertRecordCount("7", 5);
+
+    kafka.cluster.runClusterCommand("stop").requireSuccess();
+    runProgram("mv", data, directory.resolve("lost"));
+    runProgram("cp", "-a", backup, data);
+    kafka.cluster.runClusterCommand("start").requireSuccess();
+    kafka.assertRecordCount("7", 2);
+    readTopic("restored").requireSuccess();
+    kafka.assertRecordCount("7", 5);
+
+    Path configuration = Files.createDirectory(directory.resolve("other")).resolve("cluster.conf");
+    String clusterId = kafka.cluster.openCluster().getConfig().spec().clusterId();
+    Files.writeString(
+        configuration,
+        Files.readString(kafka.cluster.directory.resolve("cluster.conf"))
+            .replace(clusterId, "0".repeat(clusterId.length())));
+    Tally.Result refused =
+        Tally.runTally(
+            "kafka",
+            "-d",
+            configuration.getParent(),
+            "--topic=restored",
+            "--group=restored",
+            "--until-caught-up",
+            "--bootstrap-server=" + kafka.broker.address);
+    assertThat(refused.exitCode()).isEqualTo(ExitCode.FAILURE);
+    assertThat(refused.errors()).contains("belong to cluster=" + clusterId);
+  }
+
+  private static String formatIdentified(
+      String subscriberId, long siteId, long streamId, long sequence) {
+    return formatRecord(
+        subscriberId,
+        "\"site_id\":%s,\"stream_id\":%s,\"sequence\":%s,".formatted(siteId, streamId, sequence));
+  }
+
+  private Tally.Result readTopic(String topic, Object... options) {
+    return kafka.runUntilCaughtUp(
+        topic, Stream.concat(Stream.of("--group", topic), Stream.of(options)).toArray());
+  }
+
+  /** Retries until the last source has left the group. */
+  private void setOffset(String topic, OffsetAndMetadata offset) {
+    waitUpToTimeout()
+        .untilAsserted(
+            () ->
+                kafka
+                    .broker
+                    .admin
+                    .alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(topic, 0), offset))
+                    .all()
+                    .get());
+  }
+
+  private static void runProgram(Object... arguments) {
+    Tally.runProcess(new ProcessBuilder(Stream.of(arguments).map(Object::toString).toList()))
+        .requireSuccess();
+  }
+
+  private int countRetainedMessages(String topic) throws Exception {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    long endOffset = kafka.broker.readEndOffset(partition);
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", kafka.broker.address),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, 0);
+      int messageCount = 0;
+      while (consumer.position(partition) < endOffset) {
+        messageCount += consumer.poll(Duration.ofMillis(100)).count();
+      }
+      return messageCount;
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.tallystream.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallystream.kafka.StoredPosition.Owner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OffsetAuditorTest {
+  private static final TopicPartition PARTITION = new TopicPartition("usage", 2);
+  private static final Uuid TOPIC_ID = new Uuid(12, 5);
+  private static final Uuid OLD_TOPIC_ID = new Uuid(1, 1);
+  private static final Owner OWNER = new Owner("cluster", "kafka");
+  private static final long LOG_START = 3;
+
+  @TempDir Path directory;
+  private final SourceMetrics metrics = new SourceMetrics();
+
+  @Test
+  void resumesFromACommitOfVersion1WithItsCursor() {
+    OffsetAndMetadata commit =
+        new OffsetAndMetadata(9, "tallystream-1 " + TOPIC_ID + " 20000000000 7");
+    OffsetAuditor.Start start =
+        createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, commit);
+    assertThat(start.cursor().getOffset()).isEqualTo(9);
+    assertThat(start.cursor().takeSequence(20_000_000_000L, 9)).isEqualTo(2);
+    assertThat(start.skipReason()).isEmpty();
+  }
+
+  @Test
+  void refusesAnotherClustersCommit() {
+    OffsetAndMetadata commit = createCommit(new Owner("other", "kafka"), TOPIC_ID, 9);
+    assertThatThrownBy(() -> createAuditor(MissingIds.STOP).findStart(PARTITION, TOPIC_ID, commit))
+        .hasMessageContaining("belong to cluster=other");
+  }
+
+  @Test
+  void readsAMirrorFromTheStartOnlyIfRecordsHaveTheirOwnIds() {
+    // MirrorMaker translates the offset and copies the metadata.
+    String metadata = createCommit(new Owner("cluster", "origin"), OLD_TOPIC_ID, 1000).metadata();
+    for (String copied : List.of(metadata, "tallystream-1 " + OLD_TOPIC_ID + " -1 0")) {
+      OffsetAndMetadata commit = new OffsetAndMetadata(699, copied);
+      assertThatThrownBy(
+              () -> createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, commit))
+          .hasMessageContaining("would be billed again");
+      assertThat(
+              createAuditor(MissingIds.STOP)
+                  .findStart(PARTITION, TOPIC_ID, commit)
+                  .cursor()
+                  .getOffset())
+          .isZero();
+    }
+  }
+
+  @Test
+  void refusesAMirrorWithoutOffsetsUntilAnOperatorSetsThem() {
+    saveCommit(createCommit(new Owner("cluster", "origin"), OLD_TOPIC_ID, 1000));
+    OffsetAuditor auditor = createAuditor(MissingIds.OFFSET);
+    assertThatThrownBy(() -> auditor.findStart(PARTITION, TOPIC_ID, null))
+        .hasMessageContaining("--reset-offsets");
+    assertThat(
+            auditor
+                .findStart(PARTITION, TOPIC_ID, new OffsetAndMetadata(1000))
+                .cursor()
+                .getOffset())
+        .isEqualTo(1000);
+  }
+
+  @Test
+  void reportsARecreatedTopicOnceFromTheCommitAlone() {
+    OffsetAuditor auditor = createAuditor(MissingIds.OFFSET);
+    for (int round = 0; round < 2; round++) {
+      assertThat(
+              auditor
+                  .findStart(PARTITION, TOPIC_ID, createCommit(OWNER, OLD_TOPIC_ID, 9))
+                  .cursor()
+                  .getOffset())
+          .isZero();
+    }
+    assertThat(metrics.deletedTopics.value()).hasValue(1);
+  }
+
+  @Test
+  void reportsOnlyAResetThatPassesUnreadOffsets() {
+    saveCommit(createCommit(OWNER, TOPIC_ID, 9));
+    OffsetAuditor auditor = createAuditor(MissingIds.STOP);
+    assertThat(findSkipReason(auditor, new OffsetAndMetadata(4))).isEmpty();
+    assertThat(findSkipReason(auditor, new OffsetAndMetadata(9))).isEmpty();
+    assertThat(findSkipReason(auditor, new OffsetAndMetadata(12))).contains("offsets 9 to 11");
+    assertThat(
+            findSkipReason(
+                auditor, new OffsetAndMetadata(12, createCommit(OWNER, TOPIC_ID, 9).metadata())))
+        .contains("offsets 9 to 11");
+    assertThat(metrics.skippedOffsets.value()).hasValue(3);
+  }
+
+  @Test
+  void assumesThatNothingWasReadIfThePositionsAreUnreadable() throws IOException {
+    Files.writeString(directory.resolve("positions"), "\\u12");
+    OffsetAuditor auditor = createAuditor(MissingIds.STOP);
+    assertThat(findSkipReason(auditor, new OffsetAndMetadata(LOG_START))).isEmpty();
+    assertThat(findSkipReason(auditor, new OffsetAndMetadata(5))).contains("offsets 3 to 4");
+  }
+
+  private static String findSkipReason(OffsetAuditor auditor, OffsetAndMetadata commit) {
+    OffsetAuditor.Start start = auditor.findStart(PARTITION, TOPIC_ID, commit);
+    assertThat(start.cursor().getOffset()).isEqualTo(commit.offset());
+    return start.skipReason();
+  }
+
+  private void saveCommit(OffsetAndMetadata commit) {
+    OffsetAuditor earlier = createAuditor(MissingIds.STOP);
+    earlier.recordCommits(Map.of(PARTITION, commit));
+    earlier.savePositions();
+  }
+
+  private OffsetAuditor createAuditor(MissingIds missingIds) {
+    return new OffsetAuditor(
+        new KafkaOptions("", List.of("usage"), "group", 1, missingIds, false, directory, Map.of()),
+        OWNER,
+        new PositionFile(directory.resolve("positions")),
+        partition -> LOG_START,
+        metrics);
+  }
+
+  private static OffsetAndMetadata createCommit(Owner owner, Uuid topicId, long offset) {
+    return new OffsetAndMetadata(
+        offset,
+        new StoredPosition(owner, topicId.toString(), offset, -1, 0, HistoryCheckpoints.EMPTY)
+            .formatText());
+  }
+}
