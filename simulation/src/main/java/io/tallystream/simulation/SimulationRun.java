@@ -32,6 +32,7 @@ public final class SimulationRun {
   private static final long MAX_FAULT_PHASE_MILLIS = 90_000;
   private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
   private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final double FORK_PROBABILITY = 0.1;
 
   private final Simulator simulator;
   private final SimulatedCluster cluster;
@@ -90,6 +91,9 @@ public final class SimulationRun {
     simulator.writeTrace(() -> "liveness phase");
     injector.stopFaults();
     waitUntil("the minimum number of batches", () -> getPublishedBatch() >= MIN_BATCH_COUNT);
+    if (simulator.drawChance(FORK_PROBABILITY)) {
+      new ForkPhase(this).runPhase();
+    }
     finishRun();
   }
 

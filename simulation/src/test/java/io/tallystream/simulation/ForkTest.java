@@ -50,6 +50,18 @@ class ForkTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void stopsOnCopyOfRunningCluster(long seed) {
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> copy = new LinkedHashMap<>();
+    for (Role role : List.of(Role.COORDINATOR, Role.LEDGER, Role.WORKER)) {
+      copy.putAll(copyDisks(cluster.listNodes(role)));
+      run.waitForBatches(3);
+    }
+    restoreDisks(copy, cluster.listNodes());
+    assertStopped("ledger-0 is ahead");
+  }
+
+  @SeededTest
   void resumesWithoutOneOfThreeCoordinators(long seed) {
     startCluster(seed);
     ActiveFault absence = restartWithoutLastCoordinator();
