@@ -6,6 +6,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | Entry | Summary |
 |---|---|
 | [Keeping rejects until they are resolved](open-rejects.md) | Whether a reject is open follows from the accepted ids and logged filters, and the open ones are carried forward in the audit trail, so nothing is kept per reject in memory. |
+| [Plan time, the watermark and wrong event times](plan-time.md) | A majority of clocks gives plan time, a separate clock that stops in a stall expires state, and the watermark waits for the slowest stream and for unplanned input. |
 | [Preliminary study: the starting design](preliminary-design-study.md) | The design that the first code was written against, with its reasons; nothing here was measured on a running pipeline. |
 | [Preliminary study: hardware limits](preliminary-roofline-study.md) | Costs of the primitives, measured with small Java 17 programs before any pipeline existed, and the roofline summed from them. |
 | [The baseline](baseline.md) | The tag `baseline` marks commit `0b6a6b10d690218be0705a7c56e243b43c1bf98b`, the first that was seen to hold the whole Tuvara workload exactly with a visible p99 under 2 s. |
