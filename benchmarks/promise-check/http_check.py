@@ -123,6 +123,16 @@ def check_accepted_input(cluster: Cluster) -> Iterator[str]:
     yield from expect_equal("refused records", (response.status, response.body), (200, b""))
 
 
+def wait_for_outcomes(cluster: Cluster) -> None:
+    """A record with a used id gets its outcome in a later batch than its neighbours."""
+
+    def has_nothing_pending() -> bool:
+        response = send_request(cluster.list_urls("coordinator")[0] + "/v1/leader/status")
+        return response.parse_object()["leader_status"]["pending_record_count"] == 0
+
+    wait_until("the outcomes of resends", has_nothing_pending, 20)
+
+
 def check_batch_details(cluster: Cluster) -> Iterator[str]:
     first_batch = cluster.read_ledger("/v1/status").parse_object()["visible_batch"] + 1
     records = [
@@ -137,6 +147,7 @@ def check_batch_details(cluster: Cluster) -> Iterator[str]:
         cluster, "marker", encode_json_lines([Record(4, 5, 0, "05", 0, 0, 0, 0)]), 1
     )
     yield from expect_totals(cluster, "marker", "05", (0, 0, 1))
+    wait_for_outcomes(cluster)
     last_batch = cluster.read_ledger("/v1/status").parse_object()["visible_batch"]
     paths = [f"/v1/batches/{batch}" for batch in range(first_batch, last_batch + 1)]
     manifests = [cluster.read_ledger(path, shard_index=1).parse_object() for path in paths]
@@ -164,6 +175,7 @@ def check_reused_ids(cluster: Cluster) -> Iterator[str]:
     yield from expect_acknowledged(cluster, "reused ids", encode_json_lines(records), len(records))
     yield from expect_totals(cluster, "before the restart", "61", (10, 10, 10))
     yield from expect_totals(cluster, "after the restart", "62", (5, 5, 5))
+    wait_for_outcomes(cluster)
     actual = [
         (row["sequence"], row["reason"])
         for batch in range(first_batch, cluster.get_status()["visible_batch"] + 1)

@@ -21,6 +21,8 @@ const STAGES = [
 /** Each counter's label, the part of the report that holds it, and its metric. */
 const COUNTERS = [
   ["Duplicate records excluded", "metrics", "duplicate_records_total"],
+  ["Reused ids with other values", "metrics", "sequence_conflicts_total"],
+  ["Unverified duplicates", "metrics", "unverified_duplicates_total"],
   ["Rejected records", "ledger_metrics", "ledger_rejected_records_total"],
   ["Rejected writes: duplicate", "ledger_metrics", "ledger_duplicate_writes_total"],
   ["Rejected writes: stale epoch", "ledger_metrics", "ledger_stale_epoch_writes_total"],
