@@ -71,3 +71,30 @@ backlog, which caused the next deferral. An acknowledgement cleared the set of f
 
 The fix changes the random draws, so the two seeds passing with it proved little. With the fix switched on only after the last fault, both runs are identical up to there; they then made no switch
 after the 120th second, against 18 and 19 from the live worker alone, and passed. `SiteClientTest` scripts the case, and the return to a silent receiver when the deferrals persist.
+
+## Handshake storms and lost machines
+
+With 40,000 TLS sites on busy machines, timeouts and new handshakes fed each other and some records waited 75 s. After a machine's silent loss the slowest record
+took 7.0 s, although the ledger stalled for 2.4 s. Reading the client gave four causes:
+
+- A connection whose hello timed out was closed if there already was a fallback, which discarded its place in the worker's handshake queue.
+- An unanswered connect waited for the answer timeout, which earlier timeouts had tripled (0.4, 1.2, 3.6 s), although it says nothing about load.
+- A worker that timed out after its welcome was not marked silent, so the client chose it again.
+- A frame's latency included its wait behind earlier frames, so a gateway with a long pipeline had a long timeout even while answers kept arriving.
+
+`SiteClientTest` has these scenarios, in simulated time with three scripted receivers. The 7.0 s itself was not reproduced, and nothing was measured on separate machines.
+
+| scenario | 0.1.0's client | keeping the slow hello, and the other three fixes | also sending the second hello home |
+|---|---|---|---|
+| 40,000 sites reconnect, 1 ms per handshake: handshakes | 500,855 | 92,549 until all were acknowledged | 80,000 |
+| the same: slowest record | 14.1 s | not recorded | 14.0 s |
+| One receiver is lost, and the others defer for 1.5 s: slowest record | 2.9 s | not recorded | 2.0 s |
+| A pipeline of 2 s loses its receiver: time until the resend | 6.0 s | not recorded | 0.35 s |
+
+The first and last counts cover two more minutes. I had expected that two pending connections would suffice, but the later return home was a third handshake.
+The cost: a site that picks two paused workers in a row, whose kernels accept the connection, waits until one resumes or for 30 s.
+
+## Learning the workers
+
+A connected site whose three configured workers were replaced one at a time stopped for good: 4,270 records spooled, 3,430 billed. Workers now list the current workers.
+Treating all of them as equals was rejected by argument: behind a firewall or a load balancer most are unreachable, and each costs a timeout. They are a reserve, of which one is tried per failed round.
