@@ -31,6 +31,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The ledger keeps no key in memory](ledger-storage.md) | Commits go to a log and are merged lazily into one snapshot per partition; lookups skip records with Bloom filters that are built on first use. |
 | [The leader reconciles views instead of running protocols](level-triggered-leader.md) | One mechanism, "compare what is reported with what should be, and send what is missing", covers launch, retry, recovery, speculation, moves, failover and ledger loss. |
 | [Busier machines get smaller shares](load-shares.md) | With even shares the slowest of 32 machines set the pace and was taken for dead; following each machine's CPU utilization raised the rate held from 14.4 million records/s to between 19.2 and 20.8. |
+| [The configuration is logged, and each start is confirmed](logged-configuration.md) | A worker acknowledges only after a majority of the coordinators or a confirmed peer has confirmed it, and a node's entry changes only if its own file and the leader's agree. |
 | [Long stalls after a restart of all nodes](long-stalls.md) | A replay that exceeded the replay window mapped each later batch many times, once for every group of partitions that became ready; the leader now waits and maps it once. |
 | [Hundreds of workers on one machine](many-workers-on-one-machine.md) | A worker's cost is its wake-ups, about 250 µs each on cold caches; halving them brought 300 workers from 12 cores to under 8, and let 1,000 nodes keep up once their code is compiled. |
 | [Map output and its checks](map-output.md) | A map task sends each partition one bit-packed section with only the fields that the reducer uses, puts its control totals in one home partition, and adds a checksum that proves all partitions saw the same execution. |
