@@ -64,3 +64,4 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Speed on other traffic](wide-workloads.md) | Key skew, id patterns and cluster shape change the cost little; the outliers were ledger reads, text parsing and an idle cluster, and lookups still miss their limit at full size on 8 cores and in a huge partition. |
 | [Blocks and checkpoints share one record store, and copies are pulled](worker-logs.md) | One small layer of deletable records over the write-ahead log serves both kinds of data, and one paged fetch serves new checkpoints, repair and single-copy tails. |
 | [Brief polls while nothing is wrong](worker-polls.md) | Failure detection needs ten answers a second, but the scheduler needs two full reports; the other polls now get an empty answer. |
+| [Tests that notice small bugs](surviving-mutants.md) | Fifteen one-line bugs, among them a missing `fdatasync`, passed every test; model tests and a trace of system calls now fail on each. |

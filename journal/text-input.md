@@ -53,3 +53,27 @@ A sample was rewritten in 50 CSV and 27 JSON Lines forms (encodings, delimiters,
 reader, no form gave different values. Through `send`, 31 and 17 gave the original's result, a header-only file gave 0
 records, and the rest were refused with a line number: `1,200`, `1.200`, `900001.0`, `0E+00`, total rows, JSON arrays and the
 like. HTTP gave the same counts for CSV. The only change was to remove Jackson's advice about parser features from messages.
+
+## Files that 0.1 misread
+
+A trial of 0.1 billed ordinary files wrongly, with exit code 0: a gzip file with a line feed between two members (only the first was
+read), a row with one value too few before an ignored column (every later value moved left), two unescaped quotes in an ignored column
+(1,001 of 1,111 bytes billed), and two rows with one id (5 of 705).
+
+| Fault | Options | Chosen |
+|---|---|---|
+| Data after a gzip member | The JDK's decoder swallows the error of a bad next header. Counting its unread bytes from a subclass depends on its internals. | Commons Compress, which throws. It also made the `available()` workaround for pipes unnecessary. |
+| Quotes that enclose rows | Refusing every value with a line break breaks addresses. Counting delimiters refuses prose in a narrow file. | Refuse only if the value's first line parses as the end of a row and its last line as the start of one. |
+| One id twice | A check over the whole file needs memory for every id. | Check within a sorted chunk, where it is free; the cluster's comparison rejects the rest. |
+
+**Ids for files without any.** 0.1 hashed the whole file, so a file that grew from 3 rows to 4 was billed 7. Considered, not measured:
+
+| Identity | A grown file | A corrected row | Cost |
+|---|---|---|---|
+| each row's hash | right | billed twice | One stream per record in the index, and two equal records in different files merge. |
+| the whole file, after asking for every prefix's hash | right | the whole file is billed twice | One lookup per row on the leader. |
+| **the first record, and the position** | right | a reject | A file whose first record changes is a new one, and two files with one first record conflict. `--source-name` covers both. |
+
+A file that 0.1 sent must keep its ids, so `send` asks the leader once whether it has the whole file's hash. The same request gives the
+counts of new and duplicate records. It is asked before sending, and so misses records that are acknowledged but not yet in a plan;
+`send` therefore waits until its last run is planned, which adds up to one batch interval.

@@ -44,13 +44,15 @@ class IngestIT extends SharedClusterTestBase {
   void refusedRequestKeepsNothing() throws Exception {
     HttpResponse<String> refusal =
         cluster.postRecords(
-            "worker-0", "text/csv", CSV_HEADER + "2,1,0,02,0,500,500\n2,1,1,02,0,x,1\n");
+            "worker-0",
+            "text/csv",
+            CSV_HEADER + "2,1,0,02,1767225600000,500,500\n2,1,1,02,1767225600000,x,1\n");
     assertThat(refusal.statusCode()).isEqualTo(400);
     assertThat(Json.parseJson(refusal.body()).path("error").asText())
         .startsWith("line 3: uplink_bytes=\"x\"");
     assertThat(cluster.postRecords("worker-0", "text/plain", "").statusCode()).isEqualTo(415);
 
-    cluster.postCsvRows("worker-0", "2,1,0,02,0,1,2\n");
+    cluster.postCsvRows("worker-0", "2,1,0,02,1767225600000,1,2\n");
     cluster.waitForTotals("02", 1, 2, 1);
   }
 
@@ -59,11 +61,15 @@ class IngestIT extends SharedClusterTestBase {
     int rowCount = 600_000;
     String rows =
         IntStream.range(0, rowCount)
-            .mapToObj(index -> (30 + index % 3) + ",1," + index / 3 + ",03,0,1,2\n")
+            .mapToObj(index -> (30 + index % 3) + ",1," + index / 3 + ",03,1767225600000,1,2\n")
             .collect(Collectors.joining());
     Path invalidFile =
         writeFile(
-            "invalid.csv", CSV_HEADER + "33,1,0,03,0,1,2\n" + rows + "30,1,0,2.6E+14,0,1,2\n");
+            "invalid.csv",
+            CSV_HEADER
+                + "33,1,0,03,1767225600000,1,2\n"
+                + rows
+                + "30,1,0,2.6E+14,1767225600000,1,2\n");
     Path compressedFile = scratchDirectory.resolve("valid.csv.gz");
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressedFile))) {
       output.write((CSV_HEADER + rows).getBytes(UTF_8));
@@ -84,23 +90,50 @@ class IngestIT extends SharedClusterTestBase {
   }
 
   @Test
-  void assignedIdsDependOnValuesAndNotOnSpelling() throws Exception {
+  void assignedIdsOutlastSpellingAndGrowth() throws Exception {
     String header = "subscriber_id,event_time,uplink_bytes,downlink_bytes\n";
-    Path original = writeFile("original.csv", header + "04,0,1,2\n04,0,1,2\n");
+    String row = "04,1767225600000,1,2\n";
+    Path original = writeFile("original.csv", header + row.repeat(2));
     Path savedAgain =
         writeFile(
             "saved-again.csv",
             "Usage\r\nEVENT_TIME;SUBSCRIBER_ID;UPLINK_BYTES;DOWNLINK_BYTES\r\n"
-                + "1970-01-01T00:00:00Z;04;1;2\r\n".repeat(2));
-    Path different = writeFile("different.csv", header + "04,0,1,2\n04,0,10,20\n");
+                + "2026-01-01T00:00:00Z;04;1;2\r\n".repeat(2));
+    Path grown = writeFile("grown.csv", header + row.repeat(2) + "04,1767225600000,10,20\n");
 
     assertThat(cluster.sendFile(original).errors()).contains("--assign-ids");
-    for (Path file : List.of(original, savedAgain, different)) {
-      cluster.sendFile(file, "--assign-ids").requireSuccess();
-    }
+    assertThat(cluster.sendFile(original, "--assign-ids").requireSuccess())
+        .contains("2 new, 0 with a duplicate id");
+    assertThat(cluster.sendFile(savedAgain, "--assign-ids").requireSuccess())
+        .contains("0 new, 2 with a duplicate id");
+    assertThat(cluster.sendFile(grown, "--assign-ids").requireSuccess())
+        .contains("1 new, 2 with a duplicate id");
+    assertThat(
+            cluster
+                .sendFile(original, "--assign-ids", "--source-name=other", "--json")
+                .requireSuccess())
+        .contains("\"new_records\":2,\"duplicate_ids\":0");
 
     cluster.waitForEmptyBacklog();
-    cluster.waitForTotals("04", 13, 26, 4);
+    cluster.waitForTotals("04", 14, 28, 5);
+  }
+
+  /** The ids are those that release 0.1 derived from the whole file. */
+  @Test
+  void fileThatVersionOneSentKeepsItsIds() throws Exception {
+    String rows = "06,1767225600000,1,2\n06,1767225600000,3,4\n";
+    String id = "7986859063363650587,757758656773403968";
+    cluster.postCsvRows(
+        "worker-0", id + ",0,06,1767225600000,1,2\n" + id + ",1,06,1767225600000,3,4\n");
+    cluster.waitForTotals("06", 4, 6, 2);
+
+    Path file =
+        writeFile("old.csv", "subscriber_id,event_time,uplink_bytes,downlink_bytes\n" + rows);
+    assertThat(cluster.sendFile(file, "--assign-ids").requireSuccess())
+        .contains("0 new, 2 with a duplicate id");
+
+    cluster.waitForEmptyBacklog();
+    cluster.waitForTotals("06", 4, 6, 2);
   }
 
   @Test
@@ -132,7 +165,7 @@ class IngestIT extends SharedClusterTestBase {
   @Test
   void followerDashboardShowsTheLeadersView() throws Exception {
     Chromium.assumeInstalled();
-    cluster.postCsvRows("worker-0", "5,1,0,05,0,1,2\n");
+    cluster.postCsvRows("worker-0", "5,1,0,05,1767225600000,1,2\n");
     cluster.waitForTotals("05", 1, 2, 1);
     waitUpToTimeout()
         .untilAsserted(

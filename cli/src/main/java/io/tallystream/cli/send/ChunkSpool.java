@@ -9,6 +9,8 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
+import io.tallystream.formats.ContentHash.StreamIdentity;
+import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.protocol.RunList;
@@ -22,6 +24,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds checked records in an unlinked temporary file until all of the input is checked. What is
@@ -33,6 +36,8 @@ final class ChunkSpool implements Closeable {
   private final ByteWriter encoded = new ByteWriter(1 << 16);
   private long readPosition;
   private long recordCount;
+  private long assignedCount;
+  private @Nullable StreamIdentity assignedStream;
 
   ChunkSpool(Schema schema) throws IOException {
     this.schema = schema;
@@ -43,11 +48,27 @@ final class ChunkSpool implements Closeable {
     return recordCount;
   }
 
+  /** Returns the number of records that had no id. */
+  long getAssignedCount() {
+    return assignedCount;
+  }
+
+  /**
+   * Restarts reading at the first chunk.
+   *
+   * @param stream the stream of the records that had no id, or null to leave out their runs
+   */
+  void startReading(@Nullable StreamIdentity stream) {
+    assignedStream = stream;
+    readPosition = 0;
+  }
+
   /** Appends a chunk. All writes precede the first read. */
   void writeChunk(Chunk chunk) throws IOException {
     RunList runs = new RunList();
     for (Run run : chunk.runs()) {
       runs.addRun(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount(), 0);
+      assignedCount += run.siteId() == RecordReader.NO_ID ? run.rowCount() : 0;
     }
     encoded.clear();
     runs.writeRuns(encoded);
@@ -81,13 +102,19 @@ final class ChunkSpool implements Closeable {
     int rowCount = 0;
     for (int runIndex = 0; runIndex < runList.getRunCount(); runIndex++) {
       int runLength = (int) runList.getCount(runIndex);
-      runs.add(
-          new Run(
-              runList.getSiteId(runIndex),
-              runList.getStreamId(runIndex),
-              runList.getFirstSequence(runIndex),
-              rowCount,
-              runLength));
+      StreamIdentity stream =
+          runList.getSiteId(runIndex) == RecordReader.NO_ID
+              ? assignedStream
+              : new StreamIdentity(runList.getSiteId(runIndex), runList.getStreamId(runIndex));
+      if (stream != null) {
+        runs.add(
+            new Run(
+                stream.siteId(),
+                stream.streamId(),
+                runList.getFirstSequence(runIndex),
+                rowCount,
+                runLength));
+      }
       rowCount += runLength;
     }
     Columns records = new Columns(schema, rowCount);

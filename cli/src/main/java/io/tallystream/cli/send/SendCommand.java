@@ -6,19 +6,26 @@ import io.tallystream.cli.DirectoryOption;
 import io.tallystream.cli.ExitCode;
 import io.tallystream.cli.SenderOptions;
 import io.tallystream.client.ClientOptions;
+import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.formats.ContentHash;
 import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Lines;
+import io.tallystream.formats.RecordReader.Run;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,8 +48,15 @@ public final class SendCommand implements Callable<Integer> {
   /** Records are grouped by stream within a chunk, so a larger one gives longer frames. */
   private static final int CHUNK_ROW_COUNT = 1 << 19;
 
-  /** The output of {@code --json}. */
-  record Result(long records, long acknowledged, long elapsedMillis) {}
+  private static final Duration MAX_PLANNING_WAIT = Duration.ofSeconds(3);
+
+  /** The output of {@code --json}. The two counts are null if no leader answered. */
+  record Result(
+      long records,
+      long acknowledged,
+      @Nullable Long newRecords,
+      @Nullable Long duplicateIds,
+      long elapsedMillis) {}
 
   @Spec private CommandSpec command;
 
@@ -55,8 +69,16 @@ public final class SendCommand implements Callable<Integer> {
 
   @Option(
       names = "--assign-ids",
-      description = "Give records without an id one from the file's content and their row number.")
+      description =
+          "Give records without an id one from the file's first record and their row number.")
   private boolean assignIds;
+
+  @Option(
+      names = "--source-name",
+      paramLabel = "NAME",
+      description =
+          "With --assign-ids, identify the file by this name instead of its first record.")
+  private @Nullable String sourceName;
 
   @Option(names = "--check", description = "Check the file, and send nothing.")
   private boolean checkOnly;
@@ -75,22 +97,25 @@ public final class SendCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    if (sourceName != null && !assignIds) {
+      throw new ConfigurationException("--source-name needs --assign-ids");
+    }
     ClusterConfig config =
         (checkOnly ? directoryOption.openCluster() : directoryOption.openRunningCluster())
             .getConfig();
     Schema schema = JobLoader.loadJob(config.job()).getSchemas().inputSchema();
     try (ChunkSpool spool = new ChunkSpool(schema)) {
-      StreamIdentity assignedStream = checkFile(schema, spool);
-      if (!checkOnly) {
-        sendSpool(config, spool, assignedStream);
-      }
-      printResult(spool.getRecordCount(), Duration.ofNanos(System.nanoTime() - startNanos));
+      ContentHash hash = checkFile(schema, spool);
+      OptionalLong duplicateCount =
+          checkOnly ? OptionalLong.empty() : sendSpool(config, spool, hash);
+      printResult(
+          spool.getRecordCount(), duplicateCount, Duration.ofNanos(System.nanoTime() - startNanos));
     }
     return ExitCode.SUCCESS;
   }
 
-  /** Parses the file into {@code spool}, and returns the stream of its records without an id. */
-  private StreamIdentity checkFile(Schema schema, ChunkSpool spool)
+  /** Parses the file into {@code spool}, and returns the hash of its records without an id. */
+  private @Nullable ContentHash checkFile(Schema schema, ChunkSpool spool)
       throws IOException, InterruptedException {
     try (InputFile input = new InputFile(file);
         ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking");
@@ -106,40 +131,100 @@ public final class SendCommand implements Callable<Integer> {
         progress.updateProgress(input.getReadBytes(), input.getSizeBytes(), recordCount);
       }
       writer.awaitWrite();
-      return hash == null
-          ? new StreamIdentity(RecordReader.NO_ID, RecordReader.NO_ID)
-          : hash.finishIdentity();
+      return hash;
     } catch (MalformedDataException invalid) {
       throw createRefusal(String.valueOf(invalid.getMessage()), invalid);
     }
   }
 
-  private void sendSpool(ClusterConfig config, ChunkSpool spool, StreamIdentity assignedStream)
+  /** Returns the number of records whose ids the cluster already had, if a leader answered. */
+  private OptionalLong sendSpool(ClusterConfig config, ChunkSpool spool, @Nullable ContentHash hash)
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
+    AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
+    long assignedCount = spool.getAssignedCount();
+    StreamIdentity stream =
+        hash == null || assignedCount == 0 ? null : selectStream(hash, assignedCount, acceptedIds);
+    spool.startReading(stream);
+    OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
+    spool.startReading(stream);
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
-      sender.sendRecords(assignedStream);
+      // The wait lets a send that follows at once count these records as duplicates.
+      acceptedIds.waitUntilAccepted(sender.sendRecords(), MAX_PLANNING_WAIT);
     }
+    return duplicateCount.stream()
+        .map(count -> count + (stream == null ? assignedCount : 0))
+        .findAny();
+  }
+
+  /**
+   * Returns the stream of the records without an id, or null if the cluster has all of them under
+   * the hash of the whole file. Release 0.1 assigned that, and a file that it sent keeps it.
+   */
+  private @Nullable StreamIdentity selectStream(
+      ContentHash hash, long recordCount, AcceptedIds acceptedIds) {
+    if (sourceName != null) {
+      return ContentHash.deriveFromName(sourceName);
+    }
+    StreamIdentity wholeFile = hash.finishIdentity();
+    List<Run> runs = new ArrayList<>();
+    for (long first = 0; first < recordCount; first += Integer.MAX_VALUE) {
+      runs.add(
+          new Run(
+              wholeFile.siteId(),
+              wholeFile.streamId(),
+              first,
+              0,
+              (int) Math.min(Integer.MAX_VALUE, recordCount - first)));
+    }
+    long acceptedCount =
+        acceptedIds
+            .countAccepted(runs, timeout)
+            .orElseThrow(
+                () ->
+                    new ClusterException(
+                        "no leader answered within %d s whether it has this file (nothing was sent)"
+                            .formatted(timeout.toSeconds())));
+    if (acceptedCount == 0) {
+      return hash.findFirstRowIdentity().orElseThrow();
+    }
+    return acceptedCount == recordCount ? null : wholeFile;
   }
 
   private MalformedDataException createRefusal(String reason, Exception cause) {
     return new MalformedDataException("%s: %s (nothing was sent)".formatted(file, reason), cause);
   }
 
-  private void printResult(long recordCount, Duration elapsed) {
+  private void printResult(long recordCount, OptionalLong duplicateCount, Duration elapsed) {
     PrintWriter output = command.commandLine().getOut();
+    Long duplicates = duplicateCount.isPresent() ? Long.valueOf(duplicateCount.getAsLong()) : null;
+    Long newRecords = duplicates == null ? null : Long.valueOf(recordCount - duplicates);
     if (json) {
       output.println(
           Json.formatJson(
-              new Result(recordCount, checkOnly ? 0 : recordCount, elapsed.toMillis())));
-    } else {
-      output.printf(
-          Locale.ROOT,
-          "%,d records %s in %.1f s.%n",
-          recordCount,
-          checkOnly ? "checked" : "acknowledged",
-          elapsed.toMillis() / 1000.0);
+              new Result(
+                  recordCount,
+                  checkOnly ? 0 : recordCount,
+                  newRecords,
+                  duplicates,
+                  elapsed.toMillis())));
+      return;
+    }
+    output.printf(
+        Locale.ROOT,
+        "%,d records %s in %.1f s.%n",
+        recordCount,
+        checkOnly ? "checked" : "acknowledged",
+        elapsed.toMillis() / 1000.0);
+    if (duplicates != null) {
+      output.printf(Locale.ROOT, "%,d new, %,d with a duplicate id.%n", newRecords, duplicates);
+      if (duplicates > 0) {
+        output.println(
+            "A duplicate id is not billed again. If its values differ, 'tally ledger rejects' lists the record.");
+      }
+    } else if (!checkOnly) {
+      output.println("No leader answered, so the number of new records is unknown.");
     }
   }
 }

@@ -3,14 +3,13 @@ package io.tallystream.cli.send;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.client.TallyClient;
 import io.tallystream.cluster.ClusterException;
-import io.tallystream.formats.ContentHash.StreamIdentity;
-import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -39,16 +38,16 @@ final class SpoolSender implements AutoCloseable {
     this.progress = progress;
   }
 
-  /** Sends all records; those without an id go into {@code assignedStream}. */
-  void sendRecords(StreamIdentity assignedStream) throws IOException, InterruptedException {
+  /** Sends the rest of the spool, and returns the runs of its last chunk. */
+  List<Run> sendRecords() throws IOException, InterruptedException {
+    List<Run> lastRuns = List.of();
     while (spool.hasNextChunk()) {
       Chunk chunk = spool.readChunk();
       for (Run run : chunk.runs()) {
-        boolean assigned = run.siteId() == RecordReader.NO_ID;
         Future<?> acknowledgement =
             client.sendRecords(
-                assigned ? assignedStream.siteId() : run.siteId(),
-                assigned ? assignedStream.streamId() : run.streamId(),
+                run.siteId(),
+                run.streamId(),
                 run.firstSequence(),
                 chunk.records(),
                 run.firstRow(),
@@ -57,8 +56,10 @@ final class SpoolSender implements AutoCloseable {
         awaitAcknowledgements(MAX_PENDING_RUNS);
       }
       awaitAcknowledgements(chunk.runs().size());
+      lastRuns = chunk.runs();
     }
     awaitAcknowledgements(0);
+    return lastRuns;
   }
 
   @Override

@@ -43,6 +43,7 @@ final class RoleAssembly {
         context.environment(), context.config().spec(), context.node().name(), context.messenger());
     CoordinatorMonitor.start(context, coordinator);
     DashboardAssets.addRoutes(context.routes());
+    AcceptedIdsRoute.addRoute(context, coordinator);
     PendingRoute.addRoute(context, coordinator);
     DismissalRoute.addRoute(context, coordinator);
     MembershipRoutes.addRoutes(context, coordinator);

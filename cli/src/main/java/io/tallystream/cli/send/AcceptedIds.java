@@ -1,0 +1,122 @@
+package io.tallystream.cli.send;
+
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.NodeHttpClient;
+import io.tallystream.cluster.Polling;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.node.AcceptedIdsRoute;
+import io.tallystream.formats.RecordReader;
+import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.security.Credential;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the leader which record ids the cluster has accepted. */
+final class AcceptedIds {
+  private final NodeHttpClient httpClient;
+
+  /** The one that answered last comes first. */
+  private final List<NodeSpec> coordinators;
+
+  AcceptedIds(ClusterConfig config, @Nullable Credential credential) {
+    httpClient = new NodeHttpClient(config, Principal.Kind.GATEWAY, credential);
+    coordinators = new ArrayList<>(config.spec().getNodes(Role.COORDINATOR));
+  }
+
+  /**
+   * Returns how many records in the rest of {@code spool} have an id that is accepted or that an
+   * earlier record of their chunk has, or nothing if no leader answers at once.
+   */
+  OptionalLong countDuplicates(ChunkSpool spool) throws IOException {
+    long duplicateCount = 0;
+    while (spool.hasNextChunk()) {
+      List<Run> distinctRuns = new ArrayList<>();
+      Run previous = new Run(RecordReader.NO_ID, RecordReader.NO_ID, 0, 0, 0);
+      for (Run run : spool.readChunk().runs()) {
+        // Rows are sorted by id, so only the first of a run can repeat one.
+        int repeatCount =
+            run.siteId() == previous.siteId()
+                    && run.streamId() == previous.streamId()
+                    && run.firstSequence() == previous.firstSequence() + previous.rowCount() - 1
+                ? 1
+                : 0;
+        duplicateCount += repeatCount;
+        if (run.rowCount() > repeatCount) {
+          distinctRuns.add(
+              new Run(
+                  run.siteId(),
+                  run.streamId(),
+                  run.firstSequence() + repeatCount,
+                  0,
+                  run.rowCount() - repeatCount));
+        }
+        previous = run;
+      }
+      OptionalLong acceptedCount = countAccepted(distinctRuns, Duration.ZERO);
+      if (acceptedCount.isEmpty()) {
+        return acceptedCount;
+      }
+      duplicateCount += acceptedCount.getAsLong();
+    }
+    return OptionalLong.of(duplicateCount);
+  }
+
+  /** Waits until the last of {@code runs} is in a plan, while a leader answers. */
+  void waitUntilAccepted(List<Run> runs, Duration timeout) {
+    List<Run> lastRun = runs.subList(Math.max(0, runs.size() - 1), runs.size());
+    long recordCount = lastRun.stream().mapToLong(Run::rowCount).sum();
+    Polling.waitUntil(
+        timeout, () -> countAccepted(lastRun, Duration.ZERO).orElse(recordCount) == recordCount);
+  }
+
+  /** Returns how many ids of {@code runs} are accepted, or nothing if no leader answers in time. */
+  OptionalLong countAccepted(List<Run> runs, Duration timeout) {
+    AtomicLong total = new AtomicLong();
+    for (int start = 0; start < runs.size(); start += AcceptedIdsRoute.MAX_RUN_COUNT) {
+      RunList page = new RunList();
+      for (Run run :
+          runs.subList(start, Math.min(runs.size(), start + AcceptedIdsRoute.MAX_RUN_COUNT))) {
+        page.addRun(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount(), 0);
+      }
+      byte[] body = page.encodeRuns().toByteArray();
+      if (!Polling.waitUntil(timeout, () -> addLeaderCount(body, total))) {
+        return OptionalLong.empty();
+      }
+    }
+    return OptionalLong.of(total.get());
+  }
+
+  private boolean addLeaderCount(byte[] body, AtomicLong total) {
+    for (int attempt = 0; attempt < coordinators.size(); attempt++) {
+      try {
+        HttpURLConnection request =
+            httpClient.openRequest(coordinators.get(0), AcceptedIdsRoute.PATH);
+        request.setRequestProperty("Content-Type", "application/octet-stream");
+        request.setDoOutput(true);
+        request.getOutputStream().write(body);
+        try (InputStream response = request.getInputStream()) {
+          String json = new String(response.readAllBytes(), StandardCharsets.UTF_8);
+          total.addAndGet(
+              Json.convertJson(Json.parseJson(json), AcceptedIdsRoute.Body.class).acceptedCount());
+          return true;
+        }
+      } catch (IOException notLeadingOrUnreachable) {
+        Collections.rotate(coordinators, -1);
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,68 @@
+package io.tallystream.cluster.node;
+
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cluster.Json;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.protocol.RunList;
+import io.tallystream.runtime.http.Access;
+import io.tallystream.runtime.http.HttpRequest;
+import io.tallystream.runtime.http.HttpResponse;
+
+/** Tells a sender how many ids of its {@link RunList} the committed plans have accepted. */
+public final class AcceptedIdsRoute {
+  public static final String PATH = "/v1/accepted-ids";
+
+  /** Bounds the time that one request takes from the leader's event loop. */
+  public static final int MAX_RUN_COUNT = 10_000;
+
+  /** The response. */
+  public record Body(long acceptedCount) {}
+
+  private AcceptedIdsRoute() {}
+
+  static void addRoute(NodeContext context, Coordinator coordinator) {
+    context
+        .routes()
+        .addRoute(
+            "POST",
+            PATH,
+            Access.INGEST,
+            (request, responder) ->
+                context
+                    .environment()
+                    .getEventLoop()
+                    .execute(() -> responder.sendResponse(countIds(coordinator, request))));
+  }
+
+  private static HttpResponse countIds(Coordinator coordinator, HttpRequest request) {
+    if (!coordinator.isLeading()) {
+      return HttpResponse.createUnavailable("this coordinator is not the leader");
+    }
+    RunList runs = new RunList();
+    try {
+      new ByteReader(request.body()).readCount(MAX_RUN_COUNT);
+      runs.readRuns(new ByteReader(request.body()));
+    } catch (MalformedDataException invalid) {
+      return HttpResponse.createError(400, String.valueOf(invalid.getMessage()));
+    }
+    long acceptedCount = 0;
+    for (int index = 0; index < runs.getRunCount(); index++) {
+      long siteId = runs.getSiteId(index);
+      long firstSequence = runs.getFirstSequence(index);
+      long count = runs.getCount(index);
+      if (!request.principal().maySendForSite(siteId)) {
+        return HttpResponse.createError(403, "the credential does not cover site_id=" + siteId);
+      }
+      if (firstSequence < 0 || count < 1 || count - 1 > Long.MAX_VALUE - firstSequence) {
+        return HttpResponse.createError(
+            400, "first_sequence=%s and count=%s are not a run".formatted(firstSequence, count));
+      }
+      acceptedCount +=
+          coordinator
+              .getMetadata()
+              .countAcceptedIds(siteId, runs.getStreamId(index), firstSequence, count);
+    }
+    return HttpResponse.createJson(200, Json.formatJson(new Body(acceptedCount)));
+  }
+}
