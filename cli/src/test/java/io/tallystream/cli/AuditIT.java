@@ -88,6 +88,8 @@ class AuditIT extends SharedClusterTestBase {
     assertThat(readRows("audit", "record", 5, 5, 0).findValuesAsText("outcome"))
         .containsExactly("billed", "rejected");
 
+    assertThat(readRows("ledger", "rejects", "--site", 5).at("/0/accepted_record").asText())
+        .contains("subscriber_id=051", "uplink_bytes=1");
     assertThat(runCommand("ledger", "dismiss").errors()).contains("--all");
     assertThat(readRows("ledger", "dismiss", "--site", 5).at("/0/dismissed").asLong()).isOne();
     assertThat(readRows("ledger", "rejects", "--site", 5)).isEmpty();
