@@ -4,7 +4,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.job.LookupTable;
 import java.time.LocalDate;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 
@@ -24,8 +24,8 @@ public final class CycleDayChanges {
   private CycleDayChanges() {}
 
   /** Returns the cycle days by the epoch day from which they apply. */
-  public static SortedMap<Long, Integer> parseChanges(String text) {
-    SortedMap<Long, Integer> changes = new TreeMap<>();
+  public static NavigableMap<Long, Integer> parseChanges(String text) {
+    NavigableMap<Long, Integer> changes = new TreeMap<>();
     for (String change : text.split(" ", -1)) {
       if (!change.isEmpty()) {
         int separator = change.indexOf('=');
@@ -39,7 +39,7 @@ public final class CycleDayChanges {
     return changes;
   }
 
-  public static String formatChanges(SortedMap<Long, Integer> changes) {
+  public static String formatChanges(NavigableMap<Long, Integer> changes) {
     StringJoiner text = new StringJoiner(" ");
     changes.forEach((day, cycleDay) -> text.add(LocalDate.ofEpochDay(day) + "=" + cycleDay));
     return text.toString();
@@ -49,7 +49,8 @@ public final class CycleDayChanges {
   static long getPeriodStart(long epochDay, int firstCycleDay, String changes) {
     int cycleDay = firstCycleDay;
     long changeDay = Long.MIN_VALUE;
-    for (Map.Entry<Long, Integer> change : parseChanges(changes).headMap(epochDay + 1).entrySet()) {
+    for (Map.Entry<Long, Integer> change :
+        parseChanges(changes).headMap(epochDay, true).entrySet()) {
       if (change.getValue() != cycleDay) {
         cycleDay = change.getValue();
         changeDay = change.getKey();

@@ -13,7 +13,7 @@ import java.time.LocalDate;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -33,7 +33,8 @@ public final class CycleDayUpload {
   private final JobClient client;
   private final RowReader file;
   private final Columns undatedRow = new Columns(FILE_SCHEMA, 1);
-  private final SortedMap<Long, SortedMap<Long, Integer>> changesBySubscriber = new TreeMap<>();
+  private final NavigableMap<Long, NavigableMap<Long, Integer>> changesBySubscriber =
+      new TreeMap<>();
   private long rowCount;
 
   /** Creates an upload of {@code file}, which has {@link #FILE_SCHEMA}. */
@@ -94,7 +95,7 @@ public final class CycleDayUpload {
   private void addLoadedChanges(Columns rows) {
     int changesField = rows.getSchema().getFieldIndex(CycleDayChanges.CHANGES.name());
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
-      SortedMap<Long, Integer> changes =
+      NavigableMap<Long, Integer> changes =
           changesBySubscriber.get(rows.getLong(SUBSCRIBER_ID, rowIndex));
       if (changes != null) {
         CycleDayChanges.parseChanges(rows.getString(changesField, rowIndex))
@@ -123,7 +124,7 @@ public final class CycleDayUpload {
   }
 
   private final class ChangeRows implements RowReader {
-    private final Iterator<Map.Entry<Long, SortedMap<Long, Integer>>> subscribers =
+    private final Iterator<Map.Entry<Long, NavigableMap<Long, Integer>>> subscribers =
         changesBySubscriber.entrySet().iterator();
 
     @Override
@@ -131,7 +132,7 @@ public final class CycleDayUpload {
       if (!subscribers.hasNext()) {
         return false;
       }
-      Map.Entry<Long, SortedMap<Long, Integer>> subscriber = subscribers.next();
+      Map.Entry<Long, NavigableMap<Long, Integer>> subscriber = subscribers.next();
       int rowIndex = target.addRows(1);
       target.setLong(SUBSCRIBER_ID, rowIndex, subscriber.getKey());
       target.setLong(1, rowIndex, subscriber.getValue().firstKey());

@@ -17,9 +17,10 @@ public final class SteadyTime {
       ClockMessage request, long wallClockMillis, long monotonicMillis) {
     discardIfBefore(request.getAcceptBatch());
     if (request.hasSteadyTimeMillis() && request.getAcceptBatch() == acceptBatch) {
-      // A request that was delayed for long must not set the time back.
+      // A request that was delayed for long must not set the time back, nor give a restarted
+      // node a time against which its clock seems to have jumped.
       long leastMillis =
-          Math.min(wallClockMillis, findTimeMillis(monotonicMillis).orElse(Long.MIN_VALUE / 2))
+          Math.min(wallClockMillis, findTimeMillis(monotonicMillis).orElse(wallClockMillis))
               - PlanClock.TOLERANCE_MILLIS / 2;
       if (request.getSteadyTimeMillis() > leastMillis) {
         setTimeMillis(request.getSteadyTimeMillis(), monotonicMillis);
