@@ -95,7 +95,7 @@ class ExampleJobsIT {
                 .formatted(
                     index,
                     index % 2 == 0 ? "boiler" : "pump",
-                    1_767_225_600_000L + 1000 * index,
+                    1_767_225_600_000L + 1000L * index,
                     91 + index));
       }
       cluster.sendFile(writeFile(readings.toString())).requireSuccess();
