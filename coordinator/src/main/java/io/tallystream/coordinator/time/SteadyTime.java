@@ -19,11 +19,10 @@ public final class SteadyTime {
     if (request.hasSteadyTimeMillis() && request.getAcceptBatch() == acceptBatch) {
       // A request that was delayed for long must not set the time back, nor give a restarted
       // node a time against which its clock seems to have jumped.
-      long leastMillis =
-          Math.min(wallClockMillis, findTimeMillis(monotonicMillis).orElse(wallClockMillis))
-              - PlanClock.TOLERANCE_MILLIS / 2;
-      if (request.getSteadyTimeMillis() > leastMillis) {
-        setTimeMillis(request.getSteadyTimeMillis(), monotonicMillis);
+      long timeMillis = request.getSteadyTimeMillis();
+      if (timeMillis > wallClockMillis - PlanClock.TOLERANCE_MILLIS / 2
+          || timeMillis > findTimeMillis(monotonicMillis).orElse(Long.MAX_VALUE)) {
+        setTimeMillis(timeMillis, monotonicMillis);
       }
     }
     return fillMessage(request.toBuilder(), monotonicMillis)

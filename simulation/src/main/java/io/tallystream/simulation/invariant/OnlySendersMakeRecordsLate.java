@@ -10,7 +10,6 @@ import io.tallystream.simulation.workload.RecordHistory;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Bounds each batch's watermark and arrival time by what the sites sent and by true time. A
@@ -29,7 +28,6 @@ final class OnlySendersMakeRecordsLate implements Invariant {
   private record ActiveStream(long eventTimeMillis, long earlierTimeMillis) {}
 
   private final SimulatedCluster cluster;
-  private final RecordHistory records;
   private final Map<SentRecord.Id, Long> acknowledgementTimes = new HashMap<>();
   private final Map<StreamId, ActiveStream> activeStreams = new HashMap<>();
   private long latestEventTimeMillis = Long.MIN_VALUE;
@@ -37,7 +35,6 @@ final class OnlySendersMakeRecordsLate implements Invariant {
 
   OnlySendersMakeRecordsLate(SimulatedCluster cluster, RecordHistory records) {
     this.cluster = cluster;
-    this.records = records;
     records.addAcknowledgementListener(
         acknowledged -> {
           long nowMillis = PlanTimeFollowsTrueTime.getTrueTimeMillis(cluster);
@@ -60,11 +57,10 @@ final class OnlySendersMakeRecordsLate implements Invariant {
     boolean checksBacklog = !hasLostCopies();
     BatchHistory.visitIds(
         plan.getManifest().getAcceptedRuns(),
-        (id, runTimeMillis) -> {
+        (id, timeMillis) -> {
           if (checksBacklog) {
             checkAcknowledgement(header, id);
           }
-          long timeMillis = Objects.requireNonNull(records.findOriginal(id)).getUsage().eventTime();
           latestEventTimeMillis = Math.max(latestEventTimeMillis, timeMillis);
           if (nowMillis - timeMillis < IDLE_TIMEOUT_MILLIS) {
             activeStreams.merge(
