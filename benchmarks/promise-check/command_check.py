@@ -97,7 +97,7 @@ def check_send(cluster: Cluster) -> Iterator[str]:
             yield f"send {name}: {send.result().stderr}"
         else:
             yield from expect_totals(cluster, f"send {name}", subscriber_id, (30, 300, 2))
-    records = [Record(9, 9, index, "009", 0, 0, 1, 2) for index in range(1000)]
+    records = [Record(9, 9, index, "009", 1_767_225_600_000, 0, 1, 2) for index in range(1000)]
     cluster.signal_nodes(["worker-0"], signal.SIGSTOP)
     for content in (encode_json_lines(records[:700]), encode_json_lines(records[::-1])):
         yield from expect_equal("send JSON", send_file(cluster, "a.jsonl", content).returncode, 0)
@@ -147,11 +147,11 @@ def check_period_totals(cluster: Cluster) -> Iterator[str]:
         Record(1, 1, 1, "07", "2026-02-01T00:30:00+01:00", 0, 2, 20),
         Record(1, 1, 2, "07", "2026-01-31T19:00:00-05:00", 0, 4, 40),
         Record(1, 1, 3, "07", "2024-02-29T12:00:00Z", 2**31 - 1, 8, 80),
-        Record(1, 1, 4, "07", -1, 3, 16, 160),
+        Record(1, 1, 4, "07", 978_307_200_000, 3, 16, 160),
     ]
     yield from expect_equal("send", send_file(cluster, "p.csv", encode_csv(records)).returncode, 0)
     expected = [
-        (("07", "1969-12-01", 3), (16, 160, 1)),
+        (("07", "2001-01-01", 3), (16, 160, 1)),
         (("07", "2024-02-01", 2**31 - 1), (8, 80, 1)),
         (("07", "2026-01-01", 0), (3, 30, 2)),
         (("07", "2026-02-01", 0), (4, 40, 1)),

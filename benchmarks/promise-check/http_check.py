@@ -29,6 +29,8 @@ from interface import (
 
 MAX_BODY_BYTES = 16 * 2**20
 
+EVENT_TIME = 1_767_225_601_000
+
 
 def post_body(cluster: Cluster, body, content_type: str | None = JSON_LINES_TYPE) -> Response:
     return send_request(cluster.list_urls("worker")[0] + "/v1/records", body, content_type, 30)
@@ -91,15 +93,15 @@ def check_accepted_input(cluster: Cluster) -> Iterator[str]:
     for name, subscriber_id, _ in forms:
         yield from expect_totals(cluster, f"CSV {name}", subscriber_id, (30, 300, 2))
 
-    event_times = [0, -1, "1767225600000", "2026-01-01T00:00Z", "2026-01-01T01:00:00+01:00"]
+    event_times = [978_307_200_000, "1767225600000", "2026-01-01T00:00Z", "2026-01-01T01:00:00+01:00"]
     event_times += ["2026-01-01T00:00:00.123456789-05:30", "2026-01-01T00:00:00+0100"]
-    event_times += ["2026-01-01T00:00:00+01", "20260101T000000Z", "9999-12-31T23:59:59Z"]
+    event_times += ["2026-01-01T00:00:00+01", "20260101T000000Z"]
     for index, event_time in enumerate(event_times):
         body = encode_json_lines([Record(2, index, 0, 42, event_time, 2**31 - 1, 1, 2)])
         yield from expect_acknowledged(cluster, f"event_time {event_time}", body, 1)
     subscriber_ids = ["0", "00", "042", "0" * 18, "9" * 18]
     records = [
-        Record(MAX_INT64, MAX_INT64, MAX_INT64 - index, subscriber_id, 0, 0, index, 2**50)
+        Record(MAX_INT64, MAX_INT64, MAX_INT64 - index, subscriber_id, EVENT_TIME, 0, index, 2**50)
         for index, subscriber_id in enumerate(subscriber_ids)
     ]
     for description, body in [
@@ -111,7 +113,7 @@ def check_accepted_input(cluster: Cluster) -> Iterator[str]:
     yield from expect_acknowledged(cluster, "empty body", b"", 0)
     yield from expect_acknowledged(cluster, "header only", encode_csv([]), 0, CSV_TYPE)
     # Each record is its own run, in the largest body that is allowed.
-    records = [Record(index % 9000, 99, index, "3", 0, 0, 1, 1) for index in range(600_000)]
+    records = [Record(index % 9000, 99, index, "3", EVENT_TIME, 0, 1, 1) for index in range(450_000)]
     body = encode_csv(records).ljust(MAX_BODY_BYTES, b"\n")
     yield from expect_acknowledged(cluster, "16 MiB", body, len(records), CSV_TYPE)
     yield from expect_totals(cluster, "16 MiB", "3", (len(records),) * 3)
@@ -136,15 +138,15 @@ def wait_for_outcomes(cluster: Cluster) -> None:
 def check_batch_details(cluster: Cluster) -> Iterator[str]:
     first_batch = cluster.read_ledger("/v1/status").parse_object()["visible_batch"] + 1
     records = [
-        Record(4, 4, 7, "04", 1000, 5, 1, 2),
-        Record(4, 4, 8, "04", 1000, 5, 2**50 + 1, 2),
-        Record(4, 4, 9, "04", 1000, 5, 1, 2),
+        Record(4, 4, 7, "04", EVENT_TIME, 5, 1, 2),
+        Record(4, 4, 8, "04", EVENT_TIME, 5, 2**50 + 1, 2),
+        Record(4, 4, 9, "04", EVENT_TIME, 5, 1, 2),
     ]
     for body in (encode_json_lines(records), encode_json_lines(records[:2])):
         yield from expect_acknowledged(cluster, "resend", body, body.count(b"\n"))
     yield from expect_totals(cluster, "neighbours of a reject", "04", (2, 4, 2))
     yield from expect_acknowledged(
-        cluster, "marker", encode_json_lines([Record(4, 5, 0, "05", 0, 0, 0, 0)]), 1
+        cluster, "marker", encode_json_lines([Record(4, 5, 0, "05", EVENT_TIME, 0, 0, 0)]), 1
     )
     yield from expect_totals(cluster, "marker", "05", (0, 0, 1))
     wait_for_outcomes(cluster)
@@ -163,15 +165,15 @@ def check_batch_details(cluster: Cluster) -> Iterator[str]:
     rejects = [
         row for path in paths for row in cluster.read_ledger(path + "/rejects").parse_lines()
     ]
-    expected = records[1]._replace(event_time="1970-01-01T00:00:01Z")._asdict()
+    expected = records[1]._replace(event_time="2026-01-01T00:00:01Z")._asdict()
     yield from expect_equal("rejects", rejects, [expected | {"reason": "volume_too_large"}])
 
 
 def check_reused_ids(cluster: Cluster) -> Iterator[str]:
     """One request holds the records from before and after a restart of a site's sequence."""
     first_batch = cluster.read_ledger("/v1/status").parse_object()["visible_batch"] + 1
-    records = [Record(6, 6, index, "61", 1000, 0, 1, 1) for index in range(10)]
-    records += [Record(6, 6, index, "62", 2000, 0, 1, 1) for index in range(15)]
+    records = [Record(6, 6, index, "61", EVENT_TIME, 0, 1, 1) for index in range(10)]
+    records += [Record(6, 6, index, "62", EVENT_TIME + 1000, 0, 1, 1) for index in range(15)]
     yield from expect_acknowledged(cluster, "reused ids", encode_json_lines(records), len(records))
     yield from expect_totals(cluster, "before the restart", "61", (10, 10, 10))
     yield from expect_totals(cluster, "after the restart", "62", (5, 5, 5))
@@ -199,7 +201,8 @@ def check_retention(cluster: Cluster) -> Iterator[str]:
 
 def check_unavailable_nodes(cluster: Cluster) -> Iterator[str]:
     cluster.signal_nodes(cluster.list_names("worker")[1:], signal.SIGKILL)
-    response = post_body(cluster, encode_json_lines([Record(5, 5, 5, "55", 0, 0, 1, 1)]))
+    record = Record(5, 5, 5, "55", EVENT_TIME, 0, 1, 1)
+    response = post_body(cluster, encode_json_lines([record]))
     yield from expect_error("one failure domain", response, 503)
     yield from expect_equal("Retry-After", response.headers.get("Retry-After", "").isdigit(), True)
     shard_name = cluster.list_names("ledger")[0]

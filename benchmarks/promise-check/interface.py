@@ -10,7 +10,7 @@ from history import CSV_TYPE, JSON_LINES_TYPE, MAX_INT64, Record
 HEADER = ",".join(Record._fields)
 # Records of this subscriber occur only in input that must be refused.
 REFUSED_SUBSCRIBER_ID = "666"
-REFUSED_RECORD = Record(666, 0, 0, REFUSED_SUBSCRIBER_ID, 0, 0, 1, 1)
+REFUSED_RECORD = Record(666, 0, 0, REFUSED_SUBSCRIBER_ID, 1_767_225_600_000, 0, 1, 1)
 INVALID_VALUES = {
     "site_id": [-1, MAX_INT64 + 1, "abc"],
     "stream_id": [-7, 2**64],
