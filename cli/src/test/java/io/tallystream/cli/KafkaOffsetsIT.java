@@ -69,6 +69,7 @@ class KafkaOffsetsIT {
     readTopic("reset").requireSuccess();
     kafka.assertRecordCount("1", 3);
 
+    int rejectCount = kafka.readRejectReasons("").size();
     setOffset("reset", new OffsetAndMetadata(3));
     readTopic("reset").requireSuccess();
 
@@ -83,6 +84,7 @@ class KafkaOffsetsIT {
         .singleElement()
         .asString()
         .contains("offsets 5 to 8");
+    assertThat(kafka.readRejectReasons("")).as("the rewind adds none").hasSize(rejectCount + 1);
   }
 
   @Test
@@ -155,6 +157,28 @@ class KafkaOffsetsIT {
         .runUntilCaughtUp("compacted", "--group", "after-compaction", "--allow-compaction")
         .requireSuccess();
     kafka.assertRecordCount("9", 150);
+  }
+
+  @Test
+  void keepsRecordsAtPositionsThatARestoredBrokerUsesAgain(@TempDir Path directory)
+      throws Exception {
+    kafka.broker.createTopic("snapshot", 1, Map.of());
+    Path snapshot = directory.resolve("snapshot");
+    kafka.broker.killBroker();
+    runProgram("cp", "-a", kafka.broker.dataDirectory, snapshot);
+    kafka.broker.startBroker();
+    kafka.sendRecords("snapshot", "10", 3);
+    readTopic("snapshot").requireSuccess();
+
+    kafka.broker.killBroker();
+    runProgram("mv", kafka.broker.dataDirectory, directory.resolve("lost"));
+    runProgram("mv", snapshot, kafka.broker.dataDirectory);
+    kafka.broker.startBroker();
+    kafka.sendRecords("snapshot", "11", 3);
+    readTopic("snapshot").requireSuccess();
+    waitUpToTimeout()
+        .untilAsserted(() -> assertThat(kafka.readRejectReasons("sequence_conflict")).hasSize(3));
+    kafka.assertRecordCount("10", 3);
   }
 
   @Test
