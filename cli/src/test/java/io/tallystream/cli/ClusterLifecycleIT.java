@@ -33,14 +33,15 @@ class ClusterLifecycleIT {
   @Test
   void totalsSurviveLostDiskPausedLeaderAndRestart() throws Exception {
     cluster.createCluster();
-    cluster.postCsvRows("worker-0", "1,1,0,007,0,10,100\n");
+    cluster.postCsvRows("worker-0", "1,1,0,007,1767225600000,10,100\n");
     cluster.waitForTotals("007", 10, 100, 1);
 
     cluster.runClusterCommand("stop", "--node", "worker-0").requireSuccess();
     assertThat(cluster.getStatus().path("fully_replicated").asBoolean()).isFalse();
     Files.move(cluster.directory.resolve("data/worker-0"), scratchDirectory.resolve("lost"));
     cluster.runClusterCommand("start", "--node", "worker-0").requireSuccess();
-    cluster.postCsvRows("worker-0", "1,1,0,007,0,10,100\n1,1,1,007,0,1,1\n");
+    cluster.postCsvRows(
+        "worker-0", "1,1,0,007,1767225600000,10,100\n1,1,1,007,1767225600000,1,1\n");
     cluster.waitForTotals("007", 11, 101, 2);
     waitUpToTimeout().until(() -> cluster.getStatus().path("fully_replicated").asBoolean());
 
@@ -64,7 +65,7 @@ class ClusterLifecycleIT {
     Tally.Result restart = cluster.runClusterCommand("start", "--workers", 5);
     restart.requireSuccess();
     assertThat(restart.errors()).contains("Ignored: --workers 5");
-    cluster.postCsvRows("worker-2", "1,1,1,007,0,1,1\n1,1,2,007,0,1,1\n");
+    cluster.postCsvRows("worker-2", "1,1,1,007,1767225600000,1,1\n1,1,2,007,1767225600000,1,1\n");
     cluster.waitForTotals("007", 12, 102, 3);
     assertThat(Path.of(logFile + ".1")).isNotEmptyFile();
     assertThat(Files.size(logFile)).isLessThan(1 << 20);
@@ -80,7 +81,7 @@ class ClusterLifecycleIT {
     Process node =
         Tally.createProcess(nodeArguments).redirectError(ProcessBuilder.Redirect.DISCARD).start();
     try {
-      cluster.postCsvRows("worker-0", "1,1,0,007,0,10,100\n");
+      cluster.postCsvRows("worker-0", "1,1,0,007,1767225600000,10,100\n");
       cluster.waitForTotals("007", 10, 100, 1);
       assertThat(cluster.getStatus().at("/nodes/2/pid").asLong()).isEqualTo(node.pid());
       node.destroy();

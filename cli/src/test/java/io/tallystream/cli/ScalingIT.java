@@ -106,7 +106,8 @@ class ScalingIT {
       long sequence = requestCount;
       String body =
           IntStream.range(0, SUBSCRIBER_COUNT)
-              .mapToObj(index -> "%d,1,%d,10%d,0,1,3\n".formatted(index, sequence, index))
+              .mapToObj(
+                  index -> "%d,1,%d,10%d,1767225600000,1,3\n".formatted(index, sequence, index))
               .collect(Collectors.joining("", ClusterFixture.CSV_HEADER, ""));
       waitUpToTimeout()
           .pollDelay(Duration.ofMillis(10))
