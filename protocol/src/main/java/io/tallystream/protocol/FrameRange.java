@@ -2,6 +2,7 @@ package io.tallystream.protocol;
 
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.RecordRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive records of one frame: their position in a block, and their ids. Ordered by position.
@@ -82,5 +83,21 @@ public record FrameRange(
       order = Long.compare(blockIndex, other.blockIndex);
     }
     return order != 0 ? order : Integer.compare(recordIndex, other.recordIndex);
+  }
+
+  // The generated methods go through method handles, which only the C2 compiler inlines.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof FrameRange range
+        && compareTo(range) == 0
+        && count == range.count
+        && siteId == range.siteId
+        && streamId == range.streamId
+        && firstSequence == range.firstSequence;
+  }
+
+  @Override
+  public int hashCode() {
+    return segment.hashCode() + 65_599 * Long.hashCode(blockIndex) + recordIndex;
   }
 }

@@ -12,6 +12,7 @@ import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.workload.TrafficProfile;
+import io.tallystream.worker.storage.StorageSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -175,6 +176,7 @@ class RepairTest extends ScenarioTestBase {
 
   @SeededTest
   void releasesWholeLogOnceInputStops(long seed) {
+    shape.putSetting(StorageSettings.RETAINED_BLOCK_BYTES, 0);
     startCluster(seed);
     faults.killNodes(List.of(getWorker(0), getLeader())).endFault();
     run.waitForBatches(100);

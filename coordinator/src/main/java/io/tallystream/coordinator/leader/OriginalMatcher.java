@@ -4,6 +4,7 @@ import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.StreamKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,8 +24,6 @@ final class OriginalMatcher {
 
   /** Pending records and, if one was found, the original with exactly their ids. */
   record Match(FrameRange resend, @Nullable Original original) {}
-
-  private record StreamKey(long siteId, long streamId) {}
 
   private static final class StreamOriginals {
     final IntervalSet missingIds = new IntervalSet();

@@ -81,7 +81,7 @@ public final class ExclusionModel {
     List<SentRecord.Id> duplicateIds = listIds(manifest.getExcludedRuns());
     check(
         duplicateIds.size() == manifest.getDuplicateCount(),
-        () -> "wrong duplicate_count in " + manifest);
+        () -> "wrong duplicate_count in batch=" + batch);
     List<SentRecord> conflicts = new ArrayList<>();
     int unverifiedCount = 0;
     for (PlanRange range : plan.getRangesList()) {
@@ -100,7 +100,7 @@ public final class ExclusionModel {
                       : !isEmpty(record) && mayLackOriginals.getAsBoolean()),
               () ->
                   "batch=%d wrongly rejects %s as %s"
-                      .formatted(batch, record, exclusion.getOutcome()));
+                      .formatted(batch, record, exclusion.getOutcome().name()));
           removePending(record.getId(), copy -> copy == record, batch);
           output.addReject(record, conflict ? "sequence_conflict" : "unverified_duplicate");
           if (conflict) {
@@ -115,7 +115,7 @@ public final class ExclusionModel {
     check(
         manifest.getConflictCount() == conflicts.size()
             && manifest.getUnverifiedCount() == unverifiedCount,
-        () -> "wrong conflict_count or unverified_count in " + manifest);
+        () -> "wrong conflict_count or unverified_count in batch=" + batch);
     checkConflictOriginals(manifest, conflicts);
   }
 

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.protocol.SegmentId;
+import org.jspecify.annotations.Nullable;
 
 /** Names a block, and is its key in the block log. */
 record BlockKey(SegmentId segment, long index) {
@@ -20,5 +21,16 @@ record BlockKey(SegmentId segment, long index) {
     output.writeLong(segment.low());
     output.writeLong(index);
     return output.asSlice();
+  }
+
+  // The generated methods go through method handles, which only the C2 compiler inlines.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof BlockKey key && index == key.index && segment.equals(key.segment);
+  }
+
+  @Override
+  public int hashCode() {
+    return segment.hashCode() + Long.hashCode(index);
   }
 }

@@ -7,6 +7,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.StreamKey;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -23,8 +24,6 @@ final class FrameIndex {
   private static final int HEAP_BYTES_PER_STREAM = 160;
   private static final int HEAP_BYTES_PER_BLOCK = 64;
   private static final long MIN_COMPACTION_BYTES = 1 << 20;
-
-  private record StreamKey(long siteId, long streamId) {}
 
   private interface FrameVisitor {
     void visitFrame(long ordinal, int recordIndex, long firstSequence, int count);
