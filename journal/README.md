@@ -17,6 +17,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [A last profile of the reference load, and the idle latency](cpu-profile.md) | A flat sequence index saves 0.03 of the 0.22 cores that separate the reference load from its target, a third of the CPU is socket calls, and the idle acknowledgement p99 fell from 52 to 29 ms. |
 | [The dashboard's data](dashboard.md) | Followers forward the dashboard's request to the leader over the node protocol, and workers report their own stage times, because polls were too coarse to draw a batch. |
 | [Design review before 0.1.0](design-review.md) | A review of the whole repository and its first complete CI run found three failing tests, four ambiguous class names and little dead or duplicated code. |
+| [Proving duplicates](duplicate-proof.md) | Released blocks stay on the workers as originals, each resend is compared value by value, and a later cut commits the verdict; hash sums lost because resends are cut differently. |
 | [The worker timeout follows the cluster's own delay](failure-detection.md) | A fixed 300 ms timeout made overload feed itself; scaling it by the median worker's recent delay stopped that without slowing the detection of one paused worker. |
 | [The feed and the checker](feed-and-checker.md) | Every record is a pure function of the seed, its site and its index, so the feed stores only cursors and acknowledged intervals, and the checker recomputes 90 million totals without trusting the engine. |
 | [Group commit: aligned blocks, one sync for three](group-commit.md) | A block costs about a millisecond of CPU in wake-ups and syncs whatever it holds, so neighbours end their blocks together and share one `fdatasync`. |
