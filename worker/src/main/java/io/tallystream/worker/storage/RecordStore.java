@@ -103,7 +103,7 @@ final class RecordStore {
     log =
         RecordLog.openLog(
             disk,
-            new RecordLog.Options(name, fileBytes, MAX_RECYCLED_FILES),
+            new RecordLog.Options(name, fileBytes, MAX_RECYCLED_FILES, /* uncached= */ true),
             environment.getRandom().nextLong(),
             recovery);
     recovery.deleteUnusedSummaries();
