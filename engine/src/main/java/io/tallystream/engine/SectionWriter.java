@@ -38,6 +38,9 @@ final class SectionWriter {
   private boolean writesSiteIds;
   private boolean writesSplits;
 
+  /** The output hash covers the bytes of a section, so the plan decides their layout. */
+  private boolean compact;
+
   SectionWriter(Program program, RowBatch source) {
     this.program = program;
     this.source = source;
@@ -49,6 +52,7 @@ final class SectionWriter {
 
   void startRange(PlanRules rules) {
     writesSiteIds = program.shufflesSiteIds(rules);
+    compact = rules != PlanRules.VERSION_1;
     writesSplits = program.shufflesSplits(rules);
     rows.clear();
     output.clear();
@@ -144,7 +148,7 @@ final class SectionWriter {
   private void writeRows(int firstRow, int count) {
     output.writeVarLong(count);
     if (count > 0) {
-      rows.writeRows(firstRow, count, output);
+      rows.writeRows(firstRow, count, compact, output);
       BitPacking.writeColumn(recordIndexes, firstRow, count, output);
       if (writesSiteIds) {
         BitPacking.writeColumn(siteIds, firstRow, count, output);

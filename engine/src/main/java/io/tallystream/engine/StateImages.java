@@ -205,7 +205,7 @@ final class StateImages {
         group.clear();
         table.getRows().exportRows(start, count, group);
         startGroup(count);
-        group.writeRows(0, count, output);
+        group.writeRows(0, count, /* compact= */ true, output);
       }
     }
 
@@ -226,8 +226,8 @@ final class StateImages {
         values.clear();
         table.getRows().gatherTrailingFields(rowIndexes, count, values);
         startGroup(count);
-        BitPacking.writeColumn(distances, 0, count, output);
-        values.writeRows(0, count, output);
+        BitPacking.writeColumn(distances, 0, count, /* compact= */ true, output);
+        values.writeRows(0, count, /* compact= */ true, output);
       }
     }
 

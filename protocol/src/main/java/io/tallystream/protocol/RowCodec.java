@@ -15,7 +15,7 @@ public final class RowCodec {
       return EncodedRows.getDefaultInstance();
     }
     ByteWriter output = new ByteWriter(rows.getSchema().getFieldCount() * (4 * rowCount + 20));
-    rows.writeRows(0, rowCount, output);
+    rows.writeRows(0, rowCount, /* compact= */ true, output);
     return EncodedRows.newBuilder()
         .setRowCount(rowCount)
         .setColumns(ByteStrings.wrapSlice(output.asSlice()))

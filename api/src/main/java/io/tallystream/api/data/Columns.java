@@ -128,6 +128,23 @@ public final class Columns {
     }
   }
 
+  /** Returns whether {@code count} encoded rows have no compact column. */
+  public static boolean isPlainLayout(Schema schema, ByteReader input, int count) {
+    for (Field field : schema.fields()) {
+      if (input.peekByte() == LengthClasses.MARKER) {
+        return false;
+      }
+      if (field.type() == FieldType.STRING) {
+        long[] lengths = new long[count];
+        BitPacking.readColumn(input, lengths, 0, count);
+        input.skip(Arrays.stream(lengths).sum());
+      } else {
+        BitPacking.skipColumn(input, count);
+      }
+    }
+    return true;
+  }
+
   /** Decodes and appends {@code count} rows. The caller bounds {@code count}. */
   public void readRows(ByteReader input, int count) {
     int firstRow = addRows(count);

@@ -5,6 +5,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
 
 /** Rows as {@link Columns#writeRows} encodes them. */
 public record PackedRows(int rowCount, ByteSlice bytes) {
@@ -18,6 +19,16 @@ public record PackedRows(int rowCount, ByteSlice bytes) {
     ByteWriter output = new ByteWriter(source.getSchema().getFieldCount() * (5 * rowCount + 20));
     source.writeRows(firstRow, rowCount, output);
     return new PackedRows(rowCount, output.asSlice());
+  }
+
+  /** Returns these rows without compact columns, for a reader that knows only the plain layout. */
+  public PackedRows toPlainLayout(Schema schema) {
+    if (rowCount == 0 || Columns.isPlainLayout(schema, new ByteReader(bytes), rowCount)) {
+      return this;
+    }
+    Columns rows = new Columns(schema, 0);
+    appendTo(rows);
+    return encodeRows(rows);
   }
 
   /** Replaces the rows of {@code target} with these, or throws {@link MalformedDataException}. */

@@ -2,6 +2,7 @@ package io.tallystream.api.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.api.sink.PackedRows;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,24 @@ class LengthClassesTest {
   void uniformValuesKeepThePlainLayout() {
     long[] keys = new Random(1).longs(2_000, 0, 90_000_000).toArray();
     assertThat(encodeColumn(keys, true)).isEqualTo(encodeColumn(keys, false));
+  }
+
+  @Test
+  void convertsRowsToThePlainLayout() {
+    Schema schema = Schema.of(Field.ofString("name"), Field.ofInteger("volume"));
+    Columns rows = new Columns(schema, 0);
+    for (int index = 0; index < 500; index++) {
+      rows.setString(0, rows.addRows(1), "n" + index);
+      rows.setLong(1, index, index == 7 ? 1L << 40 : index);
+    }
+    ByteWriter compact = new ByteWriter(0);
+    rows.writeRows(0, 500, /* compact= */ true, compact);
+    PackedRows plain = PackedRows.encodeRows(rows);
+
+    assertThat(compact.getLength()).isLessThan(plain.bytes().length());
+    assertThat(new PackedRows(500, compact.asSlice()).toPlainLayout(schema).bytes().toByteArray())
+        .isEqualTo(plain.bytes().toByteArray());
+    assertThat(plain.toPlainLayout(schema)).isSameAs(plain);
   }
 
   @Test

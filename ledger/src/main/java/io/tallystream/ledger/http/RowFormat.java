@@ -71,7 +71,7 @@ enum RowFormat {
     }
     ByteWriter output =
         new ByteWriter(chunks.stream().mapToInt(chunk -> 16 + chunk.bytes().length()).sum());
-    chunks.forEach(chunk -> BinaryRows.writeFrame(chunk, output));
+    chunks.forEach(chunk -> BinaryRows.writeFrame(chunk.toPlainLayout(schema), output));
     return output.asSlice();
   }
 
