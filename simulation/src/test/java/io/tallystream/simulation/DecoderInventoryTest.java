@@ -45,6 +45,9 @@ class DecoderInventoryTest {
               "FrameValidatorTest.acceptsMutatedBodyOnlyIfItDecodesToValidValues"),
           entry("IndexLog", FILES),
           entry("JsonRowReader", TEXT),
+          entry("AcceptedIdsRoute", "DecoderFuzzTest.fuzzesRunLists"),
+          entry(
+              "LengthClasses", "LengthClassesTest.damagedColumnIsRefusedOrDecodesWithinItsBounds"),
           entry("LogFileScanner", FILES),
           entry(
               "MessengerCodec",
