@@ -97,6 +97,8 @@ class DecoderInventoryTest {
     decoders.remove("ChunkSpool");
     // It decodes only what it has encoded in memory.
     decoders.remove("FrameIndex");
+    // It passes on rows that another reader has parsed.
+    decoders.remove("CycleDayUpload");
     assertThat(decoders).isNotEmpty().allMatch(FUZZ_TESTS_BY_DECODER::containsKey);
     assertThat(FUZZ_TESTS_BY_DECODER.values()).allMatch(testMethods::contains);
   }
