@@ -21,9 +21,7 @@ record ForkPhase(SimulationRun run) {
   void runPhase() {
     SimulatedCluster cluster = run.getCluster();
     run.waitUntil("the end of the resize", () -> !run.getFaults().getResizer().isResizing());
-    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
-    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks();
-    run.waitForBatches(5);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyPrefixOfHistory();
     run.getSimulator().runFor(HISTORY_WRITE_MILLIS);
     run.getSimulator().recordFault("fork", backup.keySet());
 
@@ -40,6 +38,26 @@ record ForkPhase(SimulationRun run) {
     run.getSimulator().runFor(HISTORY_WRITE_MILLIS);
     replaceDisks(original);
     cluster.getDamagedDomains().retainAll(damagedDomains);
+  }
+
+  /**
+   * Returns a copy that is five batches old. A copy from just before an election is taken again: it
+   * may commit an entry that the next leader overwrote, and the invariants assume one history.
+   */
+  private Map<SimulatedNode, SimulatedDisk.Image> copyPrefixOfHistory() {
+    while (true) {
+      run.waitUntil("fully_replicated", run.getCluster()::isFullyReplicated);
+      long epoch = getLeaderEpoch();
+      Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks();
+      run.waitForBatches(5);
+      if (getLeaderEpoch() == epoch) {
+        return backup;
+      }
+    }
+  }
+
+  private long getLeaderEpoch() {
+    return run.getCluster().findLeader().map(leader -> leader.status().epoch()).orElse(0L);
   }
 
   /** Restarts every node, and returns the replaced disks. */
