@@ -196,6 +196,13 @@ final class LoadRun {
       }
       pollOnce(clock, feed, observer, tasks);
     }
+    // The outcomes of the last resends follow in later batches.
+    long visibleMillis = clock.getMillis();
+    while (clock.getMillis() < visibleMillis + QUIESCENCE_MILLIS
+        && clock.getMillis() - observer.getLastAdvanceMillis()
+            < 2 * cluster.getSpec().batchIntervalMillis()) {
+      pollOnce(clock, feed, observer, tasks);
+    }
   }
 
   private void pollOnce(

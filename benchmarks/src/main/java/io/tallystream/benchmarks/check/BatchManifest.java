@@ -8,6 +8,7 @@ public record BatchManifest(
     long recordCount,
     long duplicateCount,
     long rejectedCount,
+    long conflictCount,
     List<Run> runs,
     List<Partition> partitions) {
   /** Consecutive sequences of one stream. */

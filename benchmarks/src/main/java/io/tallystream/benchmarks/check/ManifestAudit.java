@@ -52,7 +52,7 @@ public final class ManifestAudit {
   public synchronized void addManifest(BatchManifest manifest, long visibleMillis) {
     checkStructure(manifest);
     excludedRecords += manifest.duplicateCount();
-    rejectedRecords += manifest.rejectedCount();
+    rejectedRecords += manifest.rejectedCount() + manifest.conflictCount();
     oldestScheduledMillis = Long.MAX_VALUE;
     long newRecordCount = 0;
     for (BatchManifest.Run run : manifest.runs()) {

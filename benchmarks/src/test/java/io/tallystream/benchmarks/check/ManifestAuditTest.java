@@ -61,7 +61,7 @@ class ManifestAuditTest {
   @Test
   void detectsInventedRecordsAndInconsistentManifest() {
     audit.addManifest(
-        new BatchManifest(1, 5, 0, 0, List.of(new Run(0, STREAM_ID, 8999, 2)), List.of()), 0);
+        new BatchManifest(1, 5, 0, 0, 0, List.of(new Run(0, STREAM_ID, 8999, 2)), List.of()), 0);
     assertThat(violations.listDescriptions())
         .satisfiesExactly(
             text -> assertThat(text).contains("record_count=5"),
@@ -96,7 +96,7 @@ class ManifestAuditTest {
   private void addBatch(long batch, long visibleMillis, Run... runs) {
     long recordCount = Stream.of(runs).mapToLong(Run::count).sum();
     audit.addManifest(
-        new BatchManifest(batch, recordCount, 0, 0, List.of(runs), List.of(new Partition(0))),
+        new BatchManifest(batch, recordCount, 0, 0, 0, List.of(runs), List.of(new Partition(0))),
         visibleMillis);
   }
 }
