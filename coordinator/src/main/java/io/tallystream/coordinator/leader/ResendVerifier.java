@@ -5,11 +5,9 @@ import io.tallystream.coordinator.leader.OriginalMatcher.Original;
 import io.tallystream.coordinator.metadata.ExcludedRecords;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.proto.BlockInterval;
-import io.tallystream.protocol.proto.Comparison;
 import io.tallystream.protocol.proto.ComparisonOrder;
 import io.tallystream.protocol.proto.CopyQuery;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.RecordRange;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.Verdict;
 import java.util.ArrayList;
@@ -117,9 +115,9 @@ final class ResendVerifier {
     if (!report.getIndexing() && (!report.getTruncated() || current.page.size() == 1)) {
       current.searchedWorkers.add(sender);
     }
-    for (RecordRange copy : report.getCopiesList()) {
+    for (FrameRange copy : FrameRange.decodeRanges(report.getCopies())) {
       excluded
-          .listOriginals(FrameRange.fromProto(copy))
+          .listOriginals(copy)
           .forEach(original -> current.matcher.addOriginal(original, sender));
     }
     advanceRound();
@@ -195,7 +193,7 @@ final class ResendVerifier {
     current.deadlineMillis = context.getMonotonicMillis() + REQUEST_TIMEOUT_MILLIS;
     boolean searchComplete = isSearchComplete(current);
     current.incomplete |= current.matcher.hasMissingIds() && !searchComplete;
-    Map<Route, ComparisonOrder.Builder> orders = new LinkedHashMap<>();
+    Map<Route, List<Match>> matchesByRoute = new LinkedHashMap<>();
     FrameRange previous = null;
     String resendHolder = null;
     for (FrameRange resend : current.page) {
@@ -208,25 +206,29 @@ final class ResendVerifier {
         if (resendHolder == null || (original == null && !searchComplete)) {
           continue;
         }
-        Comparison.Builder comparison = Comparison.newBuilder().setResend(match.resend().toProto());
-        if (original != null) {
-          comparison.setOriginal(original.records().toProto());
-        }
         Route route = new Route(resendHolder, original == null ? resendHolder : original.holder());
-        orders
-            .computeIfAbsent(route, key -> ComparisonOrder.newBuilder())
-            .addComparisons(comparison);
+        matchesByRoute.computeIfAbsent(route, key -> new ArrayList<>()).add(match);
       }
     }
-    orders.forEach(
-        (route, order) -> {
-          order
-              .setRequestId(
-                  addRequest(current, List.of(route.resendHolder(), route.originalHolder())))
-              .setOriginalHolder(route.originalHolder());
-          context.sendMessage(
-              route.resendHolder(), Envelope.newBuilder().setComparisonOrder(order));
-        });
+    matchesByRoute.forEach((route, matches) -> sendOrder(current, route, matches));
+  }
+
+  private void sendOrder(Round current, Route route, List<Match> matches) {
+    List<FrameRange> resends = new ArrayList<>();
+    List<FrameRange> originals = new ArrayList<>();
+    for (Match match : matches) {
+      Original original = match.original();
+      resends.add(match.resend());
+      originals.add(original == null ? match.resend().sliceRecords(0, 0) : original.records());
+    }
+    ComparisonOrder.Builder order =
+        ComparisonOrder.newBuilder()
+            .setRequestId(
+                addRequest(current, List.of(route.resendHolder(), route.originalHolder())))
+            .setOriginalHolder(route.originalHolder())
+            .setResends(FrameRange.encodeRanges(resends))
+            .setOriginals(FrameRange.encodeRanges(originals));
+    context.sendMessage(route.resendHolder(), Envelope.newBuilder().setComparisonOrder(order));
   }
 
   /** Returns whether an original that the round did not find counts as no longer retained. */

@@ -11,14 +11,13 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.ExclusionSnapshot;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.PlanRange;
-import io.tallystream.protocol.proto.RecordRanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -161,17 +160,14 @@ public final class ExcludedRecords {
   /** Appends the pending records to {@code chunks}, and returns the rest of the state. */
   ExclusionSnapshot writeSnapshot(List<ByteSlice> chunks) {
     int initialChunkCount = chunks.size();
-    Iterator<FrameRange> ranges = pending.getRanges().iterator();
-    while (ranges.hasNext()) {
-      RecordRanges.Builder chunk = RecordRanges.newBuilder();
-      while (ranges.hasNext() && chunk.getRangesCount() < SNAPSHOT_RANGES_PER_CHUNK) {
-        chunk.addRanges(ranges.next().toProto());
-      }
-      chunks.add(ByteSlice.wrap(chunk.build().toByteArray()));
+    List<FrameRange> ranges = new ArrayList<>(pending.getRanges());
+    for (int start = 0; start < ranges.size(); start += SNAPSHOT_RANGES_PER_CHUNK) {
+      int end = Math.min(ranges.size(), start + SNAPSHOT_RANGES_PER_CHUNK);
+      chunks.add(ByteSlice.wrap(FrameRange.encodeRanges(ranges.subList(start, end)).toByteArray()));
     }
     return ExclusionSnapshot.newBuilder()
         .setPendingChunkCount(chunks.size() - initialChunkCount)
-        .addAllUnequalCopies(unequalCopiesByAge.stream().map(FrameRange::toProto).toList())
+        .setUnequalCopies(FrameRange.encodeRanges(unequalCopiesByAge))
         .addAllUntrustedBlocks(untrustedBlocks.listBlocks())
         .addAllHeldBlocks(heldBlocks.listBlocks())
         .setDuplicateCount(duplicateCount)
@@ -189,11 +185,10 @@ public final class ExcludedRecords {
               .formatted(snapshot.getPendingChunkCount(), chunks.size()));
     }
     for (ByteSlice chunk : chunks.subList(otherCount, chunks.size())) {
-      ByteStrings.parseMessage(RecordRanges.parser(), chunk)
-          .getRangesList()
-          .forEach(range -> pending.addRange(FrameRange.fromProto(range)));
+      FrameRange.decodeRanges(ByteStrings.parseMessage(EncodedRows.parser(), chunk))
+          .forEach(pending::addRange);
     }
-    snapshot.getUnequalCopiesList().forEach(range -> addUnequalCopy(FrameRange.fromProto(range)));
+    FrameRange.decodeRanges(snapshot.getUnequalCopies()).forEach(this::addUnequalCopy);
     snapshot.getUntrustedBlocksList().forEach(untrustedBlocks::addBlocks);
     snapshot.getHeldBlocksList().forEach(heldBlocks::addBlocks);
     duplicateCount = snapshot.getDuplicateCount();

@@ -6,11 +6,8 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.Messenger.Lane;
-import io.tallystream.protocol.SegmentId;
-import io.tallystream.protocol.proto.Comparison;
 import io.tallystream.protocol.proto.ComparisonOrder;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.RecordRange;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.Verdict;
 import java.io.IOException;
@@ -36,6 +33,13 @@ final class ComparisonRunner {
   private static final long MAX_READ_BYTES = 64 << 20;
   private static final int MAX_PENDING_COUNT = 4096;
 
+  /** One element of each of an order's lists. */
+  private record Comparison(FrameRange resend, FrameRange original, ByteString resendBody) {
+    boolean hasOriginal() {
+      return original.count() > 0;
+    }
+  }
+
   /** The comparisons whose resends, or whose originals, are in one block. */
   private record BlockGroup(WorkerStorage.Reader reader, List<Comparison> comparisons) {}
 
@@ -56,32 +60,36 @@ final class ComparisonRunner {
   }
 
   void forwardResends(String leader, ComparisonOrder order) {
-    List<BlockGroup> groups = groupByBlock(order.getComparisonsList(), Comparison::getResend);
+    List<BlockGroup> groups = groupByBlock(listComparisons(order), Comparison::resend);
     submitTask(
         order.getOriginalHolder(),
         Lane.BULK,
         () -> {
-          ComparisonOrder.Builder forwarded =
-              order.toBuilder().setLeader(leader).clearComparisons();
+          ComparisonOrder.Builder forwarded = order.toBuilder().setLeader(leader);
+          List<FrameRange> resends = new ArrayList<>();
+          List<FrameRange> originals = new ArrayList<>();
           runSteps(
               groups,
-              Comparison::getResend,
+              Comparison::resend,
               (comparison, body) -> {
                 // A copy, so that the message does not retain every block that was read.
-                forwarded.addComparisons(
-                    comparison.toBuilder().setResendBody(ByteString.copyFrom(body.asByteBuffer())));
+                forwarded.addResendBodies(ByteString.copyFrom(body.asByteBuffer()));
+                resends.add(comparison.resend());
+                originals.add(comparison.original());
                 return body.length();
               });
+          forwarded
+              .setResends(FrameRange.encodeRanges(resends))
+              .setOriginals(FrameRange.encodeRanges(originals));
           return Envelope.newBuilder().setForwardedComparisons(forwarded).build();
         });
   }
 
   void compareResends(ComparisonOrder order) {
     Map<Boolean, List<Comparison>> byHasOriginal =
-        order.getComparisonsList().stream()
-            .collect(Collectors.partitioningBy(Comparison::hasOriginal));
+        listComparisons(order).stream().collect(Collectors.partitioningBy(Comparison::hasOriginal));
     List<BlockGroup> groups =
-        groupByBlock(byHasOriginal.getOrDefault(true, List.of()), Comparison::getOriginal);
+        groupByBlock(byHasOriginal.getOrDefault(true, List.of()), Comparison::original);
     submitTask(
         order.getLeader(),
         Lane.DEFAULT,
@@ -94,10 +102,22 @@ final class ComparisonRunner {
           }
           runSteps(
               groups,
-              Comparison::getOriginal,
+              Comparison::original,
               (comparison, body) -> addVerdicts(comparator, comparison, body, report));
           return Envelope.newBuilder().setResendReport(report).build();
         });
+  }
+
+  private static List<Comparison> listComparisons(ComparisonOrder order) {
+    List<FrameRange> resends = FrameRange.decodeRanges(order.getResends());
+    List<FrameRange> originals = FrameRange.decodeRanges(order.getOriginals());
+    List<Comparison> comparisons = new ArrayList<>(resends.size());
+    for (int index = 0; index < resends.size(); index++) {
+      ByteString body =
+          order.getResendBodiesCount() == 0 ? ByteString.EMPTY : order.getResendBodies(index);
+      comparisons.add(new Comparison(resends.get(index), originals.get(index), body));
+    }
+    return comparisons;
   }
 
   private static long addVerdicts(
@@ -107,21 +127,19 @@ final class ComparisonRunner {
       ResendReport.Builder report) {
     List<Verdict> verdicts =
         comparator.compareRecords(
-            FrameRange.fromProto(comparison.getResend()),
-            ByteStrings.toSlice(comparison.getResendBody()),
-            acceptedBody);
+            comparison.resend(), ByteStrings.toSlice(comparison.resendBody()), acceptedBody);
     report.addAllVerdicts(verdicts);
     return verdicts.stream().mapToLong(Verdict::getSerializedSize).sum();
   }
 
   private List<BlockGroup> groupByBlock(
-      List<Comparison> comparisons, Function<Comparison, RecordRange> side) {
+      List<Comparison> comparisons, Function<Comparison, FrameRange> side) {
     Map<BlockKey, BlockGroup> groups = new LinkedHashMap<>();
     for (Comparison comparison : comparisons) {
-      RecordRange records = side.apply(comparison);
+      FrameRange records = side.apply(comparison);
       groups
           .computeIfAbsent(
-              new BlockKey(SegmentId.fromProto(records.getSegment()), records.getBlockIndex()),
+              new BlockKey(records.segment(), records.blockIndex()),
               key -> new BlockGroup(blocks.createReader(key), new ArrayList<>()))
           .comparisons()
           .add(comparison);
@@ -129,8 +147,7 @@ final class ComparisonRunner {
     return List.copyOf(groups.values());
   }
 
-  private void runSteps(
-      List<BlockGroup> groups, Function<Comparison, RecordRange> side, Step step) {
+  private void runSteps(List<BlockGroup> groups, Function<Comparison, FrameRange> side, Step step) {
     long messageBytes = 0;
     long readBytes = 0;
     for (BlockGroup group : groups) {
@@ -142,8 +159,7 @@ final class ComparisonRunner {
       }
       BlockFrames frames = new BlockFrames(schema, block);
       for (Comparison comparison : group.comparisons()) {
-        messageBytes +=
-            step.runStep(comparison, frames.readBody(FrameRange.fromProto(side.apply(comparison))));
+        messageBytes += step.runStep(comparison, frames.readBody(side.apply(comparison)));
         if (messageBytes >= MAX_MESSAGE_BYTES) {
           return;
         }

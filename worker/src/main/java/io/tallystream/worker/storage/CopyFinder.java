@@ -99,7 +99,7 @@ final class CopyFinder {
         index.findFrames(RunList.decodeRuns(query.getRuns()), MAX_REPORTED_COPIES);
     return ResendReport.newBuilder()
         .setRequestId(query.getRequestId())
-        .addAllCopies(copies.stream().map(FrameRange::toProto).toList())
+        .setCopies(FrameRange.encodeRanges(copies))
         .setTruncated(copies.size() == MAX_REPORTED_COPIES);
   }
 }
