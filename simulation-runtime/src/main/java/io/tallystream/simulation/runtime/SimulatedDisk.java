@@ -32,6 +32,7 @@ public final class SimulatedDisk {
   private final TreeMap<String, Inode> durableEntries = new TreeMap<>();
   private final TreeMap<String, Inode> entries = new TreeMap<>();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
+  private boolean capacityLimited;
   private int slowdownFactor = 1;
   private boolean corrupted;
   private long stalledUntilMicros;
@@ -133,6 +134,12 @@ public final class SimulatedDisk {
   /** Sets the size of the file system. Writes that would grow past it fail after a part. */
   public void setCapacityBytes(long newCapacityBytes) {
     capacityBytes = newCapacityBytes;
+    capacityLimited = true;
+  }
+
+  /** Returns whether the capacity was ever set. */
+  public boolean wasCapacityLimited() {
+    return capacityLimited;
   }
 
   /** Multiplies the latency of the disk; 1 is normal. */

@@ -126,7 +126,8 @@ public final class SimulatedCluster {
         listNodes(Role.WORKER).stream().mapToLong(SimulatedNode::getDamageCount).sum()
             + 2 * counts.getOrDefault("worker_removed", 0L);
     return lossCount >= spec.getDurableDomainCount()
-        || counts.containsKey("fault_full_disk")
+        || listNodes(Role.WORKER).stream()
+            .anyMatch(node -> node.getHost().getDisk().wasCapacityLimited())
         || spec.settings().containsKey(StorageSettings.RETAINED_BLOCK_BYTES.name())
         || spec.settings().containsKey(StorageSettings.RESEND_INDEX_BYTES.name());
   }
