@@ -41,6 +41,20 @@ public final class HistoryMarks {
     return planHash != 0 && otherPlanHash != 0 && planHash != otherPlanHash;
   }
 
+  /** Returns the hash that the cut gave the batch of {@code header}, which no replan changes. */
+  public static long getFirstPlanHash(BatchHeader header) {
+    return header.hasFirstPlanHash() ? header.getFirstPlanHash() : header.getPlanHash();
+  }
+
+  /**
+   * Returns whether a commit is of {@code header}'s plan. Release 0.1 stored 0 and never replanned.
+   */
+  public static boolean isCommitOfPlan(long commitPlanHash, BatchHeader header) {
+    return commitPlanHash == 0
+        ? !header.hasFirstPlanHash()
+        : commitPlanHash == header.getPlanHash();
+  }
+
   /** Returns the id of a checkpoint image, whose upper half is the branch of the image's batch. */
   public static long createImageId(int branchId, int randomBits) {
     return (long) branchId << Integer.SIZE | Integer.toUnsignedLong(randomBits);

@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
@@ -146,6 +147,10 @@ final class Publisher {
 
   /** Returns whether {@code shard} cannot take part in publishing yet. */
   private boolean recoverShard(ShardView shard) {
+    if (hasReplacedCommits(shard) && !needsReseed(shard)) {
+      discardCommits(shard, shard.status.getReseeding());
+      return true;
+    }
     if (!shard.status.getConflict().isEmpty()) {
       context.alarms.raiseAlarm(
           Alarms.CHECKSUM_CONFLICT,
@@ -181,6 +186,16 @@ final class Publisher {
     return false;
   }
 
+  /** A partition's commits are chained by their plans, so its last one stands for all. */
+  private boolean hasReplacedCommits(ShardView shard) {
+    return shard.status.getCommittedPlansList().stream()
+        .anyMatch(
+            commit ->
+                metadata.hasPlan(commit.getBatch())
+                    && !HistoryMarks.isCommitOfPlan(
+                        commit.getPlanHash(), metadata.getHeader(commit.getBatch())));
+  }
+
   private void publishBatch(long batch, Runnable onProgress) {
     List<ShardView> pending =
         shards.getShards().stream()
@@ -206,7 +221,9 @@ final class Publisher {
     } else if (!loggingIntent) {
       loggingIntent = true;
       context.appendEntry(
-          MetadataEntry.newBuilder().setPublishIntent(batch),
+          MetadataEntry.newBuilder()
+              .setPublishIntent(batch)
+              .setIntentPlanHash(metadata.getHeader(batch).getPlanHash()),
           () -> {
             loggingIntent = false;
             onProgress.run();

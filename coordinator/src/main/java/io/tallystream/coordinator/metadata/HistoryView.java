@@ -1,22 +1,25 @@
 package io.tallystream.coordinator.metadata;
 
 import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryBranch;
 import io.tallystream.protocol.proto.HistoryMark;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.ToLongFunction;
 
 /** Decides whether what another node has seen or stored is part of {@code metadata}. */
 public record HistoryView(Metadata metadata) {
-  /** Returns the mark of the last applied entry. */
+  /** Returns the mark of the last applied entry. Its hash is one that no later replan changes. */
   public HistoryMark getMark() {
     HistoryBranch branch = metadata.getHistory().getLastBranch();
     return HistoryMarks.createMark(metadata.getLastHeader()).toBuilder()
         .setHistoryNumber(getResolution().getHistoryNumber())
         .setBranchId(branch.getId())
         .setEntryCount(branch.getEntryCount())
+        .setPlanHash(HistoryMarks.getFirstPlanHash(metadata.getLastHeader()))
         .build();
   }
 
@@ -37,7 +40,7 @@ public record HistoryView(Metadata metadata) {
       if (branch.getId() == mark.getBranchId()) {
         return mark.getEntryCount() <= branch.getEntryCount()
             && mark.getBatch() <= branch.getLastBatch()
-            && !hasOtherPlan(mark.getBatch(), mark.getPlanHash());
+            && !hasOtherPlan(mark.getBatch(), mark.getPlanHash(), HistoryMarks::getFirstPlanHash);
       }
     }
     return false;
@@ -55,7 +58,8 @@ public record HistoryView(Metadata metadata) {
    * compared: a shard at an earlier batch is reseeded.
    */
   public boolean containsPublishedPlan(long batch, long planHash) {
-    return batch <= metadata.getIntentBatch() && !hasOtherPlan(batch, planHash);
+    return batch <= metadata.getIntentBatch()
+        && !hasOtherPlan(batch, planHash, BatchHeader::getPlanHash);
   }
 
   /** Returns whether {@code checkpoint} is the state after a published batch of this history. */
@@ -68,9 +72,8 @@ public record HistoryView(Metadata metadata) {
             || branchId.getAsInt() == HistoryMarks.getBranchId(checkpoint));
   }
 
-  private boolean hasOtherPlan(long batch, long planHash) {
+  private boolean hasOtherPlan(long batch, long planHash, ToLongFunction<BatchHeader> hashField) {
     return metadata.hasPlan(batch)
-        && HistoryMarks.isOtherPlan(
-            metadata.getPlan(batch).getManifest().getHeader().getPlanHash(), planHash);
+        && HistoryMarks.isOtherPlan(hashField.applyAsLong(metadata.getHeader(batch)), planHash);
   }
 }

@@ -76,6 +76,32 @@ public final class JobRegistry {
     }
   }
 
+  /** Makes {@code upgrade} the version from {@code batch} on, or returns false to refuse it. */
+  boolean applyUpgrade(JobUpgrade upgrade, long batch) {
+    JobVersion next = upgrade.getVersion();
+    boolean jarAvailable =
+        !upgrade.getJar().isEmpty()
+            || next.getJarHash().isEmpty()
+            || next.getJarHash().equals(version.getJarHash());
+    if (next.getNumber() != version.getNumber() + 1 || !jarAvailable) {
+      return false;
+    }
+    if (!upgrade.getJar().isEmpty()) {
+      jarsByHash.put(next.getJarHash(), upgrade.getJar());
+    }
+    upgrade.getDroppedTableNamesList().forEach(tablesByName::remove);
+    for (LookupTableState previous : upgrade.getPreviousTablesList()) {
+      tablesByName.computeIfPresent(
+          previous.getTableName(),
+          (name, table) -> table.toBuilder().setDefinition(previous.getDefinition()).build());
+    }
+    tablesByName.replaceAll(
+        (name, table) -> table.toBuilder().clearLoadId().clearNextChunkIndex().build());
+    version = next;
+    firstBatch = batch;
+    return true;
+  }
+
   /** Drops the JAR files that none of {@code retainedHashes} names. */
   void retainJars(Collection<String> retainedHashes) {
     jarsByHash.keySet().retainAll(retainedHashes);
@@ -103,34 +129,15 @@ public final class JobRegistry {
   /** A batch takes one upgrade, so that workers see every version and drop tables as it does. */
   private boolean planUpgrade(JobUpgrade upgrade, BatchHeader.Builder header) {
     long batch = header.getBatch();
-    JobVersion next = upgrade.getVersion();
-    boolean jarAvailable =
-        !upgrade.getJar().isEmpty()
-            || next.getJarHash().isEmpty()
-            || next.getJarHash().equals(version.getJarHash());
-    if (next.getNumber() != version.getNumber() + 1
-        || (version.getNumber() > 0 && firstBatch == batch)
-        || !jarAvailable
+    if ((version.getNumber() > 0 && firstBatch == batch)
         // Workers apply a batch's chunks with its job version, which must join their table.
-        || (header.getPlanVersion() > 0 && hasChunkOfUnjoinedTable(header, upgrade))) {
+        || (header.getPlanVersion() > 0 && hasChunkOfUnjoinedTable(header, upgrade))
+        || !applyUpgrade(upgrade, batch)) {
       return false;
-    }
-    if (!upgrade.getJar().isEmpty()) {
-      jarsByHash.put(next.getJarHash(), upgrade.getJar());
     }
     if (header.getPlanVersion() == 0) {
       tablesByName.keySet().retainAll(upgrade.getLookupTableNamesList());
     }
-    upgrade.getDroppedTableNamesList().forEach(tablesByName::remove);
-    for (LookupTableState previous : upgrade.getPreviousTablesList()) {
-      tablesByName.computeIfPresent(
-          previous.getTableName(),
-          (name, table) -> table.toBuilder().setDefinition(previous.getDefinition()).build());
-    }
-    tablesByName.replaceAll(
-        (name, table) -> table.toBuilder().clearLoadId().clearNextChunkIndex().build());
-    version = next;
-    firstBatch = batch;
     return true;
   }
 

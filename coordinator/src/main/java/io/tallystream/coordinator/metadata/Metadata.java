@@ -10,10 +10,13 @@ import io.tallystream.protocol.proto.BatchCut;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.Release;
+import io.tallystream.protocol.proto.Replan;
 import io.tallystream.protocol.time.StreamTimes;
 import io.tallystream.runtime.Checksums;
 import java.nio.ByteBuffer;
@@ -53,6 +56,7 @@ public final class Metadata {
   private Membership membership = Membership.getDefaultInstance();
   private long releasedBatch;
   private long intentBatch;
+  private int replanCount;
 
   /** The watermark for a cut of release 0.1, which has no times. */
   private OptionalLong watermarkMillis = OptionalLong.empty();
@@ -68,12 +72,9 @@ public final class Metadata {
       return;
     }
     switch (entry.getBodyCase()) {
-      case CUT ->
-          applyCut(
-              entry.getCut(),
-              entry.getFormatVersion(),
-              ByteBuffer.wrap(Checksums.computeSha256(encoded)).getLong());
-      case PUBLISH_INTENT -> intentBatch = Math.max(intentBatch, entry.getPublishIntent());
+      case CUT -> applyCut(entry.getCut(), entry.getFormatVersion(), computeHash(encoded));
+      case REPLAN -> applyReplan(entry.getReplan(), computeHash(encoded));
+      case PUBLISH_INTENT -> applyIntent(entry);
       case RELEASE -> applyRelease(entry.getRelease());
       case WORKER_CHANGE ->
           membership = Members.replaceMembers(membership, List.of(entry.getWorkerChange()));
@@ -102,6 +103,11 @@ public final class Metadata {
     return intentBatch;
   }
 
+  /** Returns how many replans have replaced plans. */
+  public int getReplanCount() {
+    return replanCount;
+  }
+
   public long getReleasedBatch() {
     return releasedBatch;
   }
@@ -118,6 +124,10 @@ public final class Metadata {
 
   public boolean hasPlan(long batch) {
     return plans.containsKey(batch);
+  }
+
+  public BatchHeader getHeader(long batch) {
+    return getPlan(batch).getManifest().getHeader();
   }
 
   public BatchPlan getPlan(long batch) {
@@ -177,6 +187,7 @@ public final class Metadata {
         MetadataSnapshot.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setIntentBatch(intentBatch)
+            .setReplanCount(replanCount)
             .setRelease(release)
             .setHistory(history.toProto())
             .setMembership(membership)
@@ -210,6 +221,7 @@ public final class Metadata {
     }
     Metadata metadata = new Metadata();
     metadata.intentBatch = snapshot.getIntentBatch();
+    metadata.replanCount = snapshot.getReplanCount();
     metadata.jobRegistry.readSnapshot(snapshot.getJobRegistry());
     metadata.watermarkMillis =
         snapshot.hasWatermarkMillis()
@@ -275,13 +287,59 @@ public final class Metadata {
     }
   }
 
+  private void applyIntent(MetadataEntry entry) {
+    long batch = entry.getPublishIntent();
+    if (!entry.hasIntentPlanHash()
+        || (hasPlan(batch) && getHeader(batch).getPlanHash() == entry.getIntentPlanHash())) {
+      intentBatch = Math.max(intentBatch, batch);
+    }
+  }
+
+  private void applyReplan(Replan replan, long entryHash) {
+    long firstBatch = replan.getFirstBatch();
+    if (firstBatch <= intentBatch
+        || !hasPlan(firstBatch)
+        || replan.getReplanCount() != replanCount) {
+      return;
+    }
+    BatchHeader previous =
+        firstBatch == 1 ? BatchHeader.getDefaultInstance() : getHeader(firstBatch - 1);
+    List<BatchPlan> replaced = listPlans(plans.tailMap(firstBatch));
+    if (replan.hasUpgrade()) {
+      if (batchesByCommandId.containsKey(replan.getUpgrade().getId())) {
+        return;
+      }
+      JobUpgrade upgrade = JobCommands.parseUpgrade(replan.getUpgrade());
+      boolean accepted =
+          Replanner.canApplyTables(replaced, upgrade, previous.getLoadedTableNamesList())
+              && jobRegistry.applyUpgrade(upgrade, firstBatch);
+      rememberCommand(replan.getUpgrade(), accepted, firstBatch);
+      if (!accepted) {
+        return;
+      }
+      List<String> loadedNames =
+          jobRegistry.listLoadedTables().stream().map(LookupTableState::getTableName).toList();
+      replaced = Replanner.replaceVersion(replaced, upgrade, loadedNames);
+    } else if (Replanner.hasQuarantinedRanges(replaced, replan)) {
+      replaced = Replanner.addQuarantines(replaced, replan);
+    } else {
+      return;
+    }
+    plans.tailMap(firstBatch).clear();
+    Replanner.chainHashes(replaced, entryHash, previous.getPlanHash())
+        .forEach(plan -> retainPlan(ByteSlice.wrap(plan.toByteArray())));
+    replanCount++;
+  }
+
   private void planCommand(ControlCommand command, BatchHeader.Builder header) {
     if (batchesByCommandId.containsKey(command.getId())) {
       return;
     }
-    boolean accepted = jobRegistry.planCommand(command, header);
-    batchesByCommandId.put(
-        command.getId(), accepted ? header.getBatch() : JobCommands.REFUSED_BATCH);
+    rememberCommand(command, jobRegistry.planCommand(command, header), header.getBatch());
+  }
+
+  private void rememberCommand(ControlCommand command, boolean accepted, long batch) {
+    batchesByCommandId.put(command.getId(), accepted ? batch : JobCommands.REFUSED_BATCH);
     if (batchesByCommandId.size() > REMEMBERED_COMMAND_COUNT) {
       batchesByCommandId.remove(batchesByCommandId.keySet().iterator().next());
     }
@@ -330,6 +388,10 @@ public final class Metadata {
 
   private static List<BatchPlan> listPlans(Map<Long, RetainedPlan> plans) {
     return plans.values().stream().map(RetainedPlan::plan).toList();
+  }
+
+  private static long computeHash(ByteSlice entry) {
+    return ByteBuffer.wrap(Checksums.computeSha256(entry)).getLong();
   }
 
   private static long getLeastBatch(Release release) {

@@ -25,6 +25,7 @@ import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.CommitResponse;
 import io.tallystream.protocol.proto.CommitResult;
 import io.tallystream.protocol.proto.CommitStatus;
+import io.tallystream.protocol.proto.CommittedPlan;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
 import io.tallystream.protocol.proto.EncodedRows;
@@ -138,6 +139,7 @@ public final class ContractEnforcer {
     long batch = header.getBatch();
     if (checkToken(publish.getEpoch(), publish.getGeneration()) != COMMIT_STATUS_COMMITTED
         || !canPublish(batch)
+        || !chains.stream().allMatch(chain -> chain.matchesPlan(header))
         || audit.hasOtherPlan(batch, header.getPlanHash())) {
       return;
     }
@@ -217,6 +219,16 @@ public final class ContractEnforcer {
             .setReseeding(reseeding)
             .setConflict(conflict);
     chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
+    chains.stream()
+        .filter(chain -> chain.getLastBatch() > chain.getBaseBatch())
+        .map(
+            chain ->
+                CommittedPlan.newBuilder()
+                    .setBatch(chain.getLastBatch())
+                    .setPlanHash(chain.getPlanHash(chain.getLastBatch()))
+                    .build())
+        .distinct()
+        .forEach(status::addCommittedPlans);
     if (!reseeding && canPublish(publishedBatch + 1)) {
       status.setNextTotals(sumNextTotals());
     }
@@ -252,7 +264,10 @@ public final class ContractEnforcer {
     publishedPlanHash = state.publishedPlanHash();
     reseeding = state.reseeding();
     chains = spec.listPartitions().stream().map(partition -> new PartitionChain()).toList();
-    state.heads().forEach(head -> getChain(head.partition()).setBase(head));
+    state
+        .heads()
+        .forEach(
+            head -> getChain(head.partition()).setBase(head, reseeding ? 0 : publishedPlanHash));
     state
         .unpublishedCommits()
         .forEach(commit -> getChain(commit.head().partition()).addCommit(commit));
@@ -320,7 +335,7 @@ public final class ContractEnforcer {
     PartitionHead head =
         new PartitionHead(request.getPartition(), request.getBatch(), request.getOutputHash());
     sink.seedPartition(token, head, chunks.get());
-    chain.setBase(head);
+    chain.setBase(head, 0);
     metrics.seeds().increment();
     return Optional.of(COMMIT_STATUS_COMMITTED);
   }

@@ -3,6 +3,8 @@ package io.tallystream.ledger.contract;
 import io.tallystream.api.sink.CommitSummary;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CommitDetails;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.ControlTotals;
@@ -15,11 +17,15 @@ import java.util.List;
 final class PartitionChain {
   private static final long UNSEEDED = -1;
 
-  private record Link(long outputHash, ControlTotals totals, EncodedRows splitRecords) {}
+  private record Link(
+      long outputHash, long planHash, ControlTotals totals, EncodedRows splitRecords) {}
 
   private final List<Link> links = new ArrayList<>();
   private long baseBatch = UNSEEDED;
   private long baseHash;
+
+  /** 0 if unknown. */
+  private long basePlanHash;
 
   boolean isSeeded() {
     return baseBatch != UNSEEDED;
@@ -42,10 +48,25 @@ final class PartitionChain {
     return links.get(0).splitRecords();
   }
 
+  /** Returns the plan hash of the base or of a commit; 0 if it is unknown. */
+  long getPlanHash(long batch) {
+    return batch == baseBatch ? basePlanHash : links.get((int) (batch - baseBatch - 1)).planHash();
+  }
+
+  /** Returns whether the chain has no commit of another plan for the batch of {@code header}. */
+  boolean matchesPlan(BatchHeader header) {
+    return header.getBatch() == baseBatch
+        || HistoryMarks.isCommitOfPlan(getPlanHash(header.getBatch()), header);
+  }
+
   /** Returns COMMITTED if {@code output} extends the chain, and otherwise why it does not. */
   CommitStatus classifyOutput(PartitionOutput output) {
     long batch = output.getBatch();
     if (!isSeeded() || batch > getLastBatch() + 1) {
+      return CommitStatus.COMMIT_STATUS_RETRY;
+    }
+    if (followsOtherPlan(output)) {
+      // A replan separates the two. The leader ends the attempt or discards the commits.
       return CommitStatus.COMMIT_STATUS_RETRY;
     }
     if (batch <= getLastBatch()) {
@@ -58,20 +79,34 @@ final class PartitionChain {
         : CommitStatus.COMMIT_STATUS_CHECKSUM_CONFLICT;
   }
 
-  void setBase(PartitionHead head) {
+  void setBase(PartitionHead head, long planHash) {
+    basePlanHash = planHash;
     baseBatch = head.batch();
     baseHash = head.outputHash();
   }
 
   void addCommit(CommitSummary commit) {
     CommitDetails details = ByteStrings.parseMessage(CommitDetails.parser(), commit.details());
-    links.add(new Link(commit.head().outputHash(), details.getTotals(), details.getSplitRecords()));
+    links.add(
+        new Link(
+            commit.head().outputHash(),
+            details.getPlanHash(),
+            details.getTotals(),
+            details.getSplitRecords()));
   }
 
   void publishCommits(long batch) {
     baseHash = getHash(batch);
+    basePlanHash = getPlanHash(batch);
     links.subList(0, (int) (batch - baseBatch)).clear();
     baseBatch = batch;
+  }
+
+  private boolean followsOtherPlan(PartitionOutput output) {
+    long batch = output.getBatch();
+    return batch > getLastBatch()
+        ? HistoryMarks.isOtherPlan(getPlanHash(batch - 1), output.getPreviousPlanHash())
+        : batch >= baseBatch && HistoryMarks.isOtherPlan(getPlanHash(batch), output.getPlanHash());
   }
 
   private long getHash(long batch) {

@@ -55,6 +55,7 @@ final class RowValidator {
             .setFinalRowCount(finalRows.rowCount())
             .setRejectCount(rejectRows.rowCount())
             .setTotals(output.getTotals())
+            .setPlanHash(output.getPlanHash())
             .addAllFilteredSiteIds(output.getFilteredSiteIdsList())
             .addAllFilteredCounts(output.getFilteredCountsList());
     if (output.hasSplitRecords()) {
