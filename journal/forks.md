@@ -19,10 +19,15 @@ the price is one full image per partition after each change of leader.
 
 A worker writes its mark at most twice a second, and the workers of one host at most 100 times. Only deletions wait for that write.
 
-## The fork is not logged
+## Logging the fork
 
-The log is the copy in doubt, and a logged fork would outlive putting the right directories back. Each leader therefore finds the fork again, and confirms its
-quorum first, because a deposed leader also sees copies that are ahead. The cost: if every witness is down, a new leader runs until one returns.
+A leader confirms its quorum before it declares a fork, because a deposed leader also sees copies that are ahead.
+
+| Option | Outcome |
+|---|---|
+| Log nothing, since the log is the copy in doubt | Built first. A new leader ran, and published other batches, while the nodes that had seen the lost entries were down. |
+| Log a flag | It would outlive putting the right directories back. |
+| Log the disagreeing nodes | Chosen. A later leader starts from that list, and removes a node only by comparing it. If the coordinators' own directories are put back, the entry goes with the log that was wrong. |
 
 ## The way out
 

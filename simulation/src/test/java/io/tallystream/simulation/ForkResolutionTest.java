@@ -49,6 +49,21 @@ class ForkResolutionTest {
   }
 
   @SeededTest
+  void endsLoggedForkWhenTheLedgerIsRestoredFromTheSameBackup(long seed) {
+    startCluster(seed, 1_000);
+    int backupCount = produceRecords();
+    var backup =
+        ForkTest.copyDisks(
+            cluster.listNodes().stream().filter(node -> !node.hasRole(Role.LEDGER)).toList());
+    var ledgerBackup = ForkTest.copyDisks(cluster.listNodes(Role.LEDGER));
+    int abandonedCount = produceRecords() - backupCount;
+    restoreDisks(backup);
+    faults.killNodes(List.of(waitForFork())).endFault();
+    restoreDisks(ledgerBackup);
+    assertBilled(produceRecords() - abandonedCount);
+  }
+
+  @SeededTest
   void replansBlocksAfterCoordinatorsAreRolledBackUnderRunningWorkers(long seed) {
     startCluster(seed, 3_600_000);
     simulator.runFor(3_000);

@@ -50,6 +50,23 @@ class ForkTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void staysStoppedUnderNewLeaderWhileTheWorkersThatDisagreeAreDown(long seed) {
+    startCluster(seed);
+    List<SimulatedNode> witnesses = cluster.listNodes(Role.WORKER).subList(0, 1);
+    List<SimulatedNode> restored =
+        cluster.listNodes().stream().filter(node -> !witnesses.contains(node)).toList();
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(restored);
+    run.waitForBatches(30);
+    restoreDisks(backup, cluster.listNodes());
+    waitForAlarm(ALARM);
+    simulator.runFor(1_000);
+
+    faults.killNodes(witnesses);
+    faults.killNodes(restored).endFault();
+    assertStopped("worker-0");
+  }
+
+  @SeededTest
   void stopsOnCopyOfRunningCluster(long seed) {
     startCluster(seed);
     Map<SimulatedNode, SimulatedDisk.Image> copy = new LinkedHashMap<>();

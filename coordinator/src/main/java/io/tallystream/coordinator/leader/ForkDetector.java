@@ -3,8 +3,10 @@ package io.tallystream.coordinator.leader;
 import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
+import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -21,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares every node's copy of history with the metadata log, and stops the cluster while one
- * disagrees. The state is not logged, because the log is what is in doubt: each leader finds the
- * fork again, and it ends when the right data directories are put back.
+ * disagrees. The disagreeing nodes are logged, so that a later leader stays stopped while they are
+ * down. The fork ends when each of them agrees again, or with a resolution.
  */
 final class ForkDetector {
   private static final AlarmType HISTORY_FORKED =
@@ -45,12 +47,16 @@ final class ForkDetector {
   private final Map<String, WorkerReport> reportsByWorker = new TreeMap<>();
   private final long startMillis;
   private boolean resolving;
+  private boolean loggingEvidence;
 
   ForkDetector(LeaderContext context) {
     this.context = context;
     history = new HistoryView(context.metadata);
     startMillis = context.getMonotonicMillis();
     comparison = new HistoryComparison(history, context.epoch);
+    disagreementsByNode.putAll(getLoggedDisagreements());
+    // A leader is compared with the log by applying it, and sends itself no report.
+    context.getLogStatus().leader().ifPresent(disagreementsByNode::remove);
   }
 
   HistoryComparison getComparison() {
@@ -60,6 +66,8 @@ final class ForkDetector {
   boolean isForked() {
     return resolving
         || !disagreementsByNode.isEmpty()
+        || loggingEvidence
+        || !getLoggedDisagreements().isEmpty()
         || context.metadata.getHistory().isDiverged();
   }
 
@@ -92,7 +100,9 @@ final class ForkDetector {
     return started;
   }
 
-  void raiseAlarmIfForked() {
+  /** Brings the logged evidence and the alarm up to date. */
+  void reportFork() {
+    logEvidenceIfChanged();
     if (isForked()) {
       context.alarms.raiseAlarm(HISTORY_FORKED, "", describeFork());
     } else {
@@ -158,6 +168,25 @@ final class ForkDetector {
       update.setComparedMark(report.getHistoryMark());
     }
     return update;
+  }
+
+  private Map<String, String> getLoggedDisagreements() {
+    return context.metadata.getHistory().getDisagreements();
+  }
+
+  /** A diverged leader logs nothing, because no other replica could apply its entry. */
+  private void logEvidenceIfChanged() {
+    if (!resolving
+        && !loggingEvidence
+        && !context.metadata.getHistory().isDiverged()
+        && !disagreementsByNode.keySet().equals(getLoggedDisagreements().keySet())) {
+      loggingEvidence = true;
+      context.appendEntryAtFork(
+          MetadataEntry.newBuilder()
+              .setForkEvidence(
+                  ForkEvidence.newBuilder().putAllDisagreementsByNode(disagreementsByNode)),
+          () -> loggingEvidence = false);
+    }
   }
 
   /** Returns whether {@code compare} finds no disagreement now. */

@@ -9,6 +9,7 @@ import io.tallystream.protocol.proto.AuditCopy;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.Segment;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -62,8 +63,14 @@ record ForkResolver(LeaderContext context, ShardRegistry shards) {
         maxNumber = Math.max(maxNumber, copy.getLastMark().getHistoryNumber());
       }
     }
-    context.appendResolution(
-        ForkResolution.newBuilder().setHistoryNumber(maxNumber + 1).setEpochOffset(maxEpoch));
+    // Applying the entry ends this epoch.
+    context.appendEntryAtFork(
+        MetadataEntry.newBuilder()
+            .setForkResolution(
+                ForkResolution.newBuilder()
+                    .setHistoryNumber(maxNumber + 1)
+                    .setEpochOffset(maxEpoch)),
+        () -> {});
   }
 
   private Optional<String> findObstacle() {

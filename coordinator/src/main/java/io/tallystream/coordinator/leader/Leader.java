@@ -263,7 +263,7 @@ public final class Leader {
     // A tick counts as its nominal length, so a pause of this node does not make workers look
     // silent.
     workers.detectFailures(TICK_MILLIS);
-    context.forks.raiseAlarmIfForked();
+    context.forks.reportFork();
     shards.fenceIfDue();
     repairer.repairIfDue(poller.getLastFullRoundMillis());
     checkpointScheduler.checkpointIfDue();

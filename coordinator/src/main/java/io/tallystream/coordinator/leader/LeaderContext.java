@@ -6,7 +6,6 @@ import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
@@ -81,18 +80,15 @@ public final class LeaderContext {
     if (forks.isHalted()) {
       schedule(RETRY_DELAY_MILLIS, onFinished);
     } else {
-      log.appendEntry(
-          Metadata.encodeEntry(branch.linkEntry(entry)),
-          committed -> schedule(committed ? 0 : RETRY_DELAY_MILLIS, onFinished));
+      appendEntryAtFork(entry, onFinished);
     }
   }
 
-  /** Appends the last entry of this epoch. */
-  void appendResolution(ForkResolution.Builder resolution) {
+  /** Like {@link #appendEntry}, for the entries that describe or resolve a fork. */
+  void appendEntryAtFork(MetadataEntry.Builder entry, Runnable onFinished) {
     log.appendEntry(
-        Metadata.encodeEntry(
-            branch.linkEntry(MetadataEntry.newBuilder().setForkResolution(resolution))),
-        committed -> {});
+        Metadata.encodeEntry(branch.linkEntry(entry)),
+        committed -> schedule(committed ? 0 : RETRY_DELAY_MILLIS, onFinished));
   }
 
   void confirmLeadership(Consumer<Boolean> onResult) {

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.metadata;
 
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.History;
 import io.tallystream.protocol.proto.HistoryBranch;
@@ -8,12 +9,14 @@ import io.tallystream.protocol.proto.HistoryLink;
 import io.tallystream.protocol.proto.MetadataEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The branches of the metadata log, and its latest fork resolution. See journal/forks.md. */
 public final class HistoryChain {
   private final List<HistoryBranch> branches =
       new ArrayList<>(List.of(HistoryBranch.getDefaultInstance()));
   private ForkResolution resolution = ForkResolution.getDefaultInstance();
+  private ForkEvidence evidence = ForkEvidence.getDefaultInstance();
   private boolean diverged;
 
   /** Returns the branches, oldest first. The caller must not modify them. */
@@ -30,6 +33,11 @@ public final class HistoryChain {
     return resolution;
   }
 
+  /** Returns by node the disagreements that a leader has logged and that have not ended. */
+  public Map<String, String> getDisagreements() {
+    return evidence.getDisagreementsByNodeMap();
+  }
+
   /** Returns whether this replica applied entries that the log has since lost. */
   public boolean isDiverged() {
     return diverged;
@@ -39,6 +47,7 @@ public final class HistoryChain {
     return History.newBuilder()
         .addAllBranches(branches)
         .setResolution(resolution)
+        .setEvidence(evidence)
         .setDiverged(diverged)
         .build();
   }
@@ -73,6 +82,11 @@ public final class HistoryChain {
 
   void applyResolution(ForkResolution next) {
     resolution = next;
+    evidence = ForkEvidence.getDefaultInstance();
+  }
+
+  void applyEvidence(ForkEvidence next) {
+    evidence = next;
   }
 
   /** A snapshot of release 0.1 has no branches; its batches are those of branch 0. */
@@ -84,6 +98,7 @@ public final class HistoryChain {
       branches.addAll(snapshot.getBranchesList());
     }
     resolution = snapshot.getResolution();
+    evidence = snapshot.getEvidence();
     diverged = snapshot.getDiverged();
   }
 

@@ -79,6 +79,7 @@ public final class Metadata {
       case WORKER_CHANGE ->
           membership = Members.replaceMembers(membership, List.of(entry.getWorkerChange()));
       case MEMBERSHIP -> applyMembership(entry.getMembership());
+      case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
       case FORK_RESOLUTION -> history.applyResolution(entry.getForkResolution());
       case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
