@@ -168,6 +168,15 @@ class Cluster:
 
         wait_until("fully_replicated", is_replicated)
 
+    def wait_for_outcomes(self, timeout_s: float = RECOVERY_TIMEOUT_S) -> None:
+        """Waits until no record is pending. One with a used id gets its outcome in a later batch."""
+
+        def has_nothing_pending() -> bool:
+            result = run_tally("audit", "reconcile", "--json", "--directory", self.directory)
+            return result.returncode == 0 and json.loads(result.stdout)["rows"][0]["pending"] == 0
+
+        wait_until("a balanced audit with pending=0", has_nothing_pending, timeout_s)
+
     def read_ledger(self, path: str, shard_index: int = 0) -> Response:
         """Returns the first response that is neither 503 nor a connection error."""
 

@@ -12,15 +12,16 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from cluster import CheckAborted, Cluster, wait_until
+from cluster import CheckAborted, Cluster, send_request, wait_until
 from faults import FaultInjector
 from feed import REQUEST_INTERVAL_S, Site
-from history import History, get_record_key
+from history import CSV_TYPE, History, Record, encode_csv, get_record_key
 from mutations import find_undetected_mutations
 from reader import ShardReader
 from verifier import find_violations, list_manifest_ids
 
 SITE_COUNT = 8
+REUSED_ID_COUNT = 12
 
 
 class RecordedRun:
@@ -76,6 +77,24 @@ class RecordedRun:
 
         wait_until("every acknowledged record to be visible", is_complete)
 
+    def deliver_originals(self, record_count: int) -> list[Record]:
+        """Sends new records, and returns them once a running reader has seen their batch."""
+        site = self.probe_site
+        originals = [site.create_record() for _ in range(record_count)]
+        earlier_batches = set(self.history.manifests)
+        site.deliver_records(originals)
+        site.open_stream()
+        missing_ids = {record.get_id() for record in originals}
+
+        def is_visible() -> bool:
+            for batch, versions in list(self.history.manifests.items()):
+                if batch not in earlier_batches:
+                    missing_ids.difference_update(list_manifest_ids(versions[0]))
+            return not missing_ids
+
+        wait_until("the originals to be visible", is_visible)
+        return originals
+
     def reread_ledger(self) -> None:
         """Reads the totals and every batch from every shard, while no fault is active."""
         for reader in self.readers:
@@ -106,7 +125,9 @@ class RecordedRun:
         violations = []
         try:
             violations.extend(scenario)
+            self.cluster.wait_for_outcomes()
             self.reread_ledger()
+            wait_until("the open rejects", self.readers[0].read_open_rejects)
         except CheckAborted as error:
             violations.append(f"liveness: {error}")
             logging.error("%s", self.cluster.run_command("status").stdout)
@@ -142,8 +163,10 @@ def wipe_coordinators(run: RecordedRun) -> Iterator[str]:
         directory.rename(directory.with_suffix(".saved"))
     for name in names:
         cluster.start_nodes("--node", name)
-    run.probe_site.deliver_records([run.probe_site.create_record() for _ in range(100)])
-    wait_until("an alarm", lambda: "ledger is ahead" in cluster.require_success("status").lower())
+    # Until the fork is detected, workers may acknowledge these. They must then be billed.
+    site = run.probe_site
+    site.deliver_records([site.create_record() for _ in range(100)], is_retried=False)
+    wait_until("an alarm", lambda: "history has forked" in cluster.require_success("status"))
     last_batch = max(run.history.manifests)
     for _ in range(30):
         for reader in run.readers:
@@ -152,6 +175,11 @@ def wipe_coordinators(run: RecordedRun) -> Iterator[str]:
         time.sleep(0.1)
     if max(run.history.manifests) > last_batch:
         yield f"stop: empty coordinators published past batch={last_batch}"
+    # This record is not registered as sent, so the verifier also reports a batch that holds it.
+    body = encode_csv([site.create_record()])
+    for url in cluster.list_urls("worker"):
+        if (status := send_request(url + "/v1/records", body, CSV_TYPE).status) != 503:
+            yield f"stop: {url} answered input with status={status} during the fork"
     if cluster.get_status()["fully_replicated"]:
         yield "stop: fully_replicated is true although the metadata log is lost"
     cluster.signal_nodes(names, signal.SIGKILL)
@@ -174,20 +202,21 @@ def check_coverage(samples_by_counter: dict[str, list[float]]) -> Iterator[str]:
 def inject_faults(run: RecordedRun, options: argparse.Namespace) -> Iterator[str]:
     cluster = run.cluster
     injector = FaultInjector(cluster, run.history, options.seed)
-    originals = [run.probe_site.create_record() for _ in range(500)]
-    run.probe_site.deliver_records(originals)
-    run.probe_site.open_stream()
-    run.wait_for_records()
     samples_by_counter: dict[str, list[float]] = {name: [] for name in options.require_counter}
     with run.run_clients():
+        old_originals = run.deliver_originals(500)
         for name in cluster.nodes:
             injector.back_up_node(name)
-        for index, (description, inject_fault) in enumerate(injector.create_schedule()):
+        for description, inject_fault in injector.create_schedule():
             if options.faults not in description:
                 continue
+            originals = run.deliver_originals(2 * REUSED_ID_COUNT)
+            originals += [old_originals.pop() for _ in range(REUSED_ID_COUNT)]
             start_time = time.monotonic()
+            # The fault interrupts the comparison of the first conflicts, and precedes the others.
+            run.probe_site.deliver_conflicts(originals[:REUSED_ID_COUNT])
             inject_fault()
-            run.probe_site.deliver_conflicts(originals[10 * index : 10 * index + 10])
+            run.probe_site.deliver_conflicts(originals[REUSED_ID_COUNT:])
             cluster.wait_for_replication()
             run.wait_for_new_batch()
             logging.info("%s: recovered after %.1f s", description, time.monotonic() - start_time)
@@ -196,6 +225,7 @@ def inject_faults(run: RecordedRun, options: argparse.Namespace) -> Iterator[str
     yield from check_coverage(samples_by_counter)
     run.wait_for_records()
     run.send_probes()
+    cluster.wait_for_outcomes()
     run.reread_ledger()
     logging.info("changing the partition count")
     yield from change_partition_count(run)
@@ -252,6 +282,7 @@ def check_verifier(directory: Path, options: argparse.Namespace) -> list[str]:
     with create_cluster(directory, options) as cluster:
         run = RecordedRun(cluster, options)
         with run.run_clients():
+            run.probe_site.deliver_conflicts(run.deliver_originals(REUSED_ID_COUNT))
             for _ in range(3):
                 run.wait_for_new_batch()
         run.wait_for_records()

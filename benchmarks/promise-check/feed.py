@@ -23,6 +23,15 @@ FIRST_EVENT_TIME = 1_767_225_600_000  # 2026-01-01T00:00:00Z
 EVENT_TIME_SPAN_MILLIS = 50 * 86_400_000
 OVERFLOW_SUBSCRIBER_ID = "999000000000000001"
 OVERFLOW_RECORD_COUNT = 8200
+# A conflicting record differs from its original in one field only.
+CONFLICT_CHANGES = [
+    ("event_time", lambda value: value + EVENT_TIME_SPAN_MILLIS),
+    ("event_time", lambda value: value - 1),
+    ("subscriber_id", lambda value: "0" + value),
+    ("rating_group", lambda value: value + 1),
+    ("uplink_bytes", lambda value: value + 1),
+    ("downlink_bytes", lambda value: value + 2**32),
+]
 
 
 class Site:
@@ -74,7 +83,14 @@ class Site:
         encode, content_type = self.retry_random.choice(
             [(encode_csv, CSV_TYPE), (encode_json_lines, JSON_LINES_TYPE)]
         )
+        history = self.history
+        send_time = time.monotonic()
+        for record in records:
+            history.first_send_times.setdefault(record.get_id(), send_time)
+        history.attempt_counts.update(records)
         response = self.post_body(encode(records), content_type, 200)
+        if response.status == 200:
+            history.acknowledged_counts.update(records)
         if response.status == 200 and response.parse_object() != {"acknowledged": len(records)}:
             self.history.response_errors.append(f"POST of {len(records)} records: {response.body}")
         return response.status == 200
@@ -91,15 +107,13 @@ class Site:
         self.history.acknowledged_ids.update(record.get_id() for record in records)
 
     def deliver_conflicts(self, originals: list[Record]) -> None:
-        """Reuses the ids of originals, which must be visible, as a restarted site would."""
-        records = [
-            record._replace(
-                event_time=record.event_time + EVENT_TIME_SPAN_MILLIS,
-                uplink_bytes=record.uplink_bytes + 1,
-            )
-            for record in originals
-        ]
-        self.history.conflicting_records.update(records)
+        """Reuses the ids of originals, which must be visible. Every second record is equal."""
+        records = list(originals)
+        for index in range(0, len(records), 2):
+            name, change_value = CONFLICT_CHANGES[index // 2 % len(CONFLICT_CHANGES)]
+            value = change_value(getattr(records[index], name))
+            records[index] = records[index]._replace(**{name: value})
+            self.history.conflicting_records.add(records[index])
         wait_until("an acknowledgement", lambda: self.post_records(records))
 
     def send_malformed_request(self) -> None:

@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+from collections import Counter
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from typing import NamedTuple
@@ -11,6 +12,9 @@ MAX_INT64 = 2**63 - 1
 MAX_VOLUME_BYTES = 2**50
 JSON_LINES_TYPE = "application/x-ndjson"
 CSV_TYPE = "text/csv"
+CONFLICT_REASON = "sequence_conflict"
+UNVERIFIED_REASON = "unverified_duplicate"
+USED_ID_REASONS = (CONFLICT_REASON, UNVERIFIED_REASON)
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 
 RecordId = tuple[int, int, int]
@@ -35,6 +39,16 @@ def parse_record(row: dict) -> Record:
     event_time = datetime.fromisoformat(row["event_time"].replace("Z", "+00:00"))
     record = Record(*(row[name] for name in Record._fields))
     return record._replace(event_time=(event_time - UNIX_EPOCH) // timedelta(milliseconds=1))
+
+
+def parse_open_reject(row: dict) -> tuple[Record, str, RecordId]:
+    """Converts a row of /v1/rejects, in which an integer beyond 2^53 is a string."""
+    integer_names = set(Record._fields) - {"subscriber_id", "event_time"}
+    exported = parse_record(row | {name: int(row[name]) for name in integer_names})
+    record = exported._replace(
+        stream_id=int(row["rejected_stream_id"]), sequence=int(row["rejected_sequence"])
+    )
+    return record, row["reason"], exported.get_id()
 
 
 def encode_json_lines(records: list[Record]) -> bytes:
@@ -95,12 +109,20 @@ class History:
     acknowledged_ids: set[RecordId] = field(default_factory=set)
     # Acknowledged records whose id belongs to an earlier, different record.
     conflicting_records: set[Record] = field(default_factory=set)
+    # The copies of each record in all requests, and in the acknowledged ones.
+    attempt_counts: Counter[Record] = field(default_factory=Counter)
+    acknowledged_counts: Counter[Record] = field(default_factory=Counter)
+    first_send_times: dict[RecordId, float] = field(default_factory=dict)
+    # For each worker, when it last restarted on a damaged disk.
+    damage_times: dict[str, float] = field(default_factory=dict)
     visibility_reads: list[VisibilityRead] = field(default_factory=list)
     totals_reads: list[TotalsRead] = field(default_factory=list)
     # Every distinct answer for each batch.
     manifests: dict[int, list[dict]] = field(default_factory=dict)
     changed_rows: dict[int, list[list]] = field(default_factory=dict)
     rejects: dict[int, list[list[tuple[Record, str]]]] = field(default_factory=dict)
+    # The final answer of /v1/rejects: each record under its own id, its reason and its exported id.
+    open_rejects: set[tuple[Record, str, RecordId]] | None = None
     # Row history up to this batch may answer 410, because a shard's disk was damaged after it.
     last_lost_batch: int = 0
     # Responses that violate the interface by themselves.

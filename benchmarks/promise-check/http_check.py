@@ -28,7 +28,6 @@ from interface import (
 )
 
 MAX_BODY_BYTES = 16 * 2**20
-
 EVENT_TIME = 1_767_225_601_000
 
 
@@ -93,7 +92,8 @@ def check_accepted_input(cluster: Cluster) -> Iterator[str]:
     for name, subscriber_id, _ in forms:
         yield from expect_totals(cluster, f"CSV {name}", subscriber_id, (30, 300, 2))
 
-    event_times = [978_307_200_000, "1767225600000", "2026-01-01T00:00Z", "2026-01-01T01:00:00+01:00"]
+    event_times = [978_307_200_000, "1767225600000", "2026-01-01T00:00Z"]
+    event_times += ["2026-01-01T01:00:00+01:00", "2026-01-01 00:00:00 UTC", "2016-12-31T23:59:60Z"]
     event_times += ["2026-01-01T00:00:00.123456789-05:30", "2026-01-01T00:00:00+0100"]
     event_times += ["2026-01-01T00:00:00+01", "20260101T000000Z"]
     for index, event_time in enumerate(event_times):
@@ -113,7 +113,9 @@ def check_accepted_input(cluster: Cluster) -> Iterator[str]:
     yield from expect_acknowledged(cluster, "empty body", b"", 0)
     yield from expect_acknowledged(cluster, "header only", encode_csv([]), 0, CSV_TYPE)
     # Each record is its own run, in the largest body that is allowed.
-    records = [Record(index % 9000, 99, index, "3", EVENT_TIME, 0, 1, 1) for index in range(450_000)]
+    records = [
+        Record(index % 9000, 99, index, "3", EVENT_TIME, 0, 1, 1) for index in range(450_000)
+    ]
     body = encode_csv(records).ljust(MAX_BODY_BYTES, b"\n")
     yield from expect_acknowledged(cluster, "16 MiB", body, len(records), CSV_TYPE)
     yield from expect_totals(cluster, "16 MiB", "3", (len(records),) * 3)
@@ -123,16 +125,6 @@ def check_accepted_input(cluster: Cluster) -> Iterator[str]:
         yield from expect_totals(cluster, "leading zeros", subscriber_id, (index, 2**50, 1))
     response = cluster.read_ledger(f"/v1/totals?subscriber_id={REFUSED_SUBSCRIBER_ID}")
     yield from expect_equal("refused records", (response.status, response.body), (200, b""))
-
-
-def wait_for_outcomes(cluster: Cluster) -> None:
-    """A record with a used id gets its outcome in a later batch than its neighbours."""
-
-    def has_nothing_pending() -> bool:
-        response = send_request(cluster.list_urls("coordinator")[0] + "/v1/leader/status")
-        return response.parse_object()["leader_status"]["pending_record_count"] == 0
-
-    wait_until("the outcomes of resends", has_nothing_pending, 20)
 
 
 def check_batch_details(cluster: Cluster) -> Iterator[str]:
@@ -149,7 +141,7 @@ def check_batch_details(cluster: Cluster) -> Iterator[str]:
         cluster, "marker", encode_json_lines([Record(4, 5, 0, "05", EVENT_TIME, 0, 0, 0)]), 1
     )
     yield from expect_totals(cluster, "marker", "05", (0, 0, 1))
-    wait_for_outcomes(cluster)
+    cluster.wait_for_outcomes(timeout_s=20)
     last_batch = cluster.read_ledger("/v1/status").parse_object()["visible_batch"]
     paths = [f"/v1/batches/{batch}" for batch in range(first_batch, last_batch + 1)]
     manifests = [cluster.read_ledger(path, shard_index=1).parse_object() for path in paths]
@@ -170,14 +162,17 @@ def check_batch_details(cluster: Cluster) -> Iterator[str]:
 
 
 def check_reused_ids(cluster: Cluster) -> Iterator[str]:
-    """One request holds the records from before and after a restart of a site's sequence."""
+    """A site restarts its sequence. One request with the records of both runs is refused."""
     first_batch = cluster.read_ledger("/v1/status").parse_object()["visible_batch"] + 1
     records = [Record(6, 6, index, "61", EVENT_TIME, 0, 1, 1) for index in range(10)]
-    records += [Record(6, 6, index, "62", EVENT_TIME + 1000, 0, 1, 1) for index in range(15)]
-    yield from expect_acknowledged(cluster, "reused ids", encode_json_lines(records), len(records))
+    records += [Record(6, 6, index, "62", EVENT_TIME, 0, 1, 1) for index in range(15)]
+    response = post_body(cluster, encode_json_lines(records))
+    yield from expect_error("reused ids", response, 400, ["line 1", "line 11", "subscriber_id"])
+    yield from expect_acknowledged(cluster, "first run", encode_json_lines(records[:10]), 10)
     yield from expect_totals(cluster, "before the restart", "61", (10, 10, 10))
+    yield from expect_acknowledged(cluster, "second run", encode_json_lines(records[10:]), 15)
     yield from expect_totals(cluster, "after the restart", "62", (5, 5, 5))
-    wait_for_outcomes(cluster)
+    cluster.wait_for_outcomes(timeout_s=20)
     actual = [
         (row["sequence"], row["reason"])
         for batch in range(first_batch, cluster.get_status()["visible_batch"] + 1)
@@ -185,6 +180,18 @@ def check_reused_ids(cluster: Cluster) -> Iterator[str]:
     ]
     expected = [(index, "sequence_conflict") for index in range(10)]
     yield from expect_equal("reused ids", sorted(actual), expected)
+
+
+def check_implausible_times(cluster: Cluster) -> Iterator[str]:
+    event_times = [0, -1, 978_307_199_999, 1_767_225_600, 20260101000000, "9999-12-31T23:59:59Z"]
+    records = [Record(7, 7, index, "71", time, 0, 1, 1) for index, time in enumerate(event_times)]
+    records.append(Record(7, 7, len(records), "71", EVENT_TIME, 0, 2, 2))
+    yield from expect_acknowledged(cluster, "wrong times", encode_json_lines(records), len(records))
+    yield from expect_totals(cluster, "neighbour of wrong times", "71", (2, 2, 1))
+    rows = cluster.read_ledger("/v1/rejects?site_id=7").parse_lines()
+    actual = sorted((row["rejected_sequence"], row["reason"].partition(":")[0]) for row in rows)
+    expected = [(index, "implausible_time") for index in range(len(event_times))]
+    yield from expect_equal("wrong times", actual, expected)
 
 
 def check_retention(cluster: Cluster) -> Iterator[str]:
@@ -223,6 +230,7 @@ def check_http(directory: Path, options: argparse.Namespace) -> list[str]:
             *check_accepted_input(cluster),
             *check_batch_details(cluster),
             *check_reused_ids(cluster),
+            *check_implausible_times(cluster),
             *check_unavailable_nodes(cluster),
         ]
     settings = ("--set", "ledger_history_bytes=10000", "--set", "ledger_file_bytes=4096")

@@ -3,7 +3,7 @@
 import copy
 from collections.abc import Iterator
 
-from history import History, Record, VisibilityRead
+from history import UNVERIFIED_REASON, History, Record, VisibilityRead
 from verifier import find_violations, list_manifest_ids
 
 UNSENT_RECORD = Record(1, 2, 3, "4", 5, 6, 7, 8)
@@ -47,6 +47,19 @@ def hide_conflict(history: History) -> None:
     history.conflicting_records.add(UNSENT_RECORD)
 
 
+def skip_comparison(history: History) -> None:
+    history.rejects[1][0].append((next(iter(history.sent_records.values())), UNVERIFIED_REASON))
+
+
+def hide_duplicates(history: History) -> None:
+    for versions in history.manifests.values():
+        versions[0]["duplicate_count"] = 0
+
+
+def close_rejects(history: History) -> None:
+    history.open_rejects = set()
+
+
 MUTATIONS_BY_PROMISE = {
     "saved": lose_record,
     "once": repeat_run,
@@ -57,6 +70,9 @@ MUTATIONS_BY_PROMISE = {
     "monotonic": decrease_visible_batch,
     "rejects": drop_rejects,
     "conflict": hide_conflict,
+    "unverified": skip_comparison,
+    "duplicate": hide_duplicates,
+    "open": close_rejects,
 }
 
 

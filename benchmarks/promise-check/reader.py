@@ -5,7 +5,15 @@ import threading
 import time
 
 from cluster import Response, send_request
-from history import MAX_INT64, History, TotalsRead, VisibilityRead, parse_record, parse_totals
+from history import (
+    MAX_INT64,
+    History,
+    TotalsRead,
+    VisibilityRead,
+    parse_open_reject,
+    parse_record,
+    parse_totals,
+)
 
 
 def add_version(versions_by_batch: dict[int, list], batch: int, version) -> None:
@@ -82,6 +90,12 @@ class ShardReader:
             batch = int(response.headers["Tally-Batch"])
             read = TotalsRead(batch, subscriber_id, len(rows), hash(frozenset(rows)))
             self.history.totals_reads.append(read)
+        return response.status == 200
+
+    def read_open_rejects(self) -> bool:
+        response = self.read_path("/v1/rejects")
+        if response.status == 200:
+            self.history.open_rejects = set(map(parse_open_reject, response.parse_lines()))
         return response.status == 200
 
     def read_new_batches(self) -> bool:

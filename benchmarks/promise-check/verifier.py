@@ -1,9 +1,21 @@
 """Checks a history against the promises. Each violation starts with the promise's name."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from history import MAX_INT64, MAX_VOLUME_BYTES, History, Record, RecordId, get_record_key
+from history import (
+    CONFLICT_REASON,
+    MAX_INT64,
+    MAX_VOLUME_BYTES,
+    UNVERIFIED_REASON,
+    USED_ID_REASONS,
+    History,
+    Record,
+    RecordId,
+    get_record_key,
+)
+
+RETAINED_COPY_COUNT = 3
 
 
 def list_manifest_ids(manifest: dict) -> list[RecordId]:
@@ -40,6 +52,50 @@ def check_immutable_batches(history: History) -> Iterator[str]:
                 yield f"immutable: {name} of batch={batch} changed: {difference}"
 
 
+def list_rejects(history: History) -> list[tuple[Record, str]]:
+    return [reject for versions in history.rejects.values() for reject in versions[0]]
+
+
+def check_used_ids(history: History) -> Iterator[str]:
+    """Each stored copy of a record with a used id has exactly one outcome, and the right one."""
+    outcome_counts: Counter[Record] = Counter()
+    for record, reason in list_rejects(history):
+        if reason not in USED_ID_REASONS:
+            continue
+        outcome_counts[record] += 1
+        if reason == CONFLICT_REASON and record not in history.conflicting_records:
+            yield f"conflict: the resend {record} was reported as a conflict"
+        if reason == UNVERIFIED_REASON:
+            send_time = history.first_send_times.get(record.get_id(), float("inf"))
+            damage_count = sum(time > send_time for time in history.damage_times.values())
+            if damage_count < RETAINED_COPY_COUNT:
+                yield f"unverified: {record} was not compared, with damage_count={damage_count}"
+    for record in history.conflicting_records:
+        minimum = max(1, history.acknowledged_counts[record])
+        if not minimum <= outcome_counts[record] <= history.attempt_counts[record]:
+            yield f"conflict: {record} reused an id and has {outcome_counts[record]} rejects"
+    minimum, maximum = (
+        sum(counts[record] - 1 for record in counts.keys() - history.conflicting_records)
+        for counts in (history.acknowledged_counts, history.attempt_counts)
+    )
+    actual = sum(versions[0]["duplicate_count"] for versions in history.manifests.values())
+    actual += sum(outcome_counts[r] for r in outcome_counts.keys() - history.conflicting_records)
+    if not minimum <= actual <= maximum:
+        yield f"duplicate: {actual} resends have an outcome, expected {minimum} to {maximum}"
+
+
+def check_open_rejects(history: History) -> Iterator[str]:
+    """No client corrects a reject, so all are open. Only an unbilled id gets a correction id."""
+    if history.open_rejects is None:
+        return
+    listed_records = {record for record, _, _ in history.open_rejects}
+    for record in listed_records ^ {record for record, _ in list_rejects(history)}:
+        yield f"open: {record} is in only one of /v1/rejects and the batches' rejects"
+    for record, reason, exported_id in history.open_rejects:
+        if (exported_id == record.get_id()) != (reason in USED_ID_REASONS):
+            yield f"open: {record} with reason={reason} is exported with id={exported_id}"
+
+
 class LedgerModel:
     """Applies the manifests in order to the records that were sent."""
 
@@ -47,15 +103,15 @@ class LedgerModel:
         self.history = history
         self.totals: dict[tuple, tuple] = {}
         self.batches_by_id: dict[RecordId, int] = {}
-        self.reported_conflicts: set[Record] = set()
 
-    def check_manifest(self, batch: int, manifest: dict, reject_count: int) -> Iterator[str]:
-        actual = {name: manifest[name] for name in ("batch", "record_count", "rejected_count")}
+    def check_manifest(self, batch: int, manifest: dict, reasons: list[str]) -> Iterator[str]:
         expected = {
             "batch": batch,
             "record_count": sum(run["count"] for run in manifest["runs"]),
-            "rejected_count": reject_count,
+            "rejected_count": sum(reason not in USED_ID_REASONS for reason in reasons),
+            "conflict_count": reasons.count(CONFLICT_REASON),
         }
+        actual = {name: manifest[name] for name in expected}
         if actual != expected:
             yield f"manifest: actual={actual}, expected={expected}"
         partitions = sorted(entry["partition"] for entry in manifest["partitions"])
@@ -66,10 +122,11 @@ class LedgerModel:
         history = self.history
         manifest = history.manifests[batch][0]
         rejects = history.rejects[batch][0]
-        self.reported_conflicts.update(r for r, reason in rejects if reason == "sequence_conflict")
-        rejects = [reject for reject in rejects if reject[1] != "sequence_conflict"]
-        yield from self.check_manifest(batch, manifest, len(rejects))
+        yield from self.check_manifest(batch, manifest, [reason for _, reason in rejects])
+        rejects = [reject for reject in rejects if reject[1] not in USED_ID_REASONS]
         reasons = dict(rejects)
+        if len(reasons) != len(rejects):
+            yield f"rejects: batch={batch} lists a record twice"
         changed_totals = {}
         overflowed_records = []
         for record_id in list_manifest_ids(manifest):
@@ -130,10 +187,6 @@ class LedgerModel:
                     yield f"prefix: {read} differs from the {len(rows)} rows of the model"
         if lost_ids := history.acknowledged_ids - self.batches_by_id.keys():
             yield f"saved: {len(lost_ids)} acknowledged records are in no batch: {min(lost_ids)}"
-        for record in history.conflicting_records - self.reported_conflicts:
-            yield f"conflict: {record} reused an id and was dropped silently"
-        for record in self.reported_conflicts - history.conflicting_records:
-            yield f"conflict: the resend {record} was reported as a conflict"
 
 
 def find_violations(history: History) -> list[str]:
@@ -142,4 +195,6 @@ def find_violations(history: History) -> list[str]:
         *check_monotonic_reads(history),
         *check_immutable_batches(history),
         *LedgerModel(history).check_batches(),
+        *check_used_ids(history),
+        *check_open_rejects(history),
     ]
