@@ -58,6 +58,25 @@ with no pending records and `retained_block_bytes=0`. Each pair ran at the same 
 | 0.1% | 1.251, 1.282, 1.259 | 1.307, 1.348, 1.315 | 4.5%, 5.1%, 4.4% | +0.02 |
 | 4% | 1.310, 1.247, 1.314 | 1.485, 1.437, 1.504 | 13.4%, 15.2%, 14.5% | +1.0 |
 
+After the packed encoding below and explicit `hashCode` methods on the keys, two more pairs against the same baseline gave 2.2% and 3.3% at 0.1% of resends, and 7.5% and 10.5% at 4%,
+with 0.7 more network bytes. That build also had other changes, so the gain is not that of these two alone.
+
 These runs are too short for the retention to fill, so no log file was recycled, and the JIT compilers were still busy. The reach of 10 minutes at full size is calculated, not measured.
 
 A first profile put 47 of the coordinators' 226 samples in choosing the next page: every 50 ms tick scanned the pending ranges, although all had a verdict queued. A count now ends that scan.
+
+## Storms
+
+The first version was exact in a storm, but not stable. Each row is one run of the same cluster on the same busy machine; every run was exact and had no reject.
+
+| Load | Version | Leader epochs | Longest stall |
+|---|---|---|---|
+| Every record resent, and a worker killed | baseline without proof | 1 | 1.4 s |
+| | a Protocol Buffers message per range | 31 | 11.5 s |
+| | ranges as packed columns, in snapshots, reports and orders | 1 | 2.2 s |
+| 60 s of acknowledged records resent at once | the same | 9 | 1.9 s |
+| | pages of 0.5 million records instead of 4 million, and 512 KiB of verdicts per cut instead of 2 MiB | 1 | 1.9 s |
+
+A quarter of the first version's samples were in encoding the pending ranges for a snapshot. That delayed the coordinators past the leader timeout of 400 ms, each election dropped the queued verdicts,
+and the backlog made the next snapshot larger. In the burst, the leader matched far more records per round than the workers' messages could hold. The last run had decided 56 million resends
+when it ended, 33 s after the burst began, while new input was published throughout.

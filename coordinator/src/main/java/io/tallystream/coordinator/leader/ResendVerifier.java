@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResendVerifier {
   private static final int MAX_PAGE_RANGES = 1 << 14;
-  private static final long MAX_PAGE_RECORDS = 1 << 22;
+
+  /** About what the workers compare in one round. The leader would match any more in vain. */
+  private static final long MAX_PAGE_RECORDS = 1 << 19;
+
   private static final long REQUEST_TIMEOUT_MILLIS = 2_000;
   private static final long RETRY_DELAY_MILLIS = 500;
 

@@ -14,8 +14,10 @@ import java.util.Set;
 
 /** The verdicts that workers have reported and no cut has committed yet, at most one per record. */
 final class VerdictQueue {
-  private static final long MAX_CUT_BYTES = 2 << 20;
-  private static final long MAX_QUEUED_BYTES = 4 * MAX_CUT_BYTES;
+  /** Applying a cut must take far less than the leader timeout. */
+  private static final long MAX_CUT_BYTES = 512 << 10;
+
+  private static final long MAX_QUEUED_BYTES = 8 * MAX_CUT_BYTES;
 
   /** At least one frame, so that any verdict fits an empty cut. */
   private static final long MAX_CUT_REJECTS = 100_000;
