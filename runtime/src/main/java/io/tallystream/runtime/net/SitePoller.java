@@ -22,7 +22,7 @@ final class SitePoller {
   /** Bounds the time for which a storm of handshakes or backlogs keeps node traffic waiting. */
   private static final int MAX_EVENTS_PER_POLL = 128;
 
-  private static final int MAX_ROUNDS_ON_DEMAND = 4;
+  private static final int MAX_ROUNDS_ON_DEMAND = 8;
 
   /** The longest time until the next poll while the rest of a message is due. */
   private static final long FOLLOW_UP_MILLIS = 10;

@@ -11,7 +11,7 @@ public final class IngestSettings {
           30,
           1,
           2_000,
-          "Time between a receiver's group commits; by default longer on a host with many workers.");
+          "Time between a receiver's group commits; by default longer at a high frame rate or on a host with many workers.");
   public static final Setting MAX_BLOCK_BYTES =
       new Setting(
           "max_block_bytes", 1 << 20, 1, 16 << 20, "Frame bytes at which a block ends early.");

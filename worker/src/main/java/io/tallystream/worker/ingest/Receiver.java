@@ -4,7 +4,6 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.storage.BlockLog;
 import io.tallystream.worker.storage.BlockLog.AppendListener;
-import io.tallystream.worker.storage.HostIntervals;
 import io.tallystream.worker.storage.Roster;
 import io.tallystream.worker.storage.WorkerContext;
 import java.util.ArrayList;
@@ -12,27 +11,13 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Admits frames and commits them to the block log in groups.
- *
- * <p>Under steady input, blocks end at fixed wall-clock phases that nearly coincide for neighbours
- * on the replication ring. A worker's own block and the two that it replicates then share one
- * fdatasync. Sparse input is committed at once, within a rate limit.
- */
+/** Admits frames, and commits them to the block log in the groups that {@link CommitTimer} ends. */
 public final class Receiver {
-  /** From this much input per interval, one read per interval could limit a site's rate. */
-  private static final int HEAVY_INPUT_BYTES = 200 << 10;
-
-  // A token bucket limits immediate commits. Every block takes a token, so steady input empties it.
-  private static final int INTERVALS_PER_TOKEN = 2;
-  private static final int MAX_TOKEN_COUNT = 4;
-
   private final WorkerContext context;
   private final BlockLog log;
   private final BlockBuilder builder;
   private final OpeningLimiter openingLimiter;
-  private final long intervalMillis;
-  private final long phaseMillis;
+  private final CommitTimer commitTimer;
   private final long maxPendingBytes;
   private final long readWindowBytes;
   private final Metric acknowledgedFrameCount;
@@ -46,25 +31,13 @@ public final class Receiver {
   private List<AppendListener> openListeners = new ArrayList<>();
   private long openBytes;
   private long pendingBytes;
-  private long intervalBytes;
-  private boolean heavyInput;
-  private boolean commitScheduled;
-
-  /** The monotonic time from which the bucket holds a token. */
-  private long nextTokenMillis = Long.MIN_VALUE;
 
   public Receiver(WorkerContext context, BlockLog log) {
     this.context = context;
     this.log = log;
     builder = new BlockBuilder(context);
     openingLimiter = new OpeningLimiter(context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR));
-    IngestIntervals intervals = IngestIntervals.computeIntervals(context);
-    intervalMillis = intervals.blockMillis();
-    phaseMillis = HostIntervals.computeBlockOffsetMillis(log.getRingIndex());
-    context
-        .environment()
-        .getNetwork()
-        .configureSitePolling(intervals.sitePollMillis(), intervals.pollsAllSites());
+    commitTimer = new CommitTimer(context, log.getRingIndex(), this::commitOpenBlock);
     maxPendingBytes = context.getScaledSetting(IngestSettings.MAX_PENDING_BYTES);
     readWindowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);
     acknowledgedFrameCount = context.getMetric("ingest_frames_total", "Frames made durable.");
@@ -82,8 +55,8 @@ public final class Receiver {
             "ingest_opening_deferrals_total", "Input deferred for too many streams or gaps.");
   }
 
-  long getIntervalMillis() {
-    return intervalMillis;
+  CommitTimer getCommitTimer() {
+    return commitTimer;
   }
 
   long getReadWindowBytes() {
@@ -165,6 +138,7 @@ public final class Receiver {
       deferral = countDeferral(openingLimiter.admitFrames(frames, context.getMonotonicMillis()));
     }
     if (deferral == null) {
+      commitTimer.recordSynchronousSender();
       frames.forEach(frame -> addFrame(frame, listener));
     }
     return deferral;
@@ -196,56 +170,21 @@ public final class Receiver {
     }
     builder.addFrame(frame);
     openListeners.add(listener);
-    intervalBytes += frame.body().length();
     openBytes += frame.getChargedBytes();
     pendingBytes += frame.getChargedBytes();
     // Otherwise a heavy site could send only one read window per interval.
     if (openBytes >= readWindowBytes / 2) {
       commitBlock();
     }
-    if (!commitScheduled) {
-      scheduleCommit();
-    }
+    commitTimer.recordFrame(frame.body().length());
   }
 
-  private void scheduleCommit() {
-    long wallClockMillis = context.environment().getWallClockMillis();
-    long delayMillis =
-        hasToken()
-            ? 0
-            : intervalMillis - Math.floorMod(wallClockMillis - phaseMillis, intervalMillis);
-    commitScheduled = true;
-    context.getEventLoop().schedule(delayMillis, this::runScheduledCommit);
-  }
-
-  /** Reads the sites' sockets and commits. While input lasts, this is the only reader of most. */
-  private void runScheduledCommit() {
-    context.environment().getNetwork().pollSites(heavyInput ? 0 : intervalMillis);
-    commitScheduled = false;
-    heavyInput = intervalBytes >= HEAVY_INPUT_BYTES;
-    intervalBytes = 0;
+  private boolean commitOpenBlock() {
     boolean hasInput = !builder.isEmpty();
     if (hasInput) {
       commitBlock();
     }
-    if (hasInput && !hasToken()) {
-      scheduleCommit();
-    } else {
-      // No commit is scheduled to read the sockets, so the regular polls must resume.
-      context.environment().getNetwork().pollSites(0);
-    }
-  }
-
-  private boolean hasToken() {
-    return context.getMonotonicMillis() >= nextTokenMillis;
-  }
-
-  private void takeToken() {
-    long nowMillis = context.getMonotonicMillis();
-    long refillMillis = INTERVALS_PER_TOKEN * intervalMillis;
-    long fullBucketMillis = nowMillis - (MAX_TOKEN_COUNT - 1) * refillMillis;
-    nextTokenMillis =
-        Math.min(nowMillis, Math.max(nextTokenMillis, fullBucketMillis)) + refillMillis;
+    return hasInput;
   }
 
   private void commitBlock() {
@@ -255,7 +194,7 @@ public final class Receiver {
     ByteSlice block = builder.finishBlock();
     openListeners = new ArrayList<>(listeners.size());
     openBytes = 0;
-    takeToken();
+    commitTimer.recordBlock();
     blockCount.increment();
     pendingBytesGauge.set(pendingBytes);
     log.appendBlock(

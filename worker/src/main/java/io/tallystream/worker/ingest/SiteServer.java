@@ -38,6 +38,11 @@ public final class SiteServer {
   /** A site with more unread answers than this is disconnected. */
   private static final long MAX_QUEUED_ANSWER_BYTES = 4 << 20;
 
+  /** A connection is synchronous once this many of its frames in a row closely follow an answer. */
+  private static final int SYNCHRONOUS_FRAME_COUNT = 3;
+
+  private static final long NO_ANSWER = Long.MIN_VALUE;
+
   private static final Deferral TOO_MANY_CONNECTIONS =
       new Deferral(1_000, true, "this worker has reached max_site_connections");
 
@@ -132,6 +137,11 @@ public final class SiteServer {
 
     private long recordCount;
     private long pendingBytes;
+
+    /** The time of the latest answer, if no frame has followed it. */
+    private long answerMillis = NO_ANSWER;
+
+    private int dependentFrameCount;
     private boolean readSuspended;
     private boolean closed;
 
@@ -188,7 +198,7 @@ public final class SiteServer {
               version,
               SiteMessage.MAX_FRAME_RECORDS,
               Audience.SITES.getMaxMessageBytes(),
-              (int) receiver.getIntervalMillis(),
+              (int) receiver.getCommitTimer().getMaxIntervalMillis(),
               schema));
       if (version > SiteMessage.VERSION) {
         version2Sessions.add(this);
@@ -242,6 +252,7 @@ public final class SiteServer {
         deferRequest(requestId, deferral);
         return;
       }
+      detectSynchronousSender();
       busyConnectionCount += pendingBytes == 0 ? 1 : 0;
       pendingBytes += chargedBytes;
       unansweredBytes += chargedBytes;
@@ -252,7 +263,24 @@ public final class SiteServer {
       }
     }
 
+    private void detectSynchronousSender() {
+      if (answerMillis == NO_ANSWER) {
+        return;
+      }
+      CommitTimer timer = receiver.getCommitTimer();
+      // The frame may have waited in its socket for a whole interval.
+      if (context.getMonotonicMillis() - answerMillis > timer.getMaxIntervalMillis() * 5 / 4) {
+        dependentFrameCount = 0;
+      } else if (dependentFrameCount < SYNCHRONOUS_FRAME_COUNT - 1) {
+        dependentFrameCount++;
+      } else {
+        timer.recordSynchronousSender();
+      }
+      answerMillis = NO_ANSWER;
+    }
+
     private void answerFrame(long requestId, int chargedBytes, boolean durable) {
+      answerMillis = context.getMonotonicMillis();
       pendingBytes -= chargedBytes;
       unansweredBytes -= chargedBytes;
       busyConnectionCount -= pendingBytes == 0 ? 1 : 0;
