@@ -9,7 +9,8 @@ import io.tallystream.worker.storage.WorkerContext;
  * @param busyBlockMillis replaces {@code blockMillis} at a high frame rate
  * @param pollsAllSites whether even the first site connections are polled instead of read at once
  */
-record IngestIntervals(long blockMillis, long busyBlockMillis, long sitePollMillis, boolean pollsAllSites) {
+record IngestIntervals(
+    long blockMillis, long busyBlockMillis, long sitePollMillis, boolean pollsAllSites) {
   private static final long MAX_DEFAULT_BLOCK_MILLIS = 500;
 
   /** The longest interval that keeps the acknowledgement p99 under 100 ms. */
@@ -35,7 +36,10 @@ record IngestIntervals(long blockMillis, long busyBlockMillis, long sitePollMill
       return new IngestIntervals(blockMillis, busyBlockMillis, pollMillis, false);
     }
     return new IngestIntervals(
-        blockMillis, busyBlockMillis, Math.max(pollMillis, blockMillis / POLLS_PER_LONG_BLOCK), true);
+        blockMillis,
+        busyBlockMillis,
+        Math.max(pollMillis, blockMillis / POLLS_PER_LONG_BLOCK),
+        true);
   }
 
   private static long adjustDefaultBlockMillis(WorkerContext context, long defaultMillis) {
