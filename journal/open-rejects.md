@@ -40,6 +40,12 @@ The existing replication carries both. An open reject is rewritten once per rete
 - **Deleting the replaced rows at once.** A copy that is restored partly from a holder that has deleted them, and partly from one that lacks the carrying batch,
   would have neither. They are deleted once that batch is archived, and a copy that has been told so does not record by itself before it has the batch.
 
+## A read that meets damage
+
+Erasing the copy was safe for one damaged copy only: a shard that is rebuilt reads each archive in turn, so one bad item in each erased them all. The read now fails
+without closing the store, and the scrubber fetches that item in its next step. A timeout before erasing was rejected, because it would erase the only running copy.
+The copy is dropped only when every other holder has answered that it lacks the item.
+
 ## Which sites are refused
 
 Refusing the largest sites until the rest hold half of the budget bounds nothing, since each further site can add half a budget. The rest's allowance therefore

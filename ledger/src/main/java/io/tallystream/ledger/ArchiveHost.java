@@ -2,6 +2,7 @@ package io.tallystream.ledger;
 
 import io.tallystream.ledger.audit.AuditScrubber;
 import io.tallystream.ledger.audit.AuditStore;
+import io.tallystream.ledger.audit.DamagedItemException;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -93,7 +94,7 @@ public final class ArchiveHost {
       if (archive.shardIndex == repair.getItem().getShardIndex()) {
         submitScrubberCall(
             archive,
-            scrubber -> scrubber.handleRepair(repair),
+            scrubber -> scrubber.handleRepair(sender, repair, repairs.countOtherHolders()),
             Optional.<AuditRepair>empty(),
             answer -> answer.ifPresent(value -> repairs.sendRepair(sender, value)));
       }
@@ -173,6 +174,8 @@ public final class ArchiveHost {
                 request.getFetchPosition(), cluster.getSetting(LedgerSettings.PAGE_BYTES)));
       }
       return Optional.of(response.build());
+    } catch (DamagedItemException awaitingRepair) {
+      return Optional.empty(); // The shard asks again, or asks another holder.
     } catch (IOException failure) {
       closeFailedStore(archive, failure);
       return Optional.empty();

@@ -12,6 +12,11 @@ import java.util.stream.Stream;
 
 /** Sends repair messages from one holder of the audit trail to the others. */
 record RepairSender(ClusterSpec cluster, String nodeName, Messenger messenger) {
+  /** The shard and every coordinator hold a copy, and this node is one of them. */
+  int countOtherHolders() {
+    return cluster.getNodes(Role.COORDINATOR).size();
+  }
+
   void sendRequests(List<AuditRepair> requests) {
     for (AuditRepair request : requests) {
       NodeSpec shard = cluster.getNodes(Role.LEDGER).get(request.getItem().getShardIndex());

@@ -152,7 +152,7 @@ final class ShardSession {
 
   void handleRepair(String sender, AuditRepair repair) {
     auditTasks.submitTask(
-        () -> scrubber.handleRepair(repair),
+        () -> scrubber.handleRepair(sender, repair, repairs.countOtherHolders()),
         answer -> answer.ifPresent(value -> repairs.sendRepair(sender, value)));
   }
 

@@ -8,6 +8,7 @@ import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.QueryableSink;
 import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.ledger.audit.AuditSchemas;
+import io.tallystream.ledger.audit.DamagedItemException;
 import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.ByteStrings;
@@ -79,8 +80,12 @@ final class SinkAuditRestorer {
         sink.endAuditRestore(missingBatch);
         return sink.getMissingAuditBatch();
       }
-      missingBatch =
-          sink.restoreAudit(missingBatch, describeManifest(details), readRejects(missingBatch));
+      try {
+        missingBatch =
+            sink.restoreAudit(missingBatch, describeManifest(details), readRejects(missingBatch));
+      } catch (DamagedItemException awaitingRepair) {
+        return missingBatch;
+      }
     }
   }
 

@@ -2,8 +2,10 @@ package io.tallystream.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.ledger.read.RowQuery;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,5 +42,67 @@ class ScrubTest {
       assertThat(ledger.getMetric(holder, "ledger_audit_damage_total")).as(holder).isZero();
     }
     ledger.checkLedger(1, 60);
+  }
+
+  /** The rebuild reads every archive before the next pass of its scrubber does. */
+  @ParameterizedTest
+  @ValueSource(strings = {"final-rows", "rejects"})
+  void rebuildsShardFromArchivesThatAreEachDamaged(String fileKind) {
+    LedgerFixture ledger = publishAndScrub();
+    for (String holder : HOLDERS.subList(1, HOLDERS.size())) {
+      for (int count = 0; count < 3; count++) {
+        ledger.getHost(holder).getDisk().flipRandomBit(name -> name.contains(fileKind));
+      }
+    }
+    ledger.getHost("ledger-0").killProcess();
+    ledger.getHost("ledger-0").getDisk().wipeDisk();
+    ledger.getHost("ledger-0").restartProcess();
+    ledger.publishThrough(61);
+    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 61);
+    ledger.checkLedger(1, 61);
+    assertThat(HOLDERS)
+        .anyMatch(holder -> ledger.getMetric(holder, "ledger_audit_damage_total") > 0)
+        .allMatch(holder -> ledger.getMetric(holder, "archive_failures_total") == 0);
+  }
+
+  @Test
+  void repairsRejectsThatAQueryFindsDamaged() {
+    LedgerFixture ledger = publishAndScrub();
+    for (int count = 0; count < 5; count++) {
+      ledger.getHost("ledger-0").getDisk().flipRandomBit(name -> name.contains("rejects"));
+    }
+    for (long batch = 1; batch <= 60; batch++) {
+      if (ledger.readTable(0, RowQuery.selectRejects(batch)).failure().isPresent()) {
+        ledger.simulator.runFor(5_000);
+        ledger.fenceShards();
+      }
+    }
+    ledger.checkLedger(1, 60);
+    assertThat(ledger.getMetric("ledger-0", "ledger_audit_damage_total")).isPositive();
+    assertThat(ledger.getMetric("ledger-0", "ledger_restored_pages_total")).isZero();
+  }
+
+  @Test
+  void recordsAgainADamagedBatchThatNoArchiveHas() {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
+    List<String> absent = HOLDERS.subList(1, HOLDERS.size());
+    absent.forEach(holder -> ledger.getHost(holder).getDisk().setFailureProbabilities(1, 1));
+    ledger.publishThrough(20);
+    ledger.simulator.runFor(5_000);
+    for (int count = 0; count < 5; count++) {
+      ledger.getHost("ledger-0").getDisk().flipRandomBit(name -> name.contains("rejects"));
+    }
+    absent.forEach(holder -> ledger.getHost(holder).getDisk().setFailureProbabilities(0, 0));
+    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 20);
+    assertThat(ledger.getMetric("ledger-0", "ledger_audit_damage_total")).isPositive();
+    ledger.checkLedger(1, 20);
+  }
+
+  private static LedgerFixture publishAndScrub() {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
+    ledger.publishThrough(60);
+    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 60);
+    ledger.simulator.runFor(5_000);
+    return ledger;
   }
 }

@@ -19,6 +19,7 @@ import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -234,10 +235,13 @@ public final class ArchiveReplicator {
       local
           .tasks()
           .submitTask(
-              () -> local.store().readPage(start, local.pageBytes()),
-              page ->
-                  sendRequest(
-                      host, ArchiveRequest.newBuilder().setRequestId(requestId).setPage(page)));
+              () -> readPage(start),
+              result ->
+                  result.ifPresent(
+                      page ->
+                          sendRequest(
+                              host,
+                              ArchiveRequest.newBuilder().setRequestId(requestId).setPage(page))));
     } else if (fenced
         && canFetchFrom(host)
         && (fetchHost == null || fetchHost.equals(host) || !canFetchFrom(fetchHost))) {
@@ -250,6 +254,15 @@ public final class ArchiveReplicator {
               .setFetchPosition(localPosition));
     } else if (nowMillis - host.requestMillis >= PROBE_INTERVAL_MILLIS) {
       sendRequest(host, ArchiveRequest.newBuilder().setRequestId(startRequest(host, nowMillis)));
+    }
+  }
+
+  /** Returns empty while an item awaits its repair; the request then times out. */
+  private Optional<AuditPage> readPage(AuditPosition start) throws IOException {
+    try {
+      return Optional.of(local.store().readPage(start, local.pageBytes()));
+    } catch (DamagedItemException awaitingRepair) {
+      return Optional.empty();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tallystream.ledger.audit;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.AuditItemId;
 import io.tallystream.protocol.proto.AuditRepair;
@@ -7,8 +8,13 @@ import io.tallystream.protocol.proto.StoredAuditItem;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +36,13 @@ public final class AuditScrubber {
   private final AuditStore store;
   private final int shardIndex;
   private final List<StoredAuditItem> damagedItems = new ArrayList<>();
+
+  /** Any thread adds to it. */
+  private final Set<StoredAuditItem> failedReads = new LinkedHashSet<>();
+
+  /** By damaged item that a read waits for, the other holders that do not have it. */
+  private final Map<StoredAuditItem, Set<String>> lackingHoldersByItem = new HashMap<>();
+
   private long batch;
   private int itemIndex;
   private int stepCount;
@@ -42,15 +55,21 @@ public final class AuditScrubber {
   /** Does one step of a pass, and returns the requests to send to the other holders. */
   public List<AuditRepair> verifyItems() throws IOException {
     stepCount++;
+    for (StoredAuditItem item : takeFailedReads()) {
+      verifyOrErase(item);
+      if (damagedItems.contains(item)
+          && lackingHoldersByItem.putIfAbsent(item, new HashSet<>()) == null
+          && item.getBatch() <= batch) {
+        // The following items may be damaged too, and each would cost the reader another step.
+        batch = item.getBatch();
+        itemIndex = 0;
+      }
+    }
     for (long byteCount = 0; byteCount < STEP_BYTES; ) {
       List<StoredAuditItem> items = store.listItems(batch);
       if (itemIndex < items.size()) {
         byteCount += items.get(itemIndex).getPayload().getLength();
-        try {
-          verifyItem(items.get(itemIndex++));
-        } catch (CorruptDataException extensiveDamage) {
-          throw store.eraseIndex(extensiveDamage);
-        }
+        verifyOrErase(items.get(itemIndex++));
       } else if (store.findNextBatch(batch) > 0) {
         batch = store.findNextBatch(batch);
         itemIndex = 0;
@@ -63,6 +82,7 @@ public final class AuditScrubber {
       }
     }
     damagedItems.removeIf(item -> !store.listItems(item.getBatch()).contains(item));
+    lackingHoldersByItem.keySet().retainAll(damagedItems);
     if (!damagedItems.isEmpty()) { // An item that no holder has must not hold up the others.
       damagedItems.add(damagedItems.remove(0));
     }
@@ -72,8 +92,12 @@ public final class AuditScrubber {
         .toList();
   }
 
-  /** Applies an answer of another holder, or returns the answer to its request. */
-  public Optional<AuditRepair> handleRepair(AuditRepair repair) throws IOException {
+  /**
+   * Applies an answer of {@code sender}, one of {@code otherHolderCount} holders, or returns the
+   * answer to its request. An empty payload says that the holder does not have the item.
+   */
+  public Optional<AuditRepair> handleRepair(String sender, AuditRepair repair, int otherHolderCount)
+      throws IOException {
     AuditItemId id = repair.getItem();
     StoredAuditItem item =
         store.listItems(id.getBatch()).stream()
@@ -81,6 +105,20 @@ public final class AuditScrubber {
             .findFirst()
             .orElse(null);
     if (item == null) {
+      return repair.hasPayload()
+          ? Optional.empty()
+          : Optional.of(repair.toBuilder().setPayload(ByteString.EMPTY).build());
+    }
+    if (repair.hasPayload() && repair.getPayload().isEmpty()) {
+      Set<String> lackingHolders = lackingHoldersByItem.get(item);
+      if (lackingHolders != null
+          && lackingHolders.add(sender)
+          && lackingHolders.size() == otherHolderCount) {
+        // Its batch is not archived yet, or the other copies have cut it into other items.
+        throw store.eraseIndex(
+            new CorruptDataException(
+                "no other copy has the damaged item of batch=%d".formatted(item.getBatch())));
+      }
       return Optional.empty();
     }
     if (repair.hasPayload()) {
@@ -110,6 +148,31 @@ public final class AuditScrubber {
         damagedItems.add(item);
         store.reportDamage(damage);
       }
+    }
+  }
+
+  /** Has the next step repair {@code item}. Any thread may call this. */
+  void reportFailedRead(StoredAuditItem item) {
+    synchronized (failedReads) {
+      failedReads.add(item);
+    }
+  }
+
+  private List<StoredAuditItem> takeFailedReads() {
+    List<StoredAuditItem> items;
+    synchronized (failedReads) {
+      items = new ArrayList<>(failedReads);
+      failedReads.clear();
+    }
+    items.removeIf(item -> !store.listItems(item.getBatch()).contains(item));
+    return items;
+  }
+
+  private void verifyOrErase(StoredAuditItem item) throws IOException {
+    try {
+      verifyItem(item);
+    } catch (CorruptDataException extensiveDamage) {
+      throw store.eraseIndex(extensiveDamage);
     }
   }
 

@@ -38,8 +38,8 @@ import org.slf4j.LoggerFactory;
  * One copy of a shard's audit trail: the items of a gap-free prefix of the batches. The shard and
  * each coordinator hold one, and whichever is behind copies pages from another. Thread-safe.
  *
- * <p>Its scrubber repairs single items. If a read meets damage first, or a file is missing, it
- * throws, and is empty when opened again.
+ * <p>Its scrubber repairs single items, for which a read throws {@link DamagedItemException}. After
+ * damage beyond that, it throws, and is empty when opened again.
  */
 public final class AuditStore implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditStore.class);
@@ -430,7 +430,8 @@ public final class AuditStore implements Closeable {
     try {
       return readPayload(item);
     } catch (CorruptDataException damage) {
-      throw eraseIndex(damage);
+      scrubber.reportFailedRead(item);
+      throw new DamagedItemException(item.getBatch(), damage);
     }
   }
 

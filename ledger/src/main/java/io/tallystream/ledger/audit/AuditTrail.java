@@ -73,7 +73,11 @@ public final class AuditTrail {
     if (sink.readOutput(storedBatch + 1, List.of(), Sink.Output.ROWS).isEmpty()) {
       return store.getPosition(); // Only the archive has the next batch.
     }
-    seekWriterState();
+    try {
+      seekWriterState();
+    } catch (DamagedItemException awaitingRepair) {
+      return store.getPosition();
+    }
     store.discardPendingItems();
     while (writerState.getBatch() < Math.min(publishedBatch, storedBatch + MAX_BATCHES_PER_SYNC)) {
       long batch = writerState.getBatch() + 1;
@@ -107,8 +111,12 @@ public final class AuditTrail {
 
   /** Does one bounded step of counting the open rejects. */
   public RejectStep countRejects() throws IOException {
-    boolean moreDue = !store.lacksItems() && rejects.countRejects(seekWriterState());
-    return new RejectStep(rejects.findReport(), moreDue);
+    try {
+      boolean moreDue = !store.lacksItems() && rejects.countRejects(seekWriterState());
+      return new RejectStep(rejects.findReport(), moreDue);
+    } catch (DamagedItemException awaitingRepair) {
+      return new RejectStep(rejects.findReport(), false);
+    }
   }
 
   /** Names the sink's published plan, which answers must agree with. Any thread may call this. */
@@ -120,6 +128,8 @@ public final class AuditTrail {
   public ShardResult executeQuery(ShardQuery query) throws IOException {
     try {
       return answerQuery(query);
+    } catch (DamagedItemException awaitingRepair) {
+      return ShardResult.newBuilder().setOutcome(ShardResult.Outcome.UNAVAILABLE).build();
     } catch (RuntimeException failure) {
       // The node continues, and a state may be between two batches.
       writerState = new AuditState(store.getRandomSeed());

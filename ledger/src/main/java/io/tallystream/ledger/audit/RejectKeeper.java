@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.AuditBatchRange;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.PartitionRows;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +108,13 @@ final class RejectKeeper {
     for (long source = firstBatch;
         source != 0 && source < endBatch && readBytes < STEP_BYTES;
         source = store.findRejectBatch(source + 1)) {
-      for (PartitionRows entry : store.readRejects(source, true, true)) {
+      List<PartitionRows> entries;
+      try {
+        entries = store.readRejects(source, true, true);
+      } catch (DamagedItemException awaitingRepair) {
+        break;
+      }
+      for (PartitionRows entry : entries) {
         readBytes += entry.getSerializedSize();
         Columns openRows = selectOpenRows(new RejectRows(entry, rejectSchema, state));
         resized |= openRows.getRowCount() < entry.getRows().getRowCount();

@@ -42,6 +42,17 @@ public final class StoredAudit {
           && !isPublished.test(store.findMark(commonBatch))) {
         commonBatch--;
       }
+      if (!isPublished.test(store.findMark(commonBatch))) {
+        // A resolution drops this whole copy, with the rejects that have outlived their batches.
+        for (long batch = store.findRejectBatch(1);
+            batch != 0 && batch <= commonBatch;
+            batch = store.findRejectBatch(batch + 1)) {
+          visitor.visitBatch(
+              HistoryMark.newBuilder().setBatch(batch).build(),
+              new Columns(AuditSchemas.RUNS, 0),
+              store.readRejects(batch, true, true));
+        }
+      }
       AuditState state = AuditTrail.seekState(store, new AuditState(0), commonBatch);
       Columns runs = new Columns(AuditSchemas.RUNS, 0);
       for (long batch = commonBatch + 1; batch <= lastBatch; batch++) {

@@ -18,6 +18,7 @@ import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.api.sink.SinkState;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.audit.AuditStore;
+import io.tallystream.ledger.audit.DamagedItemException;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -155,8 +156,12 @@ public final class ContractEnforcer {
     }
     flushCommits();
     if (reseeding) {
-      new FinalRowRestorer(sink, token)
-          .restoreRows(audit, batch, partition -> getChain(partition).getBaseBatch());
+      try {
+        new FinalRowRestorer(sink, token)
+            .restoreRows(audit, batch, partition -> getChain(partition).getBaseBatch());
+      } catch (DamagedItemException awaitingRepair) {
+        return; // The leader repeats the publish.
+      }
     }
     sink.publishBatch(token, batch, header.getPlanHash(), describeManifest(publish.getManifest()));
     if (reseeding) {
