@@ -24,7 +24,7 @@ final class MessagePolicy {
       case COPY_QUERY, COMPARISON_ORDER -> sender == Role.COORDINATOR;
       case FORWARDED_COMPARISONS, RESEND_REPORT -> sender == Role.WORKER;
       case SHARD_STATUS, COMMIT_RESPONSE -> sender == Role.LEDGER;
-      case LEDGER -> sender != Role.WORKER;
+      case LEDGER, LEDGER_VIEW -> sender != Role.WORKER;
       case HISTORY_REPORT -> sender != Role.LEDGER;
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
       case METRICS_RESPONSE -> sender == Role.LEDGER;
