@@ -65,7 +65,10 @@ class DecoderFuzzTest {
 
   @Test
   void fuzzesBlocks() {
-    fuzzDecoder(block, input -> mapBlock(input, RECORD_COUNT));
+    // Version 1 has no checksum, which would refuse every mutation.
+    ByteSlice version1 = ByteSlice.wrap(block.slice(4, block.length() - 4).toByteArray());
+    version1.array()[0] = 1;
+    fuzzDecoder(version1, input -> mapBlock(input, RECORD_COUNT));
   }
 
   @Test

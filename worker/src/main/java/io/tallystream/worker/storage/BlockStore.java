@@ -1,11 +1,13 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.worker.storage.WorkerStorage.Reader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,6 +17,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A worker's own blocks and its replicas of other workers' blocks, in one log. */
 final class BlockStore implements RecordStore.Owner {
@@ -24,6 +28,8 @@ final class BlockStore implements RecordStore.Owner {
 
     final IntervalSet syncedIndexes = new IntervalSet();
   }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlockStore.class);
 
   /** Long enough that a new leader finds the backlog of an outage in memory. */
   private static final long RUN_CACHE_AGE_MILLIS = 120_000;
@@ -60,18 +66,26 @@ final class BlockStore implements RecordStore.Owner {
   /**
    * Stores a block unless it is stored already. {@code onSynced} runs once the block is synced,
    * possibly within this call, even if it has been released in the meantime.
+   *
+   * @return false if the block is damaged; nothing is then stored or run
    */
-  void storeBlock(SegmentId segment, long index, ByteSlice block, Runnable onSynced) {
+  boolean storeBlock(SegmentId segment, long index, ByteSlice block, Runnable onSynced) {
     SegmentBlocks blocks = segments.computeIfAbsent(segment, id -> new SegmentBlocks());
     if (blocks.syncedIndexes.containsInterval(index, index + 1)) {
       onSynced.run();
-      return;
+      return true;
     }
     if (blocks.recordsByIndex.containsKey(index)) {
       store.runAfterSync(onSynced);
-      return;
+      return true;
     }
-    ByteSlice runs = copyRuns(block);
+    ByteSlice runs;
+    try {
+      runs = copyRuns(block);
+    } catch (MalformedDataException damage) {
+      LOGGER.warn("Refusing block {} of segment {}: {}", index, segment, damage.getMessage());
+      return false;
+    }
     StoredRecord record = store.appendRecord(new BlockKey(segment, index).encodeKey(), block);
     blocks.recordsByIndex.put(index, record);
     long nowMillis = context.getMonotonicMillis();
@@ -91,6 +105,7 @@ final class BlockStore implements RecordStore.Owner {
     if (store.getQueuedWriteCount() >= ClusterSpec.TARGET_COPY_COUNT) {
       store.syncNow();
     }
+    return true;
   }
 
   private static BoundedCache<StoredRecord, ByteSlice> createCache(
@@ -219,6 +234,15 @@ final class BlockStore implements RecordStore.Owner {
     }
     blocks.syncedIndexes.addInterval(key.index(), key.index() + 1);
     unindexedBlocks.addBlock(record, false);
+  }
+
+  @Override
+  public void checkPayload(ByteSlice payload) throws CorruptDataException {
+    try {
+      Block.decodeBlock(payload);
+    } catch (MalformedDataException damage) {
+      throw new CorruptDataException(String.valueOf(damage.getMessage()));
+    }
   }
 
   @Override

@@ -49,7 +49,10 @@ final class BlockTransfer implements Transfer {
     }
     nextIndex = request.getBlocks().getStart();
     for (ByteSlice block : items) {
-      blocks.storeBlock(getKey(), nextIndex++, block, () -> {});
+      if (!blocks.storeBlock(getKey(), nextIndex, block, () -> {})) {
+        return false;
+      }
+      nextIndex++;
     }
     blocks.getStore().runAfterSync(onSynced);
     return true;

@@ -31,6 +31,9 @@ final class RecordStore {
     /** Receives each intact record at recovery, in append order. A key may occur repeatedly. */
     void recoverRecord(StoredRecord record);
 
+    /** Throws if a payload that was read is damaged despite the log's checksum. Any thread. */
+    default void checkPayload(ByteSlice payload) throws CorruptDataException {}
+
     /** Reports a live record that cannot be read. The owner deletes it. */
     void handleDamage(StoredRecord record);
   }
@@ -215,7 +218,9 @@ final class RecordStore {
       if (!content.slice(0, record.key.length()).asByteBuffer().equals(record.key.asByteBuffer())) {
         throw new CorruptDataException("%s holds another key than its summary".formatted(location));
       }
-      return content.slice(record.key.length(), record.payloadLength);
+      ByteSlice payload = content.slice(record.key.length(), record.payloadLength);
+      owner.checkPayload(payload);
+      return payload;
     } catch (IOException failure) {
       if (!location.equals(record.location)) {
         return readPayload(record); // It was moved or deleted during the read.

@@ -3,13 +3,17 @@ package io.tallystream.worker.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BlockCopyOrder;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.RunPage;
+import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.worker.TestSite;
 import io.tallystream.worker.TestWorker;
 import io.tallystream.worker.TestWorkers;
@@ -17,6 +21,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +89,43 @@ class BlockStorageTest {
     worker.releaseAllBlocks();
     cluster.simulator.runFor(2_000);
     assertThat(worker.host.getDisk().listFiles()).noneMatch(name -> name.startsWith("summary"));
+  }
+
+  @Test
+  void acknowledgesNoBlockThatWasDamagedInTheReceiversMemory() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    cluster.messageFaults.addSendListener(damageFirstBlock());
+    TestSite site = cluster.connectSite(0);
+
+    assertThat(site.waitForAnswer(site.sendNextFrame(5), 60_000)).isInstanceOf(RetryLater.class);
+    assertThat(cluster.workers).allSatisfy(worker -> assertThat(worker.readAllRows()).isEmpty());
+    cluster.connectSite(0).sendAcknowledgedFrames(1, 5);
+  }
+
+  @Test
+  void dropsBlockThatWasDamagedBeforeTheLogsChecksum() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    TestWorker replica = cluster.getWorker(1);
+    Consumer<Message> damage = damageFirstBlock();
+    cluster.messageFaults.addDeliveryListener(
+        message ->
+            replica.host.getEnvironment().getEventLoop().execute(() -> damage.accept(message)));
+    cluster.connectSite(0).sendAcknowledgedFrames(1, 5);
+
+    assertThatThrownBy(replica::readAllBlocks).hasMessageContaining("does not match its checksum");
+    cluster.simulator.runFor(100);
+    assertThat(replica.getInventory().getBlocksList()).isEmpty();
+  }
+
+  private static Consumer<Message> damageFirstBlock() {
+    AtomicBoolean damaged = new AtomicBoolean();
+    return message -> {
+      StorageMessage storage = message.envelope().getStorage();
+      if (storage.hasReplicateBlock() && !damaged.getAndSet(true)) {
+        ByteSlice block = ByteStrings.toSlice(storage.getReplicateBlock().getBlock());
+        block.array()[block.offset() + block.length() - 1] ^= 1;
+      }
+    };
   }
 
   @Test

@@ -110,7 +110,9 @@ class RecordComparatorTest {
 
   @Test
   void comparesOrRefusesMutatedBlocks() {
-    byte[] valid = createBlock().toByteArray();
+    // Version 1 has no checksum, which would refuse every mutation.
+    byte[] valid = createBlock().slice(4, createBlock().length() - 4).toByteArray();
+    valid[0] = 1;
     FrameRange records = createRange(7, 50, 6);
     SplittableRandom random = new SplittableRandom(1);
     int refusalCount = 0;
