@@ -13,8 +13,8 @@ record IngestIntervals(
     long blockMillis, long busyBlockMillis, long sitePollMillis, boolean pollsAllSites) {
   private static final long MAX_DEFAULT_BLOCK_MILLIS = 500;
 
-  /** The longest interval that keeps the acknowledgement p99 under 100 ms. */
-  private static final long BUSY_BLOCK_MILLIS = 75;
+  /** With 75 ms, the acknowledgement p99 exceeds 100 ms on a busy machine. */
+  private static final long BUSY_BLOCK_MILLIS = 60;
 
   private static final int MIN_BUSY_BLOCKS_PER_BATCH = 10;
 

@@ -47,7 +47,7 @@ class CommitTimerTest {
   void usesLongIntervalOnlyAtHighFrameRate() {
     Feed feed = new Feed(Map.of());
     assertThat(feed.measureSteadyBlockMillis(4)).isBetween(29L, 31L);
-    assertThat(feed.measureSteadyBlockMillis(1)).isBetween(73L, 77L);
+    assertThat(feed.measureSteadyBlockMillis(1)).isBetween(58L, 62L);
     assertThat(feed.measureSteadyBlockMillis(4)).isBetween(29L, 31L);
   }
 
@@ -71,7 +71,7 @@ class CommitTimerTest {
         };
     assertThat(feed.measureBlockMillis(1, sendAfterAnswer)).isBetween(29L, 33L);
     assertThat(feed.measureBlockMillis(1, sendAfterAnswer)).isBetween(29L, 31L);
-    assertThat(feed.measureSteadyBlockMillis(1)).isBetween(73L, 77L);
+    assertThat(feed.measureSteadyBlockMillis(1)).isBetween(58L, 62L);
   }
 
   @Test

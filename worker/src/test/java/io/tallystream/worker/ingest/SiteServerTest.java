@@ -29,7 +29,7 @@ class SiteServerTest {
     site.sendMessage(TRUNCATED_FRAME);
     site.sendAcknowledgedFrames(1, 4);
     assertThat(site.answers.get(0))
-        .isEqualTo(new Welcome(1, 65_536, 4 << 20, 75, TestRecords.SCHEMA));
+        .isEqualTo(new Welcome(1, 65_536, 4 << 20, 60, TestRecords.SCHEMA));
     assertThat(((Refusal) site.waitForAnswer(77, 0)).code()).isEqualTo(RefusalCode.INVALID_FRAME);
     assertThat(cluster.getWorker(0).readAllRows()).isEqualTo(site.acknowledgedRows);
   }
