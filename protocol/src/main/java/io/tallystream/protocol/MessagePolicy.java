@@ -29,6 +29,8 @@ final class MessagePolicy {
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
       case METRICS_RESPONSE -> sender == Role.LEDGER;
       case MEMBERSHIP_REQUEST, NODE_ALARM -> true;
+      case LINK_PROBE -> true;
+      case SILENT_COORDINATOR -> sender != Role.COORDINATOR;
       case MEMBERSHIP_RESPONSE -> sender != Role.LEDGER;
       // The policy applies to the envelope that the fragments form.
       case FRAGMENT -> true;
