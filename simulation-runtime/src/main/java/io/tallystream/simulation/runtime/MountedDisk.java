@@ -102,6 +102,13 @@ final class MountedDisk implements Disk {
     blockCaller(disk.drawLatencyMicros());
   }
 
+  private void transferBytes(int byteCount) {
+    long startMicros = simulator.getActionMicros();
+    if (simulator.blockedMicros < SimulatedProcess.MAX_TASK_MICROS) {
+      blockCaller(disk.bandwidth.reserveTransfer(startMicros, byteCount) - startMicros);
+    }
+  }
+
   private void blockCaller(long durationMicros) {
     if (simulator.currentThread != null) {
       simulator.blockedMicros += durationMicros;
@@ -136,6 +143,7 @@ final class MountedDisk implements Disk {
             "file=%s: position=%d + length=%d exceeds size=%d"
                 .formatted(name, position, length, size));
       }
+      transferBytes(length);
       inode.readBytes((int) position, target, offset, length);
     }
 
@@ -143,6 +151,7 @@ final class MountedDisk implements Disk {
     public void writeBytes(long position, ByteSlice source) throws IOException {
       beginUpdate();
       checkOpen();
+      transferBytes(source.length());
       int start = Math.toIntExact(position);
       CRC32C checksum = new CRC32C();
       checksum.update(source.array(), source.offset(), source.length());

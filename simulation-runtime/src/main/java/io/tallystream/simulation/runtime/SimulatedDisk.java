@@ -27,6 +27,7 @@ public final class SimulatedDisk {
   }
 
   final Simulator simulator;
+  final Bandwidth bandwidth = new Bandwidth();
   private final String hostName;
   private final List<Consumer<Map<String, Inode>>> unsyncedDirectoryUpdates = new ArrayList<>();
   private final TreeMap<String, Inode> durableEntries = new TreeMap<>();
@@ -35,6 +36,7 @@ public final class SimulatedDisk {
   private boolean capacityLimited;
   private int slowdownFactor = 1;
   private boolean corrupted;
+  private boolean slowed;
   private long stalledUntilMicros;
   private double writeFailureProbability;
   private double syncFailureProbability;
@@ -146,13 +148,27 @@ public final class SimulatedDisk {
   public void setSlowdownFactor(int factor) {
     if (factor > 1) {
       simulator.recordFault("disk_slow", hostName);
+      slowed = true;
     }
     slowdownFactor = factor;
+  }
+
+  /** Limits reads and writes together; 0 removes the limit. */
+  public void setBandwidth(long bytesPerSecond) {
+    simulator.recordFault("disk_bandwidth", hostName + " " + bytesPerSecond);
+    slowed = true;
+    bandwidth.setBytesPerSecond(bytesPerSecond);
+  }
+
+  /** Returns whether this disk was ever slowed, limited or stalled. */
+  public boolean wasSlowed() {
+    return slowed;
   }
 
   /** Blocks every call until {@code durationMillis} from now. */
   public void stallDisk(long durationMillis) {
     simulator.recordFault("disk_stall", hostName);
+    slowed = true;
     stalledUntilMicros = simulator.getNowMicros() + durationMillis * 1000;
   }
 

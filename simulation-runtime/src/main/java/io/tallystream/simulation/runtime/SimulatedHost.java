@@ -12,6 +12,8 @@ public final class SimulatedHost {
   /** The wall clock at simulated time 0: 2026-01-31T23:59:30Z, just before a month ends. */
   public static final long START_WALL_CLOCK_MILLIS = 1_769_903_970_000L;
 
+  final Bandwidth egress = new Bandwidth();
+  final Bandwidth ingress = new Bandwidth();
   private final Simulator simulator;
   private final String name;
   private final SimulatedDisk disk;

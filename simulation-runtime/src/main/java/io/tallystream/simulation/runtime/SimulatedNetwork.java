@@ -17,6 +17,7 @@ public final class SimulatedNetwork {
   static final class Link {
     int blockCount;
     long extraDelayMicros;
+    int maxMessageBytes = Integer.MAX_VALUE;
   }
 
   private final Simulator simulator;
@@ -62,12 +63,29 @@ public final class SimulatedNetwork {
     getLink(source, target).extraDelayMicros = delayMillis * 1000;
   }
 
-  /** Unblocks every link and removes every extra delay. */
+  /**
+   * Drops the packets of larger messages from {@code source} to {@code target}, as a wrong MTU
+   * does. Such a message blocks its connection, while new connections still open.
+   */
+  public void setMaxMessageBytes(SimulatedHost source, SimulatedHost target, int byteCount) {
+    simulator.recordFault("large_packet_loss", source + " -> " + target + " above " + byteCount);
+    getLink(source, target).maxMessageBytes = byteCount;
+  }
+
+  /** Limits what {@code host} sends, and likewise what it receives; 0 removes the limit. */
+  public void setBandwidth(SimulatedHost host, long bytesPerSecond) {
+    simulator.recordFault("link_bandwidth", host + " " + bytesPerSecond);
+    host.egress.setBytesPerSecond(bytesPerSecond);
+    host.ingress.setBytesPerSecond(bytesPerSecond);
+  }
+
+  /** Unblocks every link and removes every extra delay and size limit. */
   public void healNetwork() {
     simulator.writeTrace(() -> "heal network");
     for (Link link : linksByHostNames.values()) {
       link.blockCount = 0;
       link.extraDelayMicros = 0;
+      link.maxMessageBytes = Integer.MAX_VALUE;
     }
   }
 

@@ -30,6 +30,10 @@ final class SimulatedSocket implements Connection {
   private long retransmissionMicros = MIN_RETRANSMISSION_MICROS;
   private long undeliverableMicros;
   private boolean transmitting;
+
+  /** The packet for which the hosts' bandwidth has been reserved. */
+  private @Nullable Packet chargedPacket;
+
   private boolean awaitingRead;
   private boolean readEnabled = true;
   private boolean closed;
@@ -174,8 +178,15 @@ final class SimulatedSocket implements Connection {
       startTransmission();
       return;
     }
-    if (outboundLink.blockCount > 0 || !remoteHost.isPoweredOn()) {
+    Packet packet = outbound.element();
+    int byteCount = packet.message == null ? 0 : packet.message.length();
+    if (outboundLink.blockCount > 0
+        || byteCount > outboundLink.maxMessageBytes
+        || !remoteHost.isPoweredOn()) {
       scheduleRetransmission();
+      return;
+    }
+    if (awaitBandwidth(packet, byteCount)) {
       return;
     }
     undeliverableMicros = 0;
@@ -190,6 +201,24 @@ final class SimulatedSocket implements Connection {
       awaitingRead = true;
       receiver.process.getEventLoop().dispatchAction(() -> deliverPacket(receiver));
     }
+  }
+
+  /** Returns whether {@code packet} is still on the wire. Connections take turns by message. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean awaitBandwidth(Packet packet, int byteCount) {
+    if (packet == chargedPacket) {
+      return false;
+    }
+    chargedPacket = packet;
+    long nowMicros = simulator.getNowMicros();
+    long endMicros =
+        Math.max(
+            process.getHost().egress.reserveTransfer(nowMicros, byteCount),
+            remoteHost.ingress.reserveTransfer(nowMicros, byteCount));
+    if (endMicros > nowMicros) {
+      simulator.scheduleAt(endMicros, null, this::transmitPacket);
+    }
+    return endMicros > nowMicros;
   }
 
   /** Backs off as TCP does, and gives up without telling the peer after the delivery timeout. */

@@ -200,6 +200,13 @@ public final class FaultInjector {
       }
       case BROKEN_LINK -> faults.blockLinks(List.of(host), List.of(drawTarget().getHost()));
       case SLOW_LINK -> delayLinks(host);
+      case NARROW_LINK -> faults.limitLink(host, simulator.drawLogUniform(5_000, 200_000));
+      case LARGE_PACKET_LOSS ->
+          faults.dropLargePackets(
+              side,
+              random.nextBoolean() ? faults.listOtherHosts(side) : List.of(drawTarget().getHost()),
+              (int) simulator.drawLogUniform(100, 1_400));
+      case NARROW_DISK -> faults.limitDisk(host, simulator.drawLogUniform(1_000, 50_000));
       case CONNECTION_RESET -> {
         simulator.getNetwork().resetConnections(host, random.nextDouble(0.2, 1));
         yield INSTANTANEOUS;

@@ -86,7 +86,7 @@ public final class Faults {
 
   /** Blocks the packets from every source to every target. */
   public ActiveFault blockLinks(List<SimulatedHost> sources, List<SimulatedHost> targets) {
-    cluster.getSimulator().writeTrace(() -> "block " + sources + " -> " + targets);
+    cluster.getSimulator().recordFault("link_block", sources + " -> " + targets);
     sources.forEach(source -> targets.forEach(target -> network.blockLink(source, target)));
     return () -> {
       cluster.getSimulator().writeTrace(() -> "unblock " + sources + " -> " + targets);
@@ -104,9 +104,28 @@ public final class Faults {
     };
   }
 
+  /** Limits the bytes that {@code host} sends, and those that it receives. */
+  public ActiveFault limitLink(SimulatedHost host, long bytesPerSecond) {
+    network.setBandwidth(host, bytesPerSecond);
+    return () -> network.setBandwidth(host, 0);
+  }
+
+  public ActiveFault limitDisk(SimulatedHost host, long bytesPerSecond) {
+    host.getDisk().setBandwidth(bytesPerSecond);
+    return () -> host.getDisk().setBandwidth(0);
+  }
+
+  /** Drops messages above {@code maxBytes} in both directions between two groups of hosts. */
+  public ActiveFault dropLargePackets(
+      List<SimulatedHost> side, List<SimulatedHost> otherSide, int maxBytes) {
+    setMaxMessageBytes(side, otherSide, maxBytes);
+    return () -> setMaxMessageBytes(side, otherSide, Integer.MAX_VALUE);
+  }
+
   /** Holds back the matching messages, and delivers all of them when the fault ends. */
   public ActiveFault withholdMessages(Predicate<Message> filter) {
     MessageFaults messageFaults = cluster.getMessageFaults();
+    cluster.getSimulator().countOccurrence("withheld_messages");
     List<Message> withheld = new ArrayList<>();
     MessageFaults.Interceptor interceptor =
         message -> filter.test(message) && withheld.add(message);
@@ -135,6 +154,16 @@ public final class Faults {
 
   List<SimulatedHost> getSiteHosts() {
     return siteHosts;
+  }
+
+  private void setMaxMessageBytes(
+      List<SimulatedHost> side, List<SimulatedHost> otherSide, int maxBytes) {
+    for (SimulatedHost host : side) {
+      for (SimulatedHost other : otherSide) {
+        network.setMaxMessageBytes(host, other, maxBytes);
+        network.setMaxMessageBytes(other, host, maxBytes);
+      }
+    }
   }
 
   private void restartWithSettings(List<SimulatedNode> nodes, Map<String, Long> settings) {
