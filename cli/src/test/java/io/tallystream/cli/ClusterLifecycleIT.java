@@ -91,6 +91,23 @@ class ClusterLifecycleIT {
       node.destroyForcibly();
     }
 
+    // This copy of the configuration gets a secret of its own.
+    Path copy = Files.createDirectory(cluster.directory.resolve("copy")).resolve("cluster.conf");
+    Files.copy(configFile, copy);
+    Process foreignNode =
+        Tally.createProcess("node", "--config", copy, "--name", "worker-0")
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      ClusterFixture.waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.getPath("coordinator-0", "/metrics").body())
+                      .containsPattern("(?m)^tallystream_network_secret_failures_total [1-9]"));
+    } finally {
+      foreignNode.destroyForcibly().onExit().join();
+    }
+
     Files.writeString(
         configFile, Files.readString(configFile).replace("partitions = 8", "partitions = 9"));
     Tally.Result refusal = Tally.runTally(nodeArguments);

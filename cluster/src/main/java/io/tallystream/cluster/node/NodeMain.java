@@ -87,26 +87,27 @@ public final class NodeMain {
     } catch (DirectoryIdentity.MismatchException mismatch) {
       throw new ConfigurationException(dataDirectory + ": " + mismatch.getMessage(), mismatch);
     }
+    if (credential == null) {
+      environment.requireNodeSecret(prepareSecret(config));
+    }
     HttpRoutes routes = new HttpRoutes();
     environment.callOnEventLoop(() -> startRole(config, node, environment, routes, credential));
     // Started last, so that no route is missing while the node recovers.
-    HttpServer.startServer(environment, node.getHttpEndpoint(), routes, prepareAdminSecret(config));
+    HttpServer.startServer(environment, node.getHttpEndpoint(), routes, config.getAdminSecret());
     LOGGER.info("Started {} with pid={}", node, ProcessHandle.current().pid());
     return environment;
   }
 
-  /**
-   * A node needs no write access to its configuration directory; a command creates the file too.
-   */
-  private static AdminSecret prepareAdminSecret(ClusterConfig config) {
+  private static AdminSecret prepareSecret(ClusterConfig config) {
     AdminSecret secret = config.getAdminSecret();
     try {
-      if (config.credentialsDirectory() == null) {
-        secret.createIfMissing();
-      }
+      secret.createIfMissing();
+      secret.readAuthorization();
     } catch (IOException failure) {
-      LOGGER.warn(
-          "Admin requests are refused until {} exists: {}", secret.file(), failure.toString());
+      throw new ConfigurationException(
+          "without TLS, every node must read the same secret text from %s: %s"
+              .formatted(secret.file(), failure),
+          failure);
     }
     return secret;
   }

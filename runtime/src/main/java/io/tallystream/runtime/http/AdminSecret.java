@@ -7,16 +7,21 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.HexFormat;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
- * The bearer token that grants {@link Access#ADMIN} on a cluster without TLS. The file is read at
- * each use, so replacing it needs no restart.
+ * On a cluster without TLS, the bearer token that grants {@link Access#ADMIN}, and the key that its
+ * nodes prove to each other. The file is read at each use, so replacing it needs no restart.
  */
 public record AdminSecret(Path file) {
   private static final String SCHEME = "Bearer ";
+  private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final int RANDOM_BYTE_COUNT = 32;
 
   /** Creates the file with mode 0600 unless it exists. Of concurrent callers, one succeeds. */
@@ -45,6 +50,18 @@ public record AdminSecret(Path file) {
       throw new IOException("%s is empty; delete it to get a new secret".formatted(file));
     }
     return SCHEME + secret;
+  }
+
+  /** Returns the HMAC-SHA256 of the concatenated {@code parts} under this secret. */
+  public byte[] computeMac(byte[]... parts) throws IOException {
+    try {
+      Mac mac = Mac.getInstance(MAC_ALGORITHM);
+      mac.init(new SecretKeySpec(readAuthorization().getBytes(UTF_8), MAC_ALGORITHM));
+      Arrays.stream(parts).forEach(mac::update);
+      return mac.doFinal();
+    } catch (GeneralSecurityException missing) {
+      throw new IllegalStateException("every Java runtime has " + MAC_ALGORITHM, missing);
+    }
   }
 
   /** Returns whether {@code authorization} has the secret; false if the file is unusable. */

@@ -15,6 +15,7 @@ import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.ThrottledWarning;
+import io.tallystream.runtime.http.AdminSecret;
 import io.tallystream.runtime.net.SocketConnection.SocketSetup;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import io.tallystream.runtime.security.TlsContext;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -48,6 +50,7 @@ public final class NettyNetwork implements Network {
   private final ThrottledWarning tlsWarning;
   private final @Nullable TlsContext tls;
   private @Nullable TaskExecutor resolver;
+  private SecretHandshake.@Nullable Context nodeSecret;
 
   /** The node's own address if it is one of several on loopback, so that firewalls can match it. */
   private @Nullable InetSocketAddress loopbackSource;
@@ -63,17 +66,37 @@ public final class NettyNetwork implements Network {
     sitePoller = new SitePoller(loop, DEFAULT_SITE_POLL_INTERVAL_MILLIS);
   }
 
+  /** Makes both ends of every later node connection prove that they know {@code secret}. */
+  public void requireNodeSecret(AdminSecret secret) {
+    ThrottledWarning warning = new ThrottledWarning(LOG, environment.getEventLoop());
+    Metric refusals =
+        getMetric("network_secret_failures_total", "Node connections closed for a wrong secret");
+    nodeSecret =
+        new SecretHandshake.Context(
+            secret,
+            new SecureRandom(),
+            reason -> {
+              refusals.increment();
+              warning.logWarning(() -> reason);
+            });
+  }
+
   @Override
   public void listen(
       Endpoint endpoint, Audience audience, Function<Connection, ConnectionHandler> acceptor) {
     if (endpoint.host().startsWith("127.") && !endpoint.host().equals("127.0.0.1")) {
       loopbackSource = new InetSocketAddress(endpoint.host(), 0);
     }
+    SecretHandshake.Context secret = audience == Audience.NODES ? nodeSecret : null;
+    Function<Connection, ConnectionHandler> guarded =
+        secret == null
+            ? acceptor
+            : socket -> SecretHandshake.acceptConnection(secret, endpoint, socket, acceptor);
     Sockets.listen(
         loop,
         endpoint,
         tls != null,
-        channel -> environment.runGuarded(() -> acceptChannel(channel, audience, acceptor)));
+        channel -> environment.runGuarded(() -> acceptChannel(channel, audience, guarded)));
   }
 
   private void acceptChannel(
@@ -99,6 +122,13 @@ public final class NettyNetwork implements Network {
 
   @Override
   public Connection connect(Endpoint endpoint, Audience audience, ConnectionHandler handler) {
+    return audience == Audience.NODES && nodeSecret != null
+        ? SecretHandshake.openConnection(
+            nodeSecret, endpoint, handler, handshake -> openSocket(endpoint, audience, handshake))
+        : openSocket(endpoint, audience, handler);
+  }
+
+  private Connection openSocket(Endpoint endpoint, Audience audience, ConnectionHandler handler) {
     SocketConnection connection = new SocketConnection(this, audience);
     connection.setHandler(handler);
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.host());

@@ -9,6 +9,7 @@ import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.NodeRefusedException;
 import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.http.AdminSecret;
 import io.tallystream.runtime.net.NettyNetwork;
 import io.tallystream.runtime.net.Sockets;
 import io.tallystream.runtime.security.Credential;
@@ -175,6 +176,11 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
   @Override
   public TaskExecutor createSerialExecutor(String name) {
     return createExecutor(name, 1);
+  }
+
+  /** See {@link NettyNetwork#requireNodeSecret}. */
+  public void requireNodeSecret(AdminSecret secret) {
+    mainLoop.execute(() -> network.requireNodeSecret(secret));
   }
 
   @Override
