@@ -109,7 +109,7 @@ class LedgerModel:
             "batch": batch,
             "record_count": sum(run["count"] for run in manifest["runs"]),
             "rejected_count": sum(reason not in USED_ID_REASONS for reason in reasons),
-            "conflict_count": reasons.count(CONFLICT_REASON),
+            "conflict_count": sum(reason in USED_ID_REASONS for reason in reasons),
         }
         actual = {name: manifest[name] for name in expected}
         if actual != expected:
