@@ -130,14 +130,19 @@ final class Replicator implements BlockLog {
     pendingBlocks.put(block.index, block);
     pendingBytes += content.length();
     sendBlock(block);
-    blocks.storeBlock(
-        segment,
-        block.index,
-        content,
-        () -> {
-          block.syncedLocally = true;
-          handleSyncedCopy(block);
-        });
+    boolean intact =
+        blocks.storeBlock(
+            segment,
+            block.index,
+            content,
+            () -> {
+              block.syncedLocally = true;
+              handleSyncedCopy(block);
+            });
+    if (!intact) {
+      throw new IllegalStateException(
+          "Block %d was damaged in this worker's memory".formatted(block.index));
+    }
     scheduleTick();
   }
 

@@ -95,11 +95,17 @@ class BlockStorageTest {
   void acknowledgesNoBlockThatWasDamagedInTheReceiversMemory() {
     TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
     cluster.messageFaults.addSendListener(damageFirstBlock());
+    List<Throwable> haltCauses = new ArrayList<>();
+    cluster.getWorker(0).host.setHaltHandler(haltCauses::add);
     TestSite site = cluster.connectSite(0);
 
-    assertThat(site.waitForAnswer(site.sendNextFrame(5), 60_000)).isInstanceOf(RetryLater.class);
+    long requestId = site.sendNextFrame(5);
+    cluster.simulator.runFor(1_000);
+
+    assertThat(site.hasAnswer(requestId)).isFalse();
+    assertThat(haltCauses).singleElement().asString().contains("damaged in this worker's memory");
+    cluster.getWorker(0).restartProcess();
     assertThat(cluster.workers).allSatisfy(worker -> assertThat(worker.readAllRows()).isEmpty());
-    cluster.connectSite(0).sendAcknowledgedFrames(1, 5);
   }
 
   @Test
