@@ -8,7 +8,6 @@ import io.tallystream.cluster.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -184,11 +183,16 @@ class ExampleJobsIT {
               () ->
                   assertThat(cluster.runClusterCommand("status").requireSuccess())
                       .contains("Version 2 of the job gave different results"));
+
+      // The held batch runs again with the corrected code, so its word has no process id.
+      runTally("job", "upgrade", "-d", cluster.directory, "--job-jar", originalJar)
+          .requireSuccess();
+      waitForWordCounts(cluster, 1, 2);
     }
   }
 
   @Test
-  void errorOfTheJobRaisesAnAlarmAndRefusesAnUpgradeUntilItsCauseIsRemoved() throws IOException {
+  void errorOfTheJobRaisesAnAlarmAndAnUpgradeRerunsTheBatch() throws IOException {
     ExampleProject recursive = new ExampleProject(directory);
     recursive.replaceSourceText(
         "WordCountJob", "row.getString(WORD).length() >= minLength)", "countDown(100_000) == 0)");
@@ -200,28 +204,17 @@ class ExampleJobsIT {
       cluster.createCluster(
           "--job-jar", recursive.buildJar(false), "--job", "com.example.WordCountJob");
       cluster.sendFile(project.directory.resolve("messages.csv")).requireSuccess();
-      Object[] upgrade = {
-        "job", "upgrade", "-d", cluster.directory, "--job-option", "min_length=none"
-      };
-
-      // The option is invalid, so an upgrade that is not refused for the stall plans nothing.
       waitUpToTimeout()
           .untilAsserted(
               () ->
-                  assertThat(runTally(upgrade).errors())
-                      .contains("nothing was changed, because batch 1 has been stalled"));
-      assertThat(cluster.runClusterCommand("status").requireSuccess())
-          .containsPattern("ALARM: .*StackOverflowError at .*WordCountJob.countDown");
+                  assertThat(cluster.runClusterCommand("status").requireSuccess())
+                      .containsPattern("ALARM: .*StackOverflowError at .*WordCountJob.countDown"));
 
-      cluster.runClusterCommand("stop").requireSuccess();
-      Files.writeString(
-          cluster.openCluster().getConfig().file(),
-          "jvm_options.worker = [\"-Xss64m\"]\n",
-          StandardOpenOption.APPEND);
-      cluster.runClusterCommand("start").requireSuccess();
+      assertThat(
+              runTally("job", "upgrade", "-d", cluster.directory, "--job-jar", originalJar)
+                  .requireSuccess())
+          .contains("version 1, from batch 1");
       waitForWordCounts(cluster, 3, 1);
-      runTally("job", "upgrade", "-d", cluster.directory, "--job-jar", originalJar)
-          .requireSuccess();
     }
   }
 

@@ -2,6 +2,7 @@ package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -125,12 +126,27 @@ final class KeyedPartition implements PartitionState {
                   header.getBatch(),
                   sections.size()));
     }
-    return job.callWithProgram(
-        header,
-        program -> {
-          state.updateLookups(program, header);
-          return program.reduceTasks.callWithInstance(
-              task -> task.reduceBatch(state, header, sections, encodeRows));
-        });
+    PendingOutput output =
+        job.callWithProgram(
+            header,
+            program -> {
+              state.updateLookups(program, header);
+              return program.reduceTasks.callWithInstance(
+                  task -> task.reduceBatch(state, header, sections, encodeRows));
+            });
+    return header.hasFirstPlanHash() ? coverPlanHash(output, header) : output;
+  }
+
+  /**
+   * Makes the hash of a replanned batch's output cover its plan. The ledger then refuses to
+   * continue from the commits or the state of a replaced plan, even where only private fields
+   * differ.
+   */
+  private PendingOutput coverPlanHash(PendingOutput output, BatchHeader header) {
+    state.outputHash = KeyHash.combineHash(state.outputHash, header.getPlanHash());
+    return new PendingOutput(
+        output.rows().toBuilder().setOutputHash(state.outputHash).build(),
+        output.summary(),
+        output.reasonsByRange());
   }
 }

@@ -49,6 +49,14 @@ public final class JobCommands {
     return ByteStrings.parseMessage(JobUpgrade.parser(), ByteStrings.toSlice(command.getPayload()));
   }
 
+  /**
+   * Returns whether {@code command} is an upgrade that may replace planned batches. The close of a
+   * period may not, since it would reject the records that were planned before it.
+   */
+  public static boolean canReplan(ControlCommand command) {
+    return command.getType().equals(UPGRADE) && !parseUpgrade(command).getClosesPeriod();
+  }
+
   public static LookupChunk parseLookupChunk(ControlCommand command) {
     return ByteStrings.parseMessage(
         LookupChunk.parser(), ByteStrings.toSlice(command.getPayload()));

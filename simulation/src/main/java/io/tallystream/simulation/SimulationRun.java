@@ -9,6 +9,7 @@ import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.invariant.InvariantChecker;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.model.BlockContents;
+import io.tallystream.simulation.model.FaultyJobModel;
 import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.model.PeriodTotalsModel;
 import io.tallystream.simulation.model.SharedChargesModel;
@@ -67,12 +68,13 @@ public final class SimulationRun {
     ClusterShape shape = ClusterShape.drawShape(simulator);
     TrafficProfile profile = TrafficProfile.drawProfile(simulator, shape);
     JobModel model =
-        switch (simulator.getRandom().nextInt(4)) {
+        switch (simulator.getRandom().nextInt(5)) {
           case 0 -> new PeriodTotalsModel(shape.getPartitionCount());
           case 1 -> new WindowedUsageModel(shape.getPartitionCount());
           case 2 ->
               new SharedChargesModel(
                   simulator.getRandom().nextBoolean(), shape.getPartitionCount());
+          case 3 -> new FaultyJobModel();
           default -> new UsageTotalsModel();
         };
     return new SimulationRun(simulator, shape, profile, model);

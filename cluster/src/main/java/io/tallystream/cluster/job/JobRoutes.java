@@ -135,7 +135,7 @@ public final class JobRoutes {
       responder.sendResponse(createUnavailable()); // A deposed leader may be behind the sender.
     } else if (baseVersionNumber < version.getNumber()) {
       responder.sendResponse(createResult(OptionalLong.of(JobCommands.REFUSED_BATCH)));
-    } else if (jobStall.isPresent()) {
+    } else if (jobStall.isPresent() && !JobCommands.canReplan(command)) {
       responder.sendResponse(createStallRefusal(jobStall.get()));
     } else {
       ByteSlice jar = getJar(version);
@@ -181,14 +181,15 @@ public final class JobRoutes {
     }
     return batch.getAsLong() == JobCommands.REFUSED_BATCH
         ? HttpResponse.createError(
-            409, "another upgrade or load of the same table came first; run the command again")
+            409,
+            "another upgrade or load of the same table came first, so run the command again; or the upgrade reruns stalled batches, and must join the tables that they load and none that they drop, and none of them may close a period")
         : HttpResponse.createJson(200, "{\"batch\": " + batch.getAsLong() + "}");
   }
 
   private static HttpResponse createStallRefusal(String stall) {
     return HttpResponse.createError(
         409,
-        "nothing was changed, because %s A change applies only to later batches, since rerunning a planned batch with other code could mix the results of two versions. See \"The job stalls a batch\" in docs/runbook.md"
+        "nothing was changed, because %s This change could apply only to later batches. See \"The job stalls a batch\" in docs/runbook.md"
             .formatted(stall.endsWith(".") ? stall : stall + "."));
   }
 

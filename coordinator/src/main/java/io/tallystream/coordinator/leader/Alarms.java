@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.JobSamples;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.runtime.EventLoop;
 import java.util.LinkedHashMap;
@@ -18,10 +19,18 @@ import org.slf4j.LoggerFactory;
  * raised for a while.
  */
 final class Alarms {
-  private static final String JOB_NEXT_STEP = "See \"The job stalls a batch\" in the runbook.";
+  private static final String JOB_NEXT_STEP =
+      "If the batch stays unpublished, correct the job and run `tally job upgrade`, which reruns it.";
   static final AlarmType JOB_ERROR = new AlarmType("job_error", JOB_NEXT_STEP);
   static final AlarmType CHECKSUM_CONFLICT = new AlarmType("checksum_conflict", JOB_NEXT_STEP);
   static final AlarmType CONTROL_TOTALS = new AlarmType("control_totals", JOB_NEXT_STEP);
+
+  private static final List<String> JOB_ALARM_CODES =
+      List.of(
+          JOB_ERROR.code(),
+          CHECKSUM_CONFLICT.code(),
+          CONTROL_TOTALS.code(),
+          JobSamples.MISMATCH_ALARM_CODE);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Alarms.class);
   private static final long EXPIRY_MILLIS = 30_000;
@@ -68,10 +77,12 @@ final class Alarms {
 
   /** Returns the cause of an alarm that the job's code may have caused. */
   Optional<String> findJobAlarm() {
-    return Stream.of(JOB_ERROR, CHECKSUM_CONFLICT, CONTROL_TOTALS)
-        .flatMap(type -> streamAlarms(type.code()))
-        .map(Alarm::getCause)
-        .findFirst();
+    return JOB_ALARM_CODES.stream().flatMap(this::streamAlarms).map(Alarm::getCause).findFirst();
+  }
+
+  /** Ends the alarms about the job. Those whose cause a replan has not removed are raised again. */
+  void clearJobAlarms() {
+    JOB_ALARM_CODES.forEach(alarmsByCode::remove);
   }
 
   private Stream<Alarm> streamAlarms(String code) {

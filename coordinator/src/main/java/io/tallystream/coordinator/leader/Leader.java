@@ -37,6 +37,7 @@ public final class Leader {
   private final RunCollector runs;
   private final WorkerPoller poller;
   private final CommandQueue commands;
+  private final ReplanProposer replans;
   private final TimePlanner timePlanner;
   private final ResendVerifier verifier;
   private final BatchCutter cutter;
@@ -60,10 +61,11 @@ public final class Leader {
     workers = new WorkerRegistry(context);
     checkpoints = new CheckpointDirectory(context.cluster.partitionCount());
     shards = new ShardRegistry(context);
-    publisher = new Publisher(context, shards, timelines);
+    publisher = new Publisher(context, shards, workers, timelines);
     runs = new RunCollector(context, blocks);
     poller = new WorkerPoller(context, workers, runs, publisher, shards.getRefusedSites());
     commands = new CommandQueue(context.metadata);
+    replans = new ReplanProposer(context, publisher, commands);
     timePlanner = new TimePlanner(context, workers, blocks, nodeName, steadyTime);
     verifier = new ResendVerifier(context, workers, blocks);
     cutter =
@@ -142,6 +144,7 @@ public final class Leader {
 
   public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
     commands.submitCommand(command, onResult);
+    replans.proposeIfDue(this::reconcile);
   }
 
   public MembershipResult addWorker(NodeSpec node) {
@@ -311,6 +314,7 @@ public final class Leader {
 
   private void reconcile() {
     runs.removePlanned();
+    replans.proposeIfDue(this::reconcile);
     publisher.advancePublication(this::reconcile);
     attemptScheduler.scheduleAttempts();
     poller.sendChangedAssignments();

@@ -155,6 +155,11 @@ final class MapLauncher {
   private void sendLaunch(WorkerView worker, BatchHeader header, BatchLaunch.Builder launch) {
     context.sendMessage(
         worker.name,
-        Envelope.newBuilder().setBatchLaunch(launch.setEpoch(context.epoch).setHeader(header)));
+        Envelope.newBuilder()
+            .setBatchLaunch(
+                launch
+                    .setEpoch(context.epoch)
+                    .setReplanCount(context.metadata.getReplanCount())
+                    .setHeader(header)));
   }
 }

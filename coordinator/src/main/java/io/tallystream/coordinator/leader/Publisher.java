@@ -7,6 +7,7 @@ import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.JobSampleStatus;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Publish;
@@ -40,6 +41,8 @@ final class Publisher {
   private final Metadata metadata;
   private final ShardRegistry shards;
   private final Timelines timelines;
+  private final WorkerRegistry workers;
+  private final SampleGate sampleGate = new SampleGate();
   private long publishedBatch;
   private long progressMillis;
 
@@ -49,7 +52,9 @@ final class Publisher {
   private boolean fencedAll;
   private boolean loggingIntent;
 
-  Publisher(LeaderContext context, ShardRegistry shards, Timelines timelines) {
+  Publisher(
+      LeaderContext context, ShardRegistry shards, WorkerRegistry workers, Timelines timelines) {
+    this.workers = workers;
     this.context = context;
     this.shards = shards;
     this.timelines = timelines;
@@ -121,6 +126,12 @@ final class Publisher {
       return;
     }
     fencedAll = true;
+    SampleGate.findMismatch(
+            metadata.hasPlan(publishedBatch + 1)
+                ? metadata.getHeader(publishedBatch + 1)
+                : metadata.getLastHeader(),
+            listSampleStatuses())
+        .ifPresent(context.alarms::raiseAlarm);
     long leastBatch =
         shards.getShards().stream()
             .mapToLong(shard -> shard.status.getReseeding() ? 0 : shard.status.getPublishedBatch())
@@ -218,7 +229,9 @@ final class Publisher {
       }
     } else if (batch <= metadata.getIntentBatch()) {
       pending.forEach(shard -> sendPublish(shard, batch, totals));
-    } else if (!loggingIntent) {
+    } else if (!loggingIntent
+        && sampleGate.admitBatch(
+            metadata.getPlan(batch).getManifest(), listSampleStatuses(), getWaitMillis())) {
       loggingIntent = true;
       context.appendEntry(
           MetadataEntry.newBuilder()
@@ -229,6 +242,13 @@ final class Publisher {
             onProgress.run();
           });
     }
+  }
+
+  private List<JobSampleStatus> listSampleStatuses() {
+    return workers.getWorkers().stream()
+        .filter(worker -> worker.live)
+        .map(worker -> worker.report.getJobSamples())
+        .toList();
   }
 
   private boolean checkTotals(Manifest manifest, List<ControlTotals> totals) {

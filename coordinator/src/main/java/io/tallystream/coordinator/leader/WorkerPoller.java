@@ -145,6 +145,7 @@ final class WorkerPoller {
     return poll.setEpoch(context.epoch)
         .setPollNumber(pollNumber)
         .setHistory(context.forks.createUpdate(worker))
+        .setReplanCount(context.metadata.getReplanCount())
         .setPublishedBatch(publisher.getPublishedBatch());
   }
 

@@ -27,6 +27,7 @@ public final class JobRegistry {
   private final NavigableMap<String, LookupTableState> tablesByName = new TreeMap<>();
   private JobVersion version = JobVersion.getDefaultInstance();
   private long firstBatch = 1;
+  private long periodCloseBatch;
 
   /** Returns the latest planned version; number 0 stands for the configured job. */
   public JobVersion getVersion() {
@@ -83,7 +84,10 @@ public final class JobRegistry {
         !upgrade.getJar().isEmpty()
             || next.getJarHash().isEmpty()
             || next.getJarHash().equals(version.getJarHash());
-    if (next.getNumber() != version.getNumber() + 1 || !jarAvailable) {
+    if (next.getNumber() != version.getNumber() + 1
+        || !jarAvailable
+        // A replan must not move a close of periods before the records that were planned first.
+        || batch < periodCloseBatch) {
       return false;
     }
     if (!upgrade.getJar().isEmpty()) {
@@ -99,6 +103,9 @@ public final class JobRegistry {
         (name, table) -> table.toBuilder().clearLoadId().clearNextChunkIndex().build());
     version = next;
     firstBatch = batch;
+    if (upgrade.getClosesPeriod()) {
+      periodCloseBatch = batch;
+    }
     return true;
   }
 
@@ -112,6 +119,7 @@ public final class JobRegistry {
         JobRegistrySnapshot.newBuilder()
             .setVersion(version)
             .setFirstBatch(firstBatch)
+            .setPeriodCloseBatch(periodCloseBatch)
             .addAllTables(tablesByName.values());
     jarsByHash.forEach(
         (hash, content) ->
@@ -122,6 +130,7 @@ public final class JobRegistry {
   void readSnapshot(JobRegistrySnapshot snapshot) {
     version = snapshot.getVersion();
     firstBatch = snapshot.getFirstBatch();
+    periodCloseBatch = snapshot.getPeriodCloseBatch();
     snapshot.getJarsList().forEach(jar -> jarsByHash.put(jar.getJarHash(), jar.getContent()));
     snapshot.getTablesList().forEach(table -> tablesByName.put(table.getTableName(), table));
   }

@@ -118,6 +118,20 @@ class ReplannerTest {
   }
 
   @Test
+  void refusesToMoveACloseOfPeriodsToAnEarlierBatch() {
+    JobUpgrade.Builder close =
+        JobUpgrade.newBuilder()
+            .setClosesPeriod(true)
+            .setVersion(JobVersion.newBuilder().setNumber(1));
+    cutBatch(30, JobCommands.createUpgrade("close", close.build()));
+
+    applyEntry(createUpgrade(2, JobUpgrade.newBuilder()));
+
+    assertThat(metadata.findCommandBatch("upgrade")).hasValue(JobCommands.REFUSED_BATCH);
+    assertThat(metadata.getHeader(2).hasJobVersion()).isFalse();
+  }
+
+  @Test
   void containsTheMarksOfBothPlansButPublishesOnlyTheNewOne() {
     HistoryMark markBefore = new HistoryView(metadata).getMark();
     long replacedHash = metadata.getHeader(2).getPlanHash();
@@ -169,7 +183,8 @@ class ReplannerTest {
   }
 
   private MetadataEntry.Builder createUpgrade(long batch, JobUpgrade.Builder upgrade) {
-    upgrade.setVersion(JobVersion.newBuilder().setNumber(1));
+    upgrade.setVersion(
+        JobVersion.newBuilder().setNumber(metadata.getJobRegistry().getVersion().getNumber() + 1));
     return MetadataEntry.newBuilder()
         .setReplan(
             startReplan(batch).setUpgrade(JobCommands.createUpgrade("upgrade", upgrade.build())));

@@ -1,15 +1,19 @@
 package io.tallystream.simulation.cluster;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.Pipeline;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobCompiler;
+import io.tallystream.engine.JobResolver;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.simulation.model.JobModel;
@@ -84,6 +88,10 @@ public final class SimulatedCluster {
 
   public ClusterSpec getSpec() {
     return spec;
+  }
+
+  public boolean canJobFail() {
+    return model.canFail();
   }
 
   public JobSchemas getSchemas() {
@@ -183,7 +191,17 @@ public final class SimulatedCluster {
   CompiledJob compileJob() {
     return JobCompiler.compileVersions(
         model.getJob().definePipeline(JobParameters.EMPTY),
-        model::resolvePipeline,
+        new JobResolver() {
+          @Override
+          public Pipeline resolvePipeline(JobVersion version, ByteSlice jar) {
+            return model.resolvePipeline(version, jar);
+          }
+
+          @Override
+          public boolean isLoadedFromJar(JobVersion version) {
+            return !version.getJarHash().isEmpty();
+          }
+        },
         spec.partitionCount());
   }
 

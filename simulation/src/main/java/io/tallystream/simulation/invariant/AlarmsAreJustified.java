@@ -21,6 +21,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     if (alarm.startsWith("The configuration file of")) {
       return cluster.hasHadFileError();
     }
+    if (alarm.contains("PlantedError")) {
+      return cluster.canJobFail();
+    }
     if (alarm.contains("clock")) {
       return cluster.listNodes(Role.COORDINATOR).stream()
           .anyMatch(node -> node.getHost().getMaxClockErrorMillis() > 0);

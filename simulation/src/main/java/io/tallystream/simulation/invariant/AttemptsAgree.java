@@ -13,14 +13,14 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Invariant 4: every attempt at a (batch, partition) yields the same output, and a batch's outputs
- * together are what the model expects.
+ * Invariant 4: every attempt at a (plan, partition) yields the same output, and a batch has an
+ * intent only when the outputs of its plan together are what the model expects.
  */
 final class AttemptsAgree implements Invariant {
   private final BatchHistory history;
   private final JobSchemas schemas;
   private final int partitionCount;
-  private final Map<Long, Map<Integer, PartitionOutput>> outputsByBatch = new HashMap<>();
+  private final Map<Long, Map<Integer, PartitionOutput>> outputsByPlanHash = new HashMap<>();
 
   AttemptsAgree(BatchHistory history, JobSchemas schemas, int partitionCount) {
     this.history = history;
@@ -33,11 +33,9 @@ final class AttemptsAgree implements Invariant {
     for (PartitionCommit commit : message.envelope().getCommitRequest().getCommitsList()) {
       PartitionOutput output = commit.getOutput();
       Map<Integer, PartitionOutput> outputs =
-          outputsByBatch.computeIfAbsent(output.getBatch(), batch -> new HashMap<>());
+          outputsByPlanHash.computeIfAbsent(output.getPlanHash(), planHash -> new HashMap<>());
       PartitionOutput first = outputs.putIfAbsent(output.getPartition(), output);
-      if (first == null && outputs.size() == partitionCount) {
-        compareWithModel(output.getBatch(), outputs);
-      } else if (first != null && !first.equals(output)) {
+      if (first != null && !first.equals(output)) {
         throw createViolation(
             "attempt=%d on %s differs from an earlier attempt at batch=%d, partition=%d"
                 .formatted(
@@ -49,7 +47,16 @@ final class AttemptsAgree implements Invariant {
     }
   }
 
-  private void compareWithModel(long batch, Map<Integer, PartitionOutput> outputs) {
+  @Override
+  public void checkIntent(long batch) {
+    Map<Integer, PartitionOutput> outputs =
+        outputsByPlanHash.getOrDefault(
+            history.getPlan(batch).getManifest().getHeader().getPlanHash(), Map.of());
+    if (outputs.size() < partitionCount) {
+      throw createViolation(
+          "batch=%d has an intent, but its plan ran on only %d partitions"
+              .formatted(batch, outputs.size()));
+    }
     List<List<Object>> rows = new ArrayList<>();
     List<List<Object>> rejects = new ArrayList<>();
     for (PartitionOutput output : outputs.values()) {

@@ -17,6 +17,12 @@ interface Invariant {
   /** Receives a plan that a coordinator has applied for a batch that the history has. */
   default void checkRepeatedPlan(BatchPlan plan) {}
 
+  /** Receives the plan that a replan gave a batch, before the history has it. */
+  default void checkReplacingPlan(BatchPlan plan) {}
+
+  /** Runs when the history has the publish intent of {@code batch}. */
+  default void checkIntent(long batch) {}
+
   default void checkRelease(long releasedBatch) {}
 
   default void checkSentMessage(Message message) {}

@@ -31,6 +31,7 @@ public final class InvariantChecker {
   private final BatchesArePublishedInOrder publications;
   private final List<Invariant> invariants;
   private final Map<String, Long> checkedBatchByCoordinator = new HashMap<>();
+  private int replanCount;
 
   public InvariantChecker(SimulatedCluster cluster, BatchHistory history) {
     this.cluster = cluster;
@@ -119,6 +120,10 @@ public final class InvariantChecker {
 
   private void inspectMetadata(String coordinatorName, Metadata metadata) {
     long plannedBatch = metadata.getPlannedBatch();
+    if (metadata.getReplanCount() > replanCount) {
+      replanCount = metadata.getReplanCount();
+      replacePlans(metadata);
+    }
     Long checkedBatch = checkedBatchByCoordinator.put(coordinatorName, plannedBatch);
     long firstBatch = checkedBatch == null ? 1 : checkedBatch + 1;
     for (long batch = Math.max(firstBatch, metadata.getReleasedBatch());
@@ -133,10 +138,25 @@ public final class InvariantChecker {
         sampleAudit(PLAN_AUDIT_PROBABILITY);
       }
     }
+    while (history.getIntentBatch() < metadata.getIntentBatch()) {
+      history.addIntent();
+      checkAll(invariant -> invariant.checkIntent(history.getIntentBatch()));
+    }
     if (metadata.getReleasedBatch() > history.getReleasedBatch()) {
       history.setReleasedBatch(metadata.getReleasedBatch());
       checkAll(invariant -> invariant.checkRelease(history.getReleasedBatch()));
       sampleAudit(RELEASE_AUDIT_PROBABILITY);
+    }
+  }
+
+  private void replacePlans(Metadata metadata) {
+    long lastBatch = Math.min(metadata.getPlannedBatch(), history.getPlannedBatch());
+    for (long batch = Math.max(1, metadata.getReleasedBatch()); batch <= lastBatch; batch++) {
+      BatchPlan plan = metadata.getPlan(batch);
+      if (!plan.equals(history.getPlan(batch))) {
+        checkAll(invariant -> invariant.checkReplacingPlan(plan));
+        history.replacePlan(plan);
+      }
     }
   }
 

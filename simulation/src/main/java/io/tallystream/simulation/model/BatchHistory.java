@@ -5,6 +5,7 @@ import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.Placeholder;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.PlanRange;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Every plan that a coordinator has applied, with the output that the model expects of it. */
 public final class BatchHistory {
@@ -27,6 +29,12 @@ public final class BatchHistory {
   private final List<BatchPlan> plans = new ArrayList<>();
   private final List<ExpectedOutput> outputs = new ArrayList<>(List.of(new ExpectedOutput(null)));
   private final Map<SegmentId, IntervalSet> plannedBlocksBySegment = new HashMap<>();
+  private final Map<Long, BatchPlan> plansByHash = new HashMap<>();
+
+  /** By batch, from 1: the accepted records, and the rejects that no function causes. */
+  private final List<List<SentRecord>> acceptedRecords = new ArrayList<>();
+
+  private final List<ExpectedOutput> exclusionOutputs = new ArrayList<>();
   private long releasedBatch;
 
   public BatchHistory(
@@ -83,8 +91,22 @@ public final class BatchHistory {
     }
   }
 
-  /** Returns the output of {@code batch}; that of batch 0 is empty. */
+  /** Returns the current or a replaced plan, or null if no coordinator had one with this hash. */
+  public @Nullable BatchPlan findPlan(long planHash) {
+    return plansByHash.get(planHash);
+  }
+
+  /** Returns the latest batch with a publish intent. Its plan and the earlier ones are final. */
+  public long getIntentBatch() {
+    return outputs.size() - 1;
+  }
+
+  /** Returns the output of {@code batch}, which must have an intent; that of batch 0 is empty. */
   public ExpectedOutput getExpectedOutput(long batch) {
+    if (batch > getIntentBatch()) {
+      throw new AssertionError(
+          "batch=%d is visible, but intentBatch=%d".formatted(batch, getIntentBatch()));
+    }
     return outputs.get((int) batch);
   }
 
@@ -119,15 +141,32 @@ public final class BatchHistory {
 
   /** Appends the plan of the next batch, whose blocks must hold only records that were sent. */
   public void addPlan(BatchPlan plan) {
-    ExpectedOutput output = new ExpectedOutput(outputs.get(plans.size()));
     plans.add(plan);
-    outputs.add(output);
+    plansByHash.put(plan.getManifest().getHeader().getPlanHash(), plan);
     for (PlanRange range : plan.getRangesList()) {
       BlockInterval blocks = range.getBlocks();
       getPlannedBlocks(SegmentId.fromProto(blocks.getSegment()))
           .addInterval(blocks.getStart(), blocks.getEnd());
     }
-    List<SentRecord> accepted = exclusions.applyPlan(plan, output);
+    ExpectedOutput output = new ExpectedOutput(null);
+    exclusionOutputs.add(output);
+    acceptedRecords.add(exclusions.applyPlan(plan, output));
+  }
+
+  public void replacePlan(BatchPlan plan) {
+    BatchHeader header = plan.getManifest().getHeader();
+    plans.set((int) header.getBatch() - 1, plan);
+    plansByHash.put(header.getPlanHash(), plan);
+  }
+
+  /** Applies the batch after {@link #getIntentBatch} to the model. */
+  public void addIntent() {
+    int index = (int) getIntentBatch();
+    BatchPlan plan = plans.get(index);
+    ExpectedOutput output = new ExpectedOutput(outputs.get(index));
+    outputs.add(output);
+    output.getRejects().addAll(exclusionOutputs.get(index).getRejects());
+    List<SentRecord> accepted = acceptedRecords.get(index);
     List<SentRecord> jobInput = new ArrayList<>();
     for (SentRecord record : accepted) {
       Placeholder placeholder = record.getPlaceholder();

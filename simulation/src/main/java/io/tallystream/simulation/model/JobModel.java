@@ -29,6 +29,16 @@ public interface JobModel {
     return false;
   }
 
+  /** Returns whether the job's functions may throw an {@link Error}. */
+  default boolean canFail() {
+    return false;
+  }
+
+  /** Returns whether {@code version} may stall a batch until an operator replaces it. */
+  default boolean needsUpgrade(JobVersion version) {
+    return false;
+  }
+
   /** Returns a command that is valid after the state of {@code registry}. */
   default ControlCommand drawCommand(
       RandomGenerator random, JobRegistry registry, int partitionCount) {

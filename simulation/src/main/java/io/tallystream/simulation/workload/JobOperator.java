@@ -1,6 +1,7 @@
 package io.tallystream.simulation.workload;
 
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.simulation.cluster.SimulatedCluster;
@@ -24,6 +25,7 @@ public final class JobOperator {
     }
   }
 
+  /** From now on, submits only the upgrades that end a stall. */
   public void stopCommands() {
     stopped = true;
   }
@@ -32,23 +34,33 @@ public final class JobOperator {
     simulator.schedule(
         simulator.drawLogUniform(20, 10_000),
         () -> {
-          if (!stopped) {
-            cluster
-                .findLeader()
-                .ifPresent(leader -> leader.node().callCoordinator(this::submitCommand));
-            scheduleCommand();
-          }
+          cluster
+              .findLeader()
+              .ifPresent(leader -> leader.node().runOnCoordinator(this::submitCommand));
+          scheduleCommand();
         });
   }
 
-  private ControlCommand submitCommand(Coordinator coordinator) {
+  private void submitCommand(Coordinator coordinator) {
+    Metadata metadata = coordinator.getMetadata();
+    long nextBatch = metadata.getIntentBatch() + 1;
+    boolean stalled =
+        coordinator
+                .getStatus()
+                .leaderStatus()
+                .filter(status -> !status.alarms().isEmpty())
+                .isPresent()
+            && metadata.hasPlan(nextBatch)
+            && model.needsUpgrade(metadata.getHeader(nextBatch).getJobVersion());
+    if (stopped && !stalled) {
+      return;
+    }
     ControlCommand command =
         model.drawCommand(
             simulator.getRandom(),
             coordinator.getMetadata().getJobRegistry(),
             cluster.getSpec().partitionCount());
     coordinator.submitCommand(command, batch -> countOutcome(command, batch));
-    return command;
   }
 
   private void countOutcome(ControlCommand command, OptionalLong batch) {

@@ -53,6 +53,7 @@ public final class Executor {
   private long assignmentVersion;
   private long reportNumber;
   private long publishedBatch;
+  private int replanCount;
   private boolean advanceScheduled;
   private boolean replaced;
 
@@ -70,7 +71,7 @@ public final class Executor {
     reduceRunner = new ReduceRunner(context, attempts, inbox, stageTimer, this::scheduleAdvance);
     ledgerWriter = new LedgerWriter(context, attempts, worker.cluster());
     rejectFetcher = new RejectFetcher(attempts);
-    jobSampler = new JobSampler(context, worker);
+    jobSampler = new JobSampler(context, worker, this::sendUnaskedReport);
   }
 
   public static Executor start(
@@ -154,6 +155,9 @@ public final class Executor {
     }
     leader = sender;
     pollNumber = poll.getPollNumber();
+    if (poll.getReplanCount() != replanCount) {
+      handleReplan(poll.getReplanCount());
+    }
     boolean publishedMore = poll.getPublishedBatch() > publishedBatch;
     publishedBatch = Math.max(publishedBatch, poll.getPublishedBatch());
     if (poll.hasAssignment() && poll.getAssignment().getIncarnation() == incarnation) {
@@ -185,6 +189,15 @@ public final class Executor {
     }
   }
 
+  /** Ends every attempt, so that none stores or extends the state of a replaced plan. */
+  private void handleReplan(int newReplanCount) {
+    replanCount = newReplanCount;
+    attempts.applyAssignment(Assignment.getDefaultInstance());
+    inbox.clearHeaders();
+    jobSampler.handleReplan();
+    context.jobErrors().clear();
+  }
+
   /** The poll was delayed or its sender deposed, unless the sender's log was restored. */
   private void answerIgnoredPoll(String sender, WorkerPoll poll) {
     worker.history().applyIgnoredUpdate(poll.getHistory());
@@ -206,7 +219,7 @@ public final class Executor {
   }
 
   private void handleLaunch(BatchLaunch launch) {
-    if (launch.getEpoch() >= epoch) {
+    if (launch.getEpoch() >= epoch && launch.getReplanCount() == replanCount) {
       inbox.addHeader(launch.getHeader(), context.getMonotonicMillis());
       stageTimer.recordLaunch(launch.getHeader().getBatch());
       jobSampler.handleLaunch(launch);
@@ -263,6 +276,12 @@ public final class Executor {
     }
   }
 
+  private void sendUnaskedReport() {
+    if (!replaced && !leader.isEmpty()) {
+      sendReport(StorageOrders.getDefaultInstance(), List.of());
+    }
+  }
+
   private void sendReport(StorageOrders orders, List<RecordLookup> lookups) {
     WorkerReport.Builder report =
         WorkerReport.newBuilder()
@@ -278,7 +297,7 @@ public final class Executor {
             .setReceivedRecordCount(steering.getReceivedRecordCount())
             .setPendingMapCount(mapRunner.getPendingCount());
     loadReporter.addToReport(report);
-    jobSampler.findAlarm().ifPresent(report::addAlarms);
+    report.setJobSamples(jobSampler.getStatus());
     Map<Long, BitSet> receivedByBatch = new TreeMap<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       long nextBatch = attempt.appliedBatch + 1;

@@ -50,6 +50,10 @@ final class JobErrorTracker {
     }
   }
 
+  void clear() {
+    description = "";
+  }
+
   /** Returns the class and the origin of a recent error, or the empty string. */
   String describeRecentError() {
     return eventLoop.getMonotonicMillis() - failureMillis < RETENTION_MILLIS ? description : "";

@@ -1,18 +1,17 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.JobSamples;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobSample;
-import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.proto.JobSampleStatus;
 import io.tallystream.worker.storage.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -25,34 +24,43 @@ import org.slf4j.LoggerFactory;
 final class JobSampler {
   private static final AlarmType JVM_DEPENDENT_JOB =
       new AlarmType(
-          "jvm_dependent_job",
+          JobSamples.MISMATCH_ALARM_CODE,
           "Make the job's functions independent of hash and iteration order, install it with `tally job upgrade`, and check the totals of this version's batches.");
   private static final Logger LOGGER = LoggerFactory.getLogger(JobSampler.class);
   private static final int MAX_PENDING_COUNT = 4;
   private static final int MAX_BLOCK_COUNT = 16;
 
+  /** The first sample of a version can arrive while this worker still fetches the JAR. */
+  private static final long JAR_FETCH_MILLIS = 500;
+
   private final ExecutorContext context;
   private final WorkerContext worker;
+  private final Runnable onAwaitedResult;
+  private final JobSampleStatus.Builder status = JobSampleStatus.newBuilder();
   private long sampledBatch;
-  private long latestVersionNumber;
+
   private int pendingCount;
 
-  /** The first mismatch of the latest job version. */
-  private Optional<Alarm> alarm = Optional.empty();
-
-  JobSampler(ExecutorContext context, WorkerContext worker) {
+  /** {@code onAwaitedResult} runs after a comparison for which a publication may be waiting. */
+  JobSampler(ExecutorContext context, WorkerContext worker, Runnable onAwaitedResult) {
+    this.onAwaitedResult = onAwaitedResult;
+    status.setSamplesConfiguredJob(context.job().isSampled(BatchHeader.getDefaultInstance()));
     this.context = context;
     this.worker = worker;
   }
 
-  Optional<Alarm> findAlarm() {
-    return alarm;
+  JobSampleStatus getStatus() {
+    return status.build();
+  }
+
+  void handleReplan() {
+    sampledBatch = 0;
   }
 
   /** Sends a sample of the first range of a new batch, with this worker's result, to a peer. */
   void handleLaunch(BatchLaunch launch) {
     BatchHeader header = launch.getHeader();
-    recordVersion(header);
+
     if (header.getBatch() <= sampledBatch
         || launch.getRangesCount() == 0
         || !context.job().isSampled(header)) {
@@ -82,11 +90,27 @@ final class JobSampler {
   }
 
   void handleSample(String sender, JobSample sample) {
-    JobVersion version = sample.getHeader().getJobVersion();
-    recordVersion(sample.getHeader());
-    if (!context.job().hasJar(version.getJarHash())) {
-      return;
+
+    if (hasJar(sample)) {
+      compareSample(sender, sample);
+    } else {
+      worker
+          .getEventLoop()
+          .schedule(
+              JAR_FETCH_MILLIS,
+              () -> {
+                if (hasJar(sample)) {
+                  compareSample(sender, sample);
+                }
+              });
     }
+  }
+
+  private boolean hasJar(JobSample sample) {
+    return context.job().hasJar(sample.getHeader().getJobVersion().getJarHash());
+  }
+
+  private void compareSample(String sender, JobSample sample) {
     submitTask(
         () -> context.job().computeSampleDigest(sample),
         digest -> {
@@ -95,26 +119,40 @@ final class JobSampler {
                   "job_samples_compared_total",
                   "Samples of other workers' records that ran here too.")
               .increment();
-          if (digest != sample.getDigest()
-              && version.getNumber() == latestVersionNumber
-              && alarm.isEmpty()) {
-            String cause =
-                "Version %d of the job gave different results on %s and %s for the same records of batch %d, so its output depends on the worker."
-                    .formatted(
-                        version.getNumber(),
-                        sender,
-                        worker.node().name(),
-                        sample.getHeader().getBatch());
-            LOGGER.error(cause);
-            alarm = Optional.of(JVM_DEPENDENT_JOB.createAlarm(worker.node().name(), cause));
+          if (digest == sample.getDigest()) {
+            recordMatch(sample.getHeader());
+          } else {
+            recordMismatch(sender, sample.getHeader());
           }
         });
   }
 
-  private void recordVersion(BatchHeader header) {
-    if (header.getJobVersion().getNumber() > latestVersionNumber) {
-      latestVersionNumber = header.getJobVersion().getNumber();
-      alarm = Optional.empty();
+  private void recordMatch(BatchHeader header) {
+    long versionNumber = header.getJobVersion().getNumber();
+    if (versionNumber > status.getVersionNumber()) {
+      status.setVersionNumber(versionNumber).clearMatchCount().clearMatchedBatch();
+    }
+    if (versionNumber == status.getVersionNumber()) {
+      status
+          .setMatchCount(status.getMatchCount() + 1)
+          .setMatchedBatch(Math.max(status.getMatchedBatch(), header.getBatch()));
+      if (status.getMatchCount() <= JobSamples.TRUSTED_MATCH_COUNT) {
+        onAwaitedResult.run();
+      }
+    }
+  }
+
+  private void recordMismatch(String sender, BatchHeader header) {
+    long versionNumber = header.getJobVersion().getNumber();
+    if (!status.hasMismatch() || versionNumber > status.getMismatchVersionNumber()) {
+      String cause =
+          "Version %d of the job gave different results on %s and %s for the same records of batch %d, so its output depends on the worker and is not published."
+              .formatted(versionNumber, sender, worker.node().name(), header.getBatch());
+      LOGGER.error(cause);
+      status
+          .setMismatch(JVM_DEPENDENT_JOB.createAlarm(worker.node().name(), cause))
+          .setMismatchVersionNumber(versionNumber);
+      onAwaitedResult.run();
     }
   }
 

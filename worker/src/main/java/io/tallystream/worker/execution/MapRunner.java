@@ -106,7 +106,10 @@ final class MapRunner {
         result -> {
           sendMessages(result.messages());
           retainedSlices.addOutput(
-              batch, rangeIndex, result.output(), context.getMonotonicMillis());
+              launch.getHeader().getPlanHash(),
+              rangeIndex,
+              result.output(),
+              context.getMonotonicMillis());
         });
   }
 
@@ -114,7 +117,7 @@ final class MapRunner {
       BatchHeader header, PlanRange range, BitSet partitions) {
     MapOutput retained =
         retainedSlices.findOutput(
-            header.getBatch(), range.getRangeIndex(), partitions, context.getMonotonicMillis());
+            header.getPlanHash(), range.getRangeIndex(), partitions, context.getMonotonicMillis());
     if (retained != null) {
       context
           .getMetric("retained_slice_hits_total", "Map tasks that sent retained output again.")

@@ -85,7 +85,7 @@ final class ReduceRunner {
           group.add(new Work(attempt, state, inputs));
           groupBytes += inputs.stream().mapToLong(BatchInput::byteCount).sum();
         }
-        if (groupBytes >= TASK_INPUT_BYTES) {
+        if (groupBytes >= TASK_INPUT_BYTES || (isolatesBatches() && !group.isEmpty())) {
           reduceGroup(group);
           group = new ArrayList<>();
           groupBytes = 0;
@@ -197,10 +197,15 @@ final class ReduceRunner {
     return requests;
   }
 
+  /** A failure discards a task's states and outputs, which must not include an earlier batch's. */
+  private boolean isolatesBatches() {
+    return !context.jobErrors().describeRecentError().isEmpty();
+  }
+
   private List<BatchInput> takeInputs(PartitionAttempt attempt) {
     List<BatchInput> inputs = new ArrayList<>();
     for (long batch = attempt.appliedBatch + 1;
-        batch <= attempt.committedBatch + MAX_PENDING_OUTPUTS;
+        batch <= attempt.committedBatch + (isolatesBatches() ? 1 : MAX_PENDING_OUTPUTS);
         batch++) {
       BatchInput input = inbox.takeInput(attempt.partition, batch);
       if (input == null) {
@@ -247,7 +252,7 @@ final class ReduceRunner {
       } else {
         outputs.add(
             new UncommittedOutput(
-                batch, work.state().applyBatch(input.header(), input.sections())));
+                input.header(), work.state().applyBatch(input.header(), input.sections())));
       }
     }
     return outputs;

@@ -124,7 +124,10 @@ final class Relay {
             destinations.stream().mapToInt(Routes.Destination::getPartitionsCount).toArray());
     for (int index = 0; index < sections.length; index++) {
       Slice.Builder slice =
-          Slice.newBuilder().setBatch(first.getBatch()).setSections(sections[index]);
+          Slice.newBuilder()
+              .setBatch(first.getBatch())
+              .setPlanHash(first.getPlanHash())
+              .setSections(sections[index]);
       context
           .messenger()
           .sendMessage(destinations.get(index).getWorker(), Envelope.newBuilder().setSlice(slice));

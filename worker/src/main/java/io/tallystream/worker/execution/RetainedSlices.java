@@ -20,7 +20,7 @@ final class RetainedSlices {
     }
   }
 
-  private record Key(long batch, int rangeIndex) {}
+  private record Key(long planHash, int rangeIndex) {}
 
   private final BoundedCache<Key, MapOutput> outputs;
   private final boolean enabled;
@@ -31,15 +31,15 @@ final class RetainedSlices {
   }
 
   /** Returns the output of a range if it has the sections of all {@code partitions}. */
-  @Nullable MapOutput findOutput(long batch, int rangeIndex, BitSet partitions, long nowMillis) {
+  @Nullable MapOutput findOutput(long planHash, int rangeIndex, BitSet partitions, long nowMillis) {
     outputs.evictEntries(nowMillis);
-    MapOutput output = outputs.findValue(new Key(batch, rangeIndex));
+    MapOutput output = outputs.findValue(new Key(planHash, rangeIndex));
     return output != null && partitions.stream().allMatch(output.partitions()::get) ? output : null;
   }
 
   /** Keeps the first output of a range; a later one belongs to a replay of few partitions. */
-  void addOutput(long batch, int rangeIndex, MapOutput output, long nowMillis) {
-    Key key = new Key(batch, rangeIndex);
+  void addOutput(long planHash, int rangeIndex, MapOutput output, long nowMillis) {
+    Key key = new Key(planHash, rangeIndex);
     if (enabled && outputs.findValue(key) == null) {
       outputs.putValue(key, output, nowMillis);
     }

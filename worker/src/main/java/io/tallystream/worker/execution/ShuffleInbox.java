@@ -7,9 +7,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -53,15 +55,27 @@ final class ShuffleInbox {
     }
   }
 
-  private final Map<Long, Batch> batches = new TreeMap<>();
+  private record PlanKey(long batch, long planHash) {}
+
+  private final Map<PlanKey, Batch> batches = new LinkedHashMap<>();
+
+  /** The batches that have a header, by number. */
+  private final Map<Long, Batch> launchedBatches = new HashMap<>();
 
   void addHeader(BatchHeader header, long nowMillis) {
-    touchBatch(header.getBatch(), nowMillis).header = header;
+    Batch batch = touchBatch(new PlanKey(header.getBatch(), header.getPlanHash()), nowMillis);
+    batch.header = header;
+    launchedBatches.put(header.getBatch(), batch);
+  }
+
+  /** Forgets which plan each batch has, because a replan has replaced some. */
+  void clearHeaders() {
+    launchedBatches.clear();
   }
 
   /** Returns whether {@code slice} completed the input of a partition. */
   boolean addSlice(Slice slice, long nowMillis) {
-    Batch batch = touchBatch(slice.getBatch(), nowMillis);
+    Batch batch = touchBatch(new PlanKey(slice.getBatch(), slice.getPlanHash()), nowMillis);
     int rangeCount = batch.header == null ? Integer.MAX_VALUE : batch.header.getRangeCount();
     boolean[] completed = {false};
     Sections.decodeSections(
@@ -75,7 +89,7 @@ final class ShuffleInbox {
   }
 
   boolean isComplete(int partition, long batchNumber) {
-    Batch batch = batches.get(batchNumber);
+    Batch batch = launchedBatches.get(batchNumber);
     return batch != null
         && batch.header != null
         && batch.getInput(partition).receivedCount == batch.header.getRangeCount();
@@ -83,7 +97,7 @@ final class ShuffleInbox {
 
   /** Removes and returns the input if it is complete. */
   @Nullable BatchInput takeInput(int partition, long batchNumber) {
-    Batch batch = batches.get(batchNumber);
+    Batch batch = launchedBatches.get(batchNumber);
     if (batch == null || batch.header == null || !isComplete(partition, batchNumber)) {
       return null;
     }
@@ -92,13 +106,13 @@ final class ShuffleInbox {
   }
 
   BitSet getReceivedRanges(int partition, long batchNumber) {
-    Batch batch = batches.get(batchNumber);
+    Batch batch = launchedBatches.get(batchNumber);
     return batch == null ? new BitSet() : (BitSet) batch.getInput(partition).receivedRanges.clone();
   }
 
   /** Returns the time since input of the batch last arrived, or the maximum if none has. */
   int getSilenceMillis(long batchNumber, long nowMillis) {
-    Batch batch = batches.get(batchNumber);
+    Batch batch = launchedBatches.get(batchNumber);
     return batch == null
         ? Integer.MAX_VALUE
         : (int) Math.min(Integer.MAX_VALUE, nowMillis - batch.updateMillis);
@@ -122,13 +136,17 @@ final class ShuffleInbox {
                   .inputs
                   .keySet()
                   .removeIf(
-                      (int partition) -> appliedBatches.applyAsLong(partition) >= entry.getKey());
-              return entry.getKey() <= leastAppliedBatch;
+                      (int partition) ->
+                          appliedBatches.applyAsLong(partition) >= entry.getKey().batch());
+              return entry.getKey().batch() <= leastAppliedBatch
+                  || launchedBatches.getOrDefault(entry.getKey().batch(), entry.getValue())
+                      != entry.getValue();
             });
+    launchedBatches.values().retainAll(new HashSet<>(batches.values()));
   }
 
-  private Batch touchBatch(long batchNumber, long nowMillis) {
-    Batch batch = batches.computeIfAbsent(batchNumber, key -> new Batch());
+  private Batch touchBatch(PlanKey plan, long nowMillis) {
+    Batch batch = batches.computeIfAbsent(plan, key -> new Batch());
     batch.updateMillis = nowMillis;
     return batch;
   }

@@ -2,6 +2,7 @@ package io.tallystream.worker.execution;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RelaySlice;
@@ -57,16 +58,17 @@ final class ShuffleRoutes {
   List<Outgoing> createMessages(BatchLaunch launch, int rangeIndex, ByteSlice[] sections) {
     return launch.hasRelay()
         ? List.of(createRelaySlice(launch, rangeIndex, sections))
-        : createSlices(launch.getHeader().getBatch(), rangeIndex, sections);
+        : createSlices(launch.getHeader(), rangeIndex, sections);
   }
 
   /** Each row of a direct shuffle has one destination. */
-  private List<Outgoing> createSlices(long batch, int rangeIndex, ByteSlice[] sections) {
+  private List<Outgoing> createSlices(BatchHeader header, int rangeIndex, ByteSlice[] sections) {
     List<Outgoing> messages = new ArrayList<>();
     for (Target target : rowTargets) {
       Slice.Builder slice =
           Slice.newBuilder()
-              .setBatch(batch)
+              .setBatch(header.getBatch())
+              .setPlanHash(header.getPlanHash())
               .setSections(Sections.encodeSections(rangeIndex, target.partitions, sections));
       messages.add(new Outgoing(target.worker, Envelope.newBuilder().setSlice(slice)));
     }
@@ -78,6 +80,7 @@ final class ShuffleRoutes {
         RelaySlice.newBuilder()
             .setEpoch(launch.getEpoch())
             .setBatch(launch.getHeader().getBatch())
+            .setPlanHash(launch.getHeader().getPlanHash())
             .setOrder(launch.getRelay())
             .setRangeCount(1);
     for (int index = 0; index < rowTargets.size(); index++) {

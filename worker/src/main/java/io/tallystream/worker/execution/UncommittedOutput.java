@@ -2,6 +2,7 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.ReduceResult;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +20,17 @@ final class UncommittedOutput {
   int sendCount;
   int lookupCount;
 
+  private final long planHash;
+  private final long previousPlanHash;
   private final ReduceResult result;
   private final SortedMap<Integer, List<Integer>> missingRecords;
   private final Map<Integer, ByteSlice> recordsByRange = new TreeMap<>();
   private @Nullable PartitionOutput output;
 
-  UncommittedOutput(long batch, ReduceResult result) {
-    this.batch = batch;
+  UncommittedOutput(BatchHeader header, ReduceResult result) {
+    batch = header.getBatch();
+    planHash = header.getPlanHash();
+    previousPlanHash = header.getPreviousPlanHash();
     this.result = result;
     missingRecords = new TreeMap<>(result.getRejectedRecordIndexes());
     completeIfPossible();
@@ -50,7 +55,11 @@ final class UncommittedOutput {
 
   private void completeIfPossible() {
     if (missingRecords.isEmpty()) {
-      output = result.completeOutput(recordsByRange);
+      output =
+          result.completeOutput(recordsByRange).toBuilder()
+              .setPlanHash(planHash)
+              .setPreviousPlanHash(previousPlanHash)
+              .build();
       dueMillis = Long.MIN_VALUE;
     }
   }

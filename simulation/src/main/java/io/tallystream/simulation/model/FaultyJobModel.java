@@ -1,0 +1,113 @@
+package io.tallystream.simulation.model;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.job.Job;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.coordinator.metadata.JobRegistry;
+import io.tallystream.engine.JobVersions;
+import io.tallystream.metering.UsageRecord;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.simulation.workload.SentRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * The model of a job whose versions have different tariffs and defects. Every third version has a
+ * predicate that throws an {@link Error} for some keys, which only an upgrade ends.
+ */
+public final class FaultyJobModel implements JobModel {
+  private static final Field CENTS = Field.ofInteger("cents");
+  private static final Field RECORD_COUNT = Field.ofInteger("record_count");
+  private static final Field UNITS = Field.ofInteger("units");
+  private static final long MAX_UNITS = 1_000;
+  private static final long FAILING_KEY_MODULUS = 37;
+
+  private final Map<Long, List<Long>> totalsBySubscriber = new HashMap<>();
+
+  /** What the job's defects throw. */
+  private static final class PlantedError extends Error {
+    private static final long serialVersionUID = 1L;
+  }
+
+  @Override
+  public Job getJob() {
+    return parameters -> definePipeline(0);
+  }
+
+  @Override
+  public Pipeline resolvePipeline(JobVersion version, ByteSlice jar) {
+    return definePipeline(version.getNumber());
+  }
+
+  @Override
+  public void applyBatch(BatchHeader header, List<SentRecord> records, ExpectedOutput output) {
+    long versionNumber = header.getJobVersion().getNumber();
+    for (SentRecord record : records) {
+      SentRecord.Usage usage = record.getUsage();
+      List<Long> totals = totalsBySubscriber.getOrDefault(usage.subscriberId(), List.of(0L, 0L));
+      long cents = usage.uplinkBytes() % MAX_UNITS * (versionNumber + 1);
+      List<Long> next = List.of(totals.get(0) + cents, totals.get(1) + 1);
+      totalsBySubscriber.put(usage.subscriberId(), next);
+      output.putRow(List.of(usage.subscriberId()), next);
+    }
+  }
+
+  @Override
+  public boolean hasCommands() {
+    return true;
+  }
+
+  @Override
+  public boolean canFail() {
+    return true;
+  }
+
+  @Override
+  public boolean needsUpgrade(JobVersion version) {
+    return hasFailingPredicate(version.getNumber());
+  }
+
+  @Override
+  public ControlCommand drawCommand(
+      RandomGenerator random, JobRegistry registry, int partitionCount) {
+    long number = registry.getVersion().getNumber() + 1;
+    return JobCommands.createUpgrade(
+        "upgrade-" + random.nextLong(),
+        JobUpgrade.newBuilder()
+            .setVersion(JobVersions.createVersion(number, "faulty", "", JobParameters.EMPTY))
+            .build());
+  }
+
+  private static boolean hasFailingPredicate(long versionNumber) {
+    return versionNumber % 3 == 1;
+  }
+
+  private static Pipeline definePipeline(long versionNumber) {
+    return Pipeline.readFrom(UsageRecord.SCHEMA)
+        .withLong(UNITS, row -> row.getLong(UsageRecord.UPLINK_BYTES) % MAX_UNITS)
+        .keyBy(UsageRecord.SUBSCRIBER_ID)
+        .process(
+            List.of(CENTS, RECORD_COUNT),
+            List.of(),
+            (row, state) -> {
+              state.addLong(CENTS, row.getLong(UNITS) * (versionNumber + 1));
+              state.addLong(RECORD_COUNT, 1);
+            })
+        .finalizeWhen(
+            key -> {
+              if (hasFailingPredicate(versionNumber)
+                  && key.getLong(CENTS) % FAILING_KEY_MODULUS == 1) {
+                throw new PlantedError();
+              }
+              return false;
+            });
+  }
+}
