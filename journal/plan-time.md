@@ -37,3 +37,9 @@ The first cut of a new cluster could take the leader's clock alone, and a wrong 
 ## Checks
 
 `PlanTimeFollowsTrueTime` and `OnlySendersMakeRecordsLate` compare each plan with true time and with what the sites sent. The cost of the stream table, one lookup per run and one scan per batch, has not been measured.
+
+## A report of a worker that has since stopped
+
+The leader ignores a block that only one unreachable domain reported, as never acknowledged. It still counted that domain's report as recent, although the block's other
+holder had been silent, and the watermark passed acknowledged records in 3 of 900 seeds. A worker that is not live now counts as silent, and no backlog is
+retired beyond the time up to which live workers have reported.

@@ -4,6 +4,8 @@ import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.job.DeterminismScanner;
+import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.security.SecureClusterSetup;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
@@ -64,6 +66,7 @@ final class ClusterInitCommand implements Callable<Integer> {
       }
       ClusterConfig planned = template.createConfig(file);
       LocalCluster.checkNoOrphanedData(planned);
+      DeterminismScanner.checkJob(JobLoader.loadJob(planned.job()));
       LocalCluster.createDirectory(directoryOption.directory);
       SecureClusterSetup.copyInputFiles(planned, template);
       OwnerOnlyFiles.writeText(file, template.formatConfig());

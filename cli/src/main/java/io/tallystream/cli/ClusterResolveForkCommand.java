@@ -33,6 +33,9 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
     ClusterRecovery recovery = new ClusterRecovery(config);
     HistoryStatus fork = recovery.waitForResolvableFork();
     fork.disagreements().forEach(disagreement -> progress.printf("%s.%n", disagreement));
+    progress.printf(
+        "Job upgrades, lookup table loads, period closes and dismissals after batch %d are abandoned too, and the records that the workers still hold are billed without them.%n",
+        fork.batch());
     confirmation.requireConfirmation(
         "The totals will return to batch %d of the metadata log, and later records must be sent again. Abandon these copies?"
             .formatted(fork.batch()),

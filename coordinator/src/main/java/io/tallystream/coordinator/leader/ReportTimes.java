@@ -33,13 +33,14 @@ final class ReportTimes {
   }
 
   /**
-   * Returns the time before which every acknowledged block has been reported. Such a block is in
-   * {@code durableDomainCount} domains, so fewer than that may be silent.
+   * Returns the time before which every acknowledged block has been reported by a live worker. Such
+   * a block is in {@code durableDomainCount} domains, so fewer than that may be silent.
    */
   OptionalLong findReportedUntilMillis(Collection<WorkerView> workers, int durableDomainCount) {
     Map<String, Long> timesByDomain = new HashMap<>();
     for (WorkerView worker : workers) {
-      timesByDomain.merge(worker.domain, updateProgress(worker).reportedMillis, Math::min);
+      long reportedMillis = updateProgress(worker).reportedMillis;
+      timesByDomain.merge(worker.domain, worker.live ? reportedMillis : NEVER, Math::min);
     }
     List<Long> times = timesByDomain.values().stream().sorted().toList();
     long timeMillis =

@@ -57,7 +57,10 @@ public final class InputProgress {
   public void startCut(
       long nowMillis, Map<SegmentId, Unplanned> unplanned, OptionalLong reportedUntilMillis) {
     reportedUntilMillis.ifPresent(time -> addBounded(backlogs, new Backlog(time, unplanned)));
-    while (!backlogs.isEmpty() && backlogs.getFirst().isPlanned(unplanned)) {
+    // A block of a later backlog may be absent only because its holders have become unreachable.
+    while (!backlogs.isEmpty()
+        && backlogs.getFirst().timeMillis <= reportedUntilMillis.orElse(UNKNOWN_MILLIS)
+        && backlogs.getFirst().isPlanned(unplanned)) {
       plannedUntilMillis = Math.max(plannedUntilMillis, backlogs.removeFirst().timeMillis);
     }
     if (isCaughtUp(nowMillis)) {

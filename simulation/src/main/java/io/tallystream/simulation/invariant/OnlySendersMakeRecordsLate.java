@@ -1,10 +1,15 @@
 package io.tallystream.simulation.invariant;
 
+import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.time.InputProgress;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.workload.RecordHistory;
 import io.tallystream.simulation.workload.SentRecord;
@@ -28,13 +33,16 @@ final class OnlySendersMakeRecordsLate implements Invariant {
   private record ActiveStream(long eventTimeMillis, long earlierTimeMillis) {}
 
   private final SimulatedCluster cluster;
+  private final RecordHistory records;
   private final Map<SentRecord.Id, Long> acknowledgementTimes = new HashMap<>();
   private final Map<StreamId, ActiveStream> activeStreams = new HashMap<>();
   private long latestEventTimeMillis = Long.MIN_VALUE;
+  private boolean removedPair;
   private long firstPlanMillis = Long.MAX_VALUE;
 
   OnlySendersMakeRecordsLate(SimulatedCluster cluster, RecordHistory records) {
     this.cluster = cluster;
+    this.records = records;
     records.addAcknowledgementListener(
         acknowledged -> {
           long nowMillis = PlanTimeFollowsTrueTime.getTrueTimeMillis(cluster);
@@ -54,7 +62,8 @@ final class OnlySendersMakeRecordsLate implements Invariant {
         .removeIf(stream -> nowMillis - stream.eventTimeMillis >= IDLE_TIMEOUT_MILLIS);
     activeStreams.forEach((id, stream) -> checkStream(header, id, stream));
     long earlierTimeMillis = latestEventTimeMillis;
-    boolean checksBacklog = !hasLostCopies();
+    boolean checksBacklog = !hasLostCopies() && !hasRemovedPairThatRuns();
+    checkRunTimes(plan);
     BatchHistory.visitIds(
         plan.getManifest().getAcceptedRuns(),
         (id, timeMillis) -> {
@@ -71,6 +80,41 @@ final class OnlySendersMakeRecordsLate implements Invariant {
                         Math.max(stream.eventTimeMillis, timeMillis), stream.earlierTimeMillis));
           }
         });
+  }
+
+  /**
+   * The bounds use the plans' event times, so none may be later than what its site sent. A run that
+   * was cut around resends keeps the time of its whole frame.
+   */
+  private void checkRunTimes(BatchPlan plan) {
+    if (plan.getRangesList().stream().anyMatch(range -> range.getExclusionsCount() > 0)) {
+      return;
+    }
+    Manifest manifest = plan.getManifest();
+    Map<SentRecord.Id, Long> conflictTimes = new HashMap<>();
+    records
+        .getConflicts()
+        .forEach(
+            record ->
+                conflictTimes.merge(record.getId(), record.getUsage().eventTime(), Math::max));
+    RunList runs = RunList.decodeRuns(manifest.getAcceptedRuns());
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      long sentMillis = 0;
+      for (long offset = 0; offset < runs.getCount(run); offset++) {
+        SentRecord.Id id =
+            new SentRecord.Id(
+                runs.getSiteId(run), runs.getStreamId(run), runs.getFirstSequence(run) + offset);
+        SentRecord record = records.findOriginal(id);
+        sentMillis = Math.max(sentMillis, record == null ? 0 : record.getUsage().eventTime());
+        sentMillis = Math.max(sentMillis, conflictTimes.getOrDefault(id, 0L));
+      }
+      if (runs.getMaxEventTime(run) > sentMillis) {
+        throw createViolation(
+            "run=%d of batch=%d has eventTime=%d, but its records end at eventTime=%d"
+                .formatted(
+                    run, manifest.getHeader().getBatch(), runs.getMaxEventTime(run), sentMillis));
+      }
+    }
   }
 
   private void checkStream(BatchHeader header, StreamId id, ActiveStream stream) {
@@ -102,6 +146,21 @@ final class OnlySendersMakeRecordsLate implements Invariant {
           "earliestArrivalMillis=%d of batch=%d is after acknowledgedMillis=%d of %s"
               .formatted(arrivalMillis, header.getBatch(), acknowledgedMillis, id));
     }
+  }
+
+  /** Removing unreachable workers ends the wait for the input that only they have acknowledged. */
+  private boolean hasRemovedPairThatRuns() {
+    for (SimulatedNode node : cluster.listNodes(Role.COORDINATOR)) {
+      Coordinator coordinator = node.findCoordinator();
+      removedPair |=
+          coordinator != null
+              && coordinator.getMetadata().getMembership().getWorkersList().stream()
+                      .filter(member -> member.getState() != WorkerMember.State.ACTIVE)
+                      .filter(member -> cluster.getNode(member.getName()).getHost().isRunning())
+                      .count()
+                  > 1;
+    }
+    return removedPair;
   }
 
   /** The leader cannot know of a block whose only reachable holder has lost it. */
