@@ -54,8 +54,8 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
     options.add("-Xmx" + heapMebibytes + "m");
     options.add("-XX:+ExitOnOutOfMemoryError");
     options.add("-Dio.netty.leakDetection.level=disabled");
-    // The shared statistics file would block safepoints while the disk is busy.
-    options.add("-XX:+PerfDisableSharedMem");
+    // The statistics take a sampling thread, and their file blocks safepoints on a busy disk.
+    options.add("-XX:-UsePerfData");
     options.add("-XX:CICompilerCount=" + (isLean(role) ? 1 : 2));
     if (isLean(role)) {
       // The serial collector grows the heap only in full collections.
@@ -67,7 +67,6 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
               "-XX:+UseSerialGC",
               "-XX:TieredStopAtLevel=1",
               "-XX:ActiveProcessorCount=1",
-              "-XX:-UsePerfData",
               // A relocated class data archive is a private copy in every process.
               "-XX:+UnlockDiagnosticVMOptions",
               "-XX:ArchiveRelocationMode=0",
