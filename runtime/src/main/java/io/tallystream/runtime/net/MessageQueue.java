@@ -3,17 +3,28 @@ package io.tallystream.runtime.net;
 import io.tallystream.api.data.ByteSlice;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** The outgoing messages of a connection, drained as a length-prefixed byte stream. */
 final class MessageQueue {
-  private final ArrayDeque<ByteSlice> messages = new ArrayDeque<>(1);
+  // A site's connection rarely has a second message, and the deque would be two cache misses.
+  private @Nullable ByteSlice firstMessage;
+  private @Nullable ArrayDeque<ByteSlice> laterMessages;
+
   private long byteCount;
 
   /** The bytes of the first message that have been drained, or -1 before its length prefix. */
   private int drainedBytes = -1;
 
   void addMessage(ByteSlice message) {
-    messages.add(message);
+    if (firstMessage == null) {
+      firstMessage = message;
+    } else {
+      if (laterMessages == null) {
+        laterMessages = new ArrayDeque<>();
+      }
+      laterMessages.add(message);
+    }
     byteCount += Integer.BYTES + (long) message.length();
   }
 
@@ -25,7 +36,7 @@ final class MessageQueue {
   /** Moves as many bytes as fit into the big-endian {@code target}. */
   void drainTo(ByteBuffer target) {
     int startIndex = target.position();
-    for (ByteSlice message = messages.peek(); message != null; message = messages.peek()) {
+    for (ByteSlice message = firstMessage; message != null; message = firstMessage) {
       if (drainedBytes < 0) {
         if (target.remaining() < Integer.BYTES) {
           break;
@@ -39,14 +50,15 @@ final class MessageQueue {
       if (drainedBytes < message.length()) {
         break;
       }
-      messages.remove();
+      firstMessage = laterMessages == null ? null : laterMessages.poll();
       drainedBytes = -1;
     }
     byteCount -= target.position() - startIndex;
   }
 
   void clear() {
-    messages.clear();
+    firstMessage = null;
+    laterMessages = null;
     byteCount = 0;
     drainedBytes = -1;
   }

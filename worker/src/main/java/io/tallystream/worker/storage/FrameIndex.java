@@ -5,15 +5,17 @@ import com.google.protobuf.CodedOutputStream;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.table.KeyedTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Finds stored frames by record id. Each stream has a list of about 6 bytes per frame: the block's
@@ -24,6 +26,8 @@ final class FrameIndex {
   private static final int HEAP_BYTES_PER_STREAM = 160;
   private static final int HEAP_BYTES_PER_BLOCK = 64;
   private static final long MIN_COMPACTION_BYTES = 1 << 20;
+  private static final Schema STREAM_SCHEMA =
+      Schema.of(Field.ofInteger("site_id"), Field.ofInteger("stream_id"));
 
   private interface FrameVisitor {
     void visitFrame(long ordinal, int recordIndex, long firstSequence, int count);
@@ -45,6 +49,11 @@ final class FrameIndex {
       nextSequence = firstSequence + count;
     }
 
+    int loadLastByte() {
+      ByteSlice bytes = encoded.asSlice();
+      return bytes.array()[Math.max(0, bytes.length() - 1)];
+    }
+
     void visitFrames(FrameVisitor visitor) {
       ByteReader input = new ByteReader(encoded.asSlice());
       long ordinal = 0;
@@ -60,11 +69,17 @@ final class FrameIndex {
   }
 
   private final long maxBytes;
-  private final Map<StreamKey, FrameList> framesByStream = new HashMap<>();
+  private final KeyedTable streams = new KeyedTable(STREAM_SCHEMA, 2);
+  private final List<FrameList> framesByStreamRow = new ArrayList<>();
+  private final Columns streamKeys = new Columns(STREAM_SCHEMA, 0);
   private final Long2ObjectMap<StoredRecord> blocksByOrdinal = new Long2ObjectOpenHashMap<>();
   private final RunList runs = new RunList();
   private long frameBytes;
   private long compactionBytes;
+
+  /** Keeps the compiler from removing the loads that only warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
 
   /** Older blocks were dropped to stay within {@link #maxBytes}. */
   private long minOrdinal;
@@ -83,10 +98,18 @@ final class FrameIndex {
     runs.clear();
     runs.readRuns(new ByteReader(encodedRuns));
     blocksByOrdinal.put(block.ordinal, block);
+    // One lookup for the whole block overlaps the cache misses.
+    int[] streamRows = new int[runs.getRunCount()];
+    streams.findOrAddRows(loadStreamKeys(runs), streamRows);
+    while (framesByStreamRow.size() < streams.getRowCount()) {
+      framesByStreamRow.add(new FrameList());
+    }
+    for (int streamRow : streamRows) {
+      prefetchSum += framesByStreamRow.get(streamRow).loadLastByte();
+    }
     int recordIndex = 0;
     for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
-      FrameList frames =
-          framesByStream.computeIfAbsent(getKey(runs, runIndex), key -> new FrameList());
+      FrameList frames = framesByStreamRow.get(streamRows[runIndex]);
       int count = Math.toIntExact(runs.getCount(runIndex));
       frameBytes -= frames.encoded.getLength();
       frames.visitFrame(block.ordinal, recordIndex, runs.getFirstSequence(runIndex), count);
@@ -104,18 +127,19 @@ final class FrameIndex {
    */
   List<FrameRange> findFrames(RunList ids, int maxCount) {
     List<FrameRange> found = new ArrayList<>();
+    int[] streamRows = new int[ids.getRunCount()];
+    streams.findRows(loadStreamKeys(ids), streamRows);
     int runIndex = 0;
     while (runIndex < ids.getRunCount()) {
-      StreamKey stream = getKey(ids, runIndex);
       int firstRun = runIndex;
-      while (runIndex < ids.getRunCount() && stream.equals(getKey(ids, runIndex))) {
+      while (runIndex < ids.getRunCount() && streamRows[runIndex] == streamRows[firstRun]) {
         runIndex++;
       }
       int endRun = runIndex;
-      FrameList frames = framesByStream.get(stream);
-      if (frames == null) {
+      if (streamRows[firstRun] == KeyedTable.ABSENT) {
         continue;
       }
+      FrameList frames = framesByStreamRow.get(streamRows[firstRun]);
       frames.visitFrames(
           (ordinal, recordIndex, firstSequence, count) -> {
             if (found.size() < maxCount
@@ -128,8 +152,8 @@ final class FrameIndex {
                       key.index(),
                       recordIndex,
                       count,
-                      stream.siteId(),
-                      stream.streamId(),
+                      ids.getSiteId(firstRun),
+                      ids.getStreamId(firstRun),
                       firstSequence));
             }
           });
@@ -140,7 +164,7 @@ final class FrameIndex {
   /** A list's array is on average a third empty. */
   long estimateHeapBytes() {
     return frameBytes * 3 / 2
-        + (long) HEAP_BYTES_PER_STREAM * framesByStream.size()
+        + (long) HEAP_BYTES_PER_STREAM * streams.getRowCount()
         + (long) HEAP_BYTES_PER_BLOCK * blocksByOrdinal.size();
   }
 
@@ -176,8 +200,8 @@ final class FrameIndex {
     if (!blocksByOrdinal.values().removeIf(block -> !block.isReadable() || !acceptsBlock(block))) {
       return;
     }
-    framesByStream.replaceAll(
-        (stream, frames) -> {
+    framesByStreamRow.replaceAll(
+        frames -> {
           FrameList remaining = new FrameList();
           frames.visitFrames(
               (ordinal, recordIndex, firstSequence, count) -> {
@@ -188,10 +212,23 @@ final class FrameIndex {
           frameBytes += remaining.encoded.getLength() - frames.encoded.getLength();
           return remaining;
         });
-    framesByStream.values().removeIf(frames -> frames.encoded.getLength() == 0);
+    for (int row = streams.getRowCount() - 1; row >= 0; row--) {
+      if (framesByStreamRow.get(row).encoded.getLength() == 0) {
+        streams.removeRow(row);
+        Collections.swap(framesByStreamRow, row, streams.getRowCount());
+        framesByStreamRow.remove(streams.getRowCount());
+      }
+    }
   }
 
-  private static StreamKey getKey(RunList runs, int runIndex) {
-    return new StreamKey(runs.getSiteId(runIndex), runs.getStreamId(runIndex));
+  /** Returns the stream of each run, in a table that the next call overwrites. */
+  private Columns loadStreamKeys(RunList source) {
+    streamKeys.clear();
+    streamKeys.addRows(source.getRunCount());
+    for (int runIndex = 0; runIndex < source.getRunCount(); runIndex++) {
+      streamKeys.setLong(0, runIndex, source.getSiteId(runIndex));
+      streamKeys.setLong(1, runIndex, source.getStreamId(runIndex));
+    }
+    return streamKeys;
   }
 }
