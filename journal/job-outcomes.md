@@ -31,6 +31,10 @@ A key with 100 that expired and then received 5 showed 5. Adding in the ledger w
 
 After an upgrade from 1 h to 24 h, a key's count was 1 or 2, depending on whether a sweep had run. The state now has a horizon that never moves back.
 
+`finalizeWhen` had the same fault for a late record of a closed period. Remembering finalized keys would defeat its purpose, but a predicate that reads only key fields needs no memory:
+it is tested on each input row, and a match is rejected. A predicate on the state cannot be tested without the state, and "balance at most 0" matches an empty one, so such
+keys still restart. `clearState` also stays, because a function that calls it has asked for exactly that.
+
 ## Class loading and JVM-dependent functions
 
 One JAR with a `ServiceLoader` provider billed 30 as version 0 and 10 as an upgrade. Twelve calls priced by iterating `Map.of` were published as ten at 2 cents and two at 15.

@@ -249,6 +249,35 @@ class PipelineTest {
   }
 
   @Test
+  void rejectsRecordsOfFinalizedKeyInsteadOfReplacingItsTotal() {
+    JobTester tester = createTester(sumByName(INPUT));
+    tester.addRecord("closed", START, 100).addRecord("open", START, 1).runBatch();
+    tester.upgradeJob(
+        parameters -> sumByName(INPUT).finalizeWhen(row -> row.getString(NAME).equals("closed")),
+        Map.of());
+    assertThat(tester.runBatch().finalRows()).containsExactly(createRow("closed", 100));
+
+    BatchResult late = tester.addRecord("closed", START, 5).addRecord("open", START, 2).runBatch();
+    assertThat(late.getRejectReasons()).containsExactly("key_finalized");
+    assertThat(tester.getLedgerRows())
+        .containsExactlyInAnyOrder(createRow("closed", 100), createRow("open", 3));
+    assertThat(tester.getKeyCount()).isEqualTo(1);
+  }
+
+  @Test
+  void rejectsNothingUnlessTheKeyAloneFinalizes() {
+    for (Pipeline pipeline :
+        List.of(
+            sumByName(INPUT).restartWhen(row -> row.getString(NAME).equals("a")),
+            sumByName(INPUT).finalizeWhen(row -> true),
+            sumByName(INPUT)
+                .finalizeWhen(row -> row.getString(NAME).equals("a") && row.getLong(AMOUNT) < 9))) {
+      BatchResult result = createTester(pipeline).addRecord("a", START, 5).runBatch();
+      assertThat(result.finalRows()).containsExactly(createRow("a", 5));
+    }
+  }
+
+  @Test
   void restartsIdleKeysByPlanTime() {
     JobTester tester = createTester(sumByName(INPUT).restartAfter(MINUTE));
     tester

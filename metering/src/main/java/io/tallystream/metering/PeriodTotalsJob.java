@@ -65,9 +65,10 @@ public final class PeriodTotalsJob implements Job {
                         : 0)
             .keyBy(SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, ADJUSTMENT_BATCH)
             .aggregate(UsageRecord.createTotals());
+    // A later record for a closed period has another adjustment_batch, and so replaces no row.
     return lastClosedDay == Long.MIN_VALUE
         ? totals
-        : totals.finalizeWhen(row -> row.getLong(BILLING_PERIOD) <= lastClosedDay);
+        : totals.restartWhen(row -> row.getLong(BILLING_PERIOD) <= lastClosedDay);
   }
 
   @Override

@@ -69,7 +69,8 @@ public final class KeyedStream {
         explicitOutput,
         Optional.empty(),
         false,
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 
   private void checkInputField(Aggregate.Operation operation, Field field) {

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
  *
  * @param explicitOutput whether a key's row is written only when a function sets an output field
  * @param restartsOutput whether expiry also drops output fields
+ * @param restartsFinalKeys whether a key that {@code finalPredicate} matches accepts later rows
  */
 public record Pipeline(
     RecordStream source,
@@ -24,7 +25,8 @@ public record Pipeline(
     boolean explicitOutput,
     Optional<Duration> timeToLive,
     boolean restartsOutput,
-    Optional<Predicate<Row>> finalPredicate) {
+    Optional<Predicate<Row>> finalPredicate,
+    boolean restartsFinalKeys) {
   private static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_500);
 
   /** Starts a pipeline whose input records have the fields of {@code inputSchema} and an id. */
@@ -38,7 +40,8 @@ public record Pipeline(
    * later record continues the key's totals.
    */
   public Pipeline expireAfter(Duration duration) {
-    return withRetention(Optional.of(checkTimeToLive(duration)), false, finalPredicate);
+    return withRetention(
+        Optional.of(checkTimeToLive(duration)), false, finalPredicate, restartsFinalKeys);
   }
 
   /**
@@ -47,16 +50,29 @@ public record Pipeline(
    * session or alert, but not a total.
    */
   public Pipeline restartAfter(Duration duration) {
-    return withRetention(Optional.of(checkTimeToLive(duration)), true, finalPredicate);
+    return withRetention(
+        Optional.of(checkTimeToLive(duration)), true, finalPredicate, restartsFinalKeys);
   }
 
   /**
    * Moves the keys whose state row matches out of the workers; the ledger keeps their output rows.
    * The predicate is tested after each batch that changes the key, and on all keys after the job's
-   * code or parameters change. The job must send no later rows to a key that matched.
+   * code or parameters change.
+   *
+   * <p>If the predicate matches a key by its key fields alone, later records for that key are
+   * rejected as {@code key_finalized}, so that its total stays. A key that matched by its state is
+   * not remembered, so the job must send it no later rows.
    */
   public Pipeline finalizeWhen(Predicate<Row> predicate) {
-    return withRetention(timeToLive, restartsOutput, Optional.of(predicate));
+    return withRetention(timeToLive, restartsOutput, Optional.of(predicate), false);
+  }
+
+  /**
+   * Like {@link #finalizeWhen}, but rejects nothing: a later record starts from empty state, and
+   * its output row replaces the key's last one. That suits a key that only one batch writes.
+   */
+  public Pipeline restartWhen(Predicate<Row> predicate) {
+    return withRetention(timeToLive, restartsOutput, Optional.of(predicate), true);
   }
 
   public JobSchemas getSchemas() {
@@ -96,7 +112,10 @@ public record Pipeline(
   }
 
   private Pipeline withRetention(
-      Optional<Duration> duration, boolean restarts, Optional<Predicate<Row>> predicate) {
+      Optional<Duration> duration,
+      boolean restarts,
+      Optional<Predicate<Row>> predicate,
+      boolean restartsKeys) {
     return new Pipeline(
         source,
         keyFields,
@@ -106,6 +125,7 @@ public record Pipeline(
         explicitOutput,
         duration,
         restarts,
-        predicate);
+        predicate,
+        restartsKeys);
   }
 }

@@ -40,11 +40,17 @@ public final class OperatorChain {
   /** Returns the chain of {@code transforms}, the last ones of {@code pipeline}, and its window. */
   public static OperatorChain createReduceChain(
       Pipeline pipeline, Schema inputSchema, List<Transform> transforms) {
-    return new OperatorChain(
-        inputSchema,
-        transforms,
-        pipeline.source().getTransforms().size() - transforms.size() + 1,
-        rows -> pipeline.window().map(window -> new BuiltInOperators.AssignWindows(rows, window)));
+    OperatorChain chain =
+        new OperatorChain(
+            inputSchema,
+            transforms,
+            pipeline.source().getTransforms().size() - transforms.size() + 1,
+            rows ->
+                pipeline.window().map(window -> new BuiltInOperators.AssignWindows(rows, window)));
+    if (pipeline.finalPredicate().isPresent() && !pipeline.restartsFinalKeys()) {
+      chain.steps.add(new Step(new FinalKeyGuard(chain.output, pipeline), Optional.empty()));
+    }
+    return chain;
   }
 
   private OperatorChain(
