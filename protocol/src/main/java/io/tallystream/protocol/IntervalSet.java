@@ -58,6 +58,12 @@ public final class IntervalSet {
     return lower != null && lower.getValue() >= end;
   }
 
+  /** Returns whether {@code start} up to {@code end} overlaps or adjoins an interval. */
+  public boolean touchesInterval(long start, long end) {
+    Map.Entry<Long, Long> lower = endsByStart.floorEntry(end);
+    return lower != null && lower.getValue() >= start;
+  }
+
   public List<Interval> listIntervals() {
     return listPresent(Long.MIN_VALUE, Long.MAX_VALUE);
   }

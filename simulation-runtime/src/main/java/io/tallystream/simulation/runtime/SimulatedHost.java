@@ -12,6 +12,8 @@ public final class SimulatedHost {
   /** The wall clock at simulated time 0: 2026-01-31T23:59:30Z, just before a month ends. */
   public static final long START_WALL_CLOCK_MILLIS = 1_769_903_970_000L;
 
+  public static final long DEFAULT_HEAP_BYTES = 4L << 30;
+
   final Bandwidth egress = new Bandwidth();
   final Bandwidth ingress = new Bandwidth();
   private final Simulator simulator;
@@ -24,6 +26,7 @@ public final class SimulatedHost {
   private @Nullable CpuMeter cpuMeter;
   private long clockOffsetMillis;
   private long maxClockErrorMillis;
+  private long maxHeapBytes = DEFAULT_HEAP_BYTES;
   private int slowdownFactor = 1;
   private boolean poweredOn = true;
   private int cpuUtilizationPercent;
@@ -37,6 +40,15 @@ public final class SimulatedHost {
 
   public String getName() {
     return name;
+  }
+
+  public long getMaxHeapBytes() {
+    return maxHeapBytes;
+  }
+
+  /** Sets the limit that the host's process reads. Exceeding it has no simulated effect. */
+  public void setMaxHeapBytes(long byteCount) {
+    maxHeapBytes = byteCount;
   }
 
   public SimulatedDisk getDisk() {

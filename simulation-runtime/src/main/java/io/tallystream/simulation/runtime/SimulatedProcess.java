@@ -69,6 +69,11 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
   }
 
   @Override
+  public long getMaxHeapBytes() {
+    return host.getMaxHeapBytes();
+  }
+
+  @Override
   public SocketTable getNetwork() {
     return sockets;
   }

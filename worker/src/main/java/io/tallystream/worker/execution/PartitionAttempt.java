@@ -36,6 +36,9 @@ final class PartitionAttempt {
 
   long inputBytes;
 
+  /** The size of {@link #state} after the latest task. */
+  long stateBytes;
+
   /** The chunks of the seed while it awaits confirmation, and when they are next sent. */
   List<SeedRequest> seedChunks = List.of();
 
@@ -58,6 +61,11 @@ final class PartitionAttempt {
     committedBatch = spec.getSeed() ? -1 : Math.max(appliedBatch, spec.getCommitAfterBatch());
   }
 
+  /** Call only while no task owns the state. */
+  void measureState() {
+    stateBytes = state == null ? 0 : state.getRetainedBytes();
+  }
+
   boolean isSeeding() {
     return committedBatch < 0;
   }
@@ -72,6 +80,7 @@ final class PartitionAttempt {
         .setLoading(state == null || isSeeding())
         .setAwaitingInput(awaitingInput)
         .setInputBytes(inputBytes)
+        .setStateBytes(stateBytes)
         .setCheckpointing(!checkpointHolders.isEmpty())
         .build();
   }

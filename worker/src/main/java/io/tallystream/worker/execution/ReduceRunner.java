@@ -272,6 +272,7 @@ final class ReduceRunner {
             result -> {
               owners.forEach(attempt -> attempt.busy = false);
               onSuccess.accept(result);
+              owners.forEach(PartitionAttempt::measureState);
               onProgress.run();
             },
             failure -> {

@@ -15,6 +15,9 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
       new Deferral(250, true, "this worker's disk or its replicas do not respond");
   static final Deferral FORKED =
       new Deferral(1_000, false, "the cluster's history has forked; see tally cluster status");
+  static final Deferral STATE_MEMORY_FULL =
+      new Deferral(
+          1_000, false, "the job's state fills the workers' heaps; see tally cluster status");
   static final Deferral TIMED_OUT =
       new Deferral(250, true, "replication timed out; the records may or may not be stored");
 

@@ -1,5 +1,8 @@
 package io.tallystream.worker.ingest;
 
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.worker.storage.AdmissionState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,11 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the rate at which a site opens streams and sequence gaps, each of which costs the
- * coordinators an entry of the sequence index.
+ * coordinators an interval of the id index.
  *
- * <p>A receiver knows only the span of sequences that it has accepted from each recent stream. A
- * frame that overlaps or touches the span continues the stream, fills a gap or is a resend, and is
- * always admitted. Any other frame is an opening and takes a token from its site's bucket.
+ * <p>A receiver knows the intervals that it has admitted from each recent stream. Input that
+ * overlaps or touches one of them adds no interval, and is always admitted. Any other is an
+ * opening, and takes a token from its site's bucket. Intervals hold {@code sequence - 1}, so that
+ * the end of a frame at 2^63-1 does not overflow.
  */
 final class OpeningLimiter {
   private record StreamKey(long siteId, long streamId) implements Comparable<StreamKey> {
@@ -35,87 +39,157 @@ final class OpeningLimiter {
     }
   }
 
-  private static final class Span {
-    long firstSequence;
-    long lastSequence;
+  /** A stream's highest interval, which nearly every frame extends. */
+  private static final class HighestInterval {
+    long start;
+    long end;
 
-    Span(long firstSequence, long lastSequence) {
-      this.firstSequence = firstSequence;
-      this.lastSequence = lastSequence;
+    HighestInterval(Interval interval) {
+      start = interval.start();
+      end = interval.end();
     }
 
-    boolean touchesFrame(ValidFrame frame) {
-      return frame.firstSequence() - 1 <= lastSequence
-          && frame.getLastSequence() >= firstSequence - 1;
+    boolean extendIfTouching(long otherStart, long otherEnd) {
+      if (!touchesInterval(otherStart, otherEnd)) {
+        return false;
+      }
+      start = Math.min(start, otherStart);
+      end = Math.max(end, otherEnd);
+      return true;
     }
 
-    void addFrame(ValidFrame frame) {
-      firstSequence = Math.min(firstSequence, frame.firstSequence());
-      lastSequence = Math.max(lastSequence, frame.getLastSequence());
+    boolean touchesInterval(long otherStart, long otherEnd) {
+      return otherStart <= end && otherEnd >= start;
     }
   }
 
   private static final int MAX_TRACKED_ENTRIES = 65_536;
   private static final double MILLIS_PER_HOUR = 3_600_000;
 
-  private final long maxOpeningsPerHour;
+  /** What every site keeps while the cluster is at its limit, so that it can open a stream. */
+  private static final long MIN_OPENINGS_PER_HOUR = 60;
 
-  // Both maps forget their oldest entry when full. A forgotten stream costs its site one opening.
-  private final Map<StreamKey, Span> spans = new LinkedHashMap<>();
+  private final long maxOpeningsPerHour;
+  private final AdmissionState admission;
+
+  // The maps forget entries when full. A forgotten interval costs its site one opening.
+  private final Map<StreamKey, HighestInterval> highestIntervals = new LinkedHashMap<>();
+  private final Map<StreamKey, IntervalSet> lowerIntervals = new HashMap<>();
 
   /** The time at which each site's bucket is full again. */
   private final Map<Long, Double> refillMillisBySite = new LinkedHashMap<>();
 
-  OpeningLimiter(long maxOpeningsPerHour) {
+  private int lowerAdditionCount;
+
+  OpeningLimiter(long maxOpeningsPerHour, AdmissionState admission) {
     this.maxOpeningsPerHour = maxOpeningsPerHour;
+    this.admission = admission;
   }
 
   /** Admits {@code frame} and returns null, or says when its site may open a stream or gap. */
   @Nullable Deferral admitFrame(ValidFrame frame, long nowMillis) {
-    Span span = spans.get(new StreamKey(frame.siteId(), frame.streamId()));
-    if (span != null && span.touchesFrame(frame)) {
-      span.addFrame(frame);
-      return null;
-    }
-    return admitFrames(List.of(frame), nowMillis);
+    HighestInterval highest = highestIntervals.get(new StreamKey(frame.siteId(), frame.streamId()));
+    return highest != null
+            && highest.extendIfTouching(frame.firstSequence() - 1, frame.getLastSequence())
+        ? null
+        : admitFrames(List.of(frame), nowMillis);
   }
 
-  /** Admits all of {@code frames} or none. A site is charged at most one full bucket per call. */
+  /** Admits all of {@code frames} or none. A full bucket admits any number, and goes into debt. */
   @Nullable Deferral admitFrames(List<ValidFrame> frames, long nowMillis) {
-    Map<StreamKey, Span> newSpans = new LinkedHashMap<>();
-    Map<Long, Long> openingCountsBySite = new LinkedHashMap<>();
+    Map<StreamKey, IntervalSet> added = new LinkedHashMap<>();
     for (ValidFrame frame : frames) {
-      StreamKey key = new StreamKey(frame.siteId(), frame.streamId());
-      Span span = newSpans.getOrDefault(key, spans.get(key));
-      if (span == null || !span.touchesFrame(frame)) {
-        openingCountsBySite.merge(frame.siteId(), 1L, Long::sum);
-      }
-      Span extended =
-          span == null
-              ? new Span(frame.firstSequence(), frame.getLastSequence())
-              : new Span(span.firstSequence, span.lastSequence);
-      extended.addFrame(frame);
-      newSpans.put(key, extended);
+      added
+          .computeIfAbsent(
+              new StreamKey(frame.siteId(), frame.streamId()), key -> new IntervalSet())
+          .addInterval(frame.firstSequence() - 1, frame.getLastSequence());
     }
-    Map<Long, Double> newRefillMillis = new HashMap<>();
+    Map<Long, Long> openingCountsBySite = new LinkedHashMap<>();
+    added.forEach(
+        (key, intervals) -> {
+          for (Interval interval : intervals.listIntervals()) {
+            if (!touchesKnownInterval(key, interval)) {
+              openingCountsBySite.merge(key.siteId(), 1L, Long::sum);
+            }
+          }
+        });
+    Deferral deferral = chargeSites(openingCountsBySite, nowMillis);
+    if (deferral == null) {
+      added.forEach(
+          (key, intervals) ->
+              intervals.listIntervals().forEach(interval -> addInterval(key, interval)));
+    }
+    return deferral;
+  }
+
+  private @Nullable Deferral chargeSites(Map<Long, Long> openingCountsBySite, long nowMillis) {
+    long openingsPerHour = computeOpeningsPerHour();
+    Map<Long, Double> newRefillMillis = new LinkedHashMap<>();
     for (Map.Entry<Long, Long> openings : openingCountsBySite.entrySet()) {
-      double chargeMillis =
-          MILLIS_PER_HOUR * Math.min(1, (double) openings.getValue() / maxOpeningsPerHour);
+      long siteId = openings.getKey();
+      double openingCount = openings.getValue();
+      double requiredMillis = MILLIS_PER_HOUR * Math.min(1, openingCount / openingsPerHour);
       double debtMillis =
-          Math.max(
-              0,
-              refillMillisBySite.getOrDefault(openings.getKey(), (double) nowMillis) - nowMillis);
-      if (debtMillis + chargeMillis > MILLIS_PER_HOUR) {
+          Math.max(0, refillMillisBySite.getOrDefault(siteId, (double) nowMillis) - nowMillis);
+      if (debtMillis + requiredMillis > MILLIS_PER_HOUR) {
+        String reason = describeLimit(siteId, openingsPerHour);
+        admission.recordLimitedSite(siteId, reason, nowMillis);
+        double delayMillis = debtMillis + requiredMillis - MILLIS_PER_HOUR;
         return Deferral.createSiteLimit(
-            (int) Math.ceil(debtMillis + chargeMillis - MILLIS_PER_HOUR),
-            "site_id=%d opens more than max_site_openings_per_hour=%d streams and sequence gaps"
-                .formatted(openings.getKey(), maxOpeningsPerHour));
+            (int) Math.ceil(Math.min(MILLIS_PER_HOUR, delayMillis)), reason);
       }
-      newRefillMillis.put(openings.getKey(), nowMillis + debtMillis + chargeMillis);
+      double chargeMillis =
+          Math.max(requiredMillis, MILLIS_PER_HOUR * openingCount / maxOpeningsPerHour);
+      newRefillMillis.put(siteId, nowMillis + debtMillis + chargeMillis);
     }
-    newSpans.forEach((key, span) -> putBounded(spans, key, span));
     newRefillMillis.forEach((siteId, millis) -> putBounded(refillMillisBySite, siteId, millis));
     return null;
+  }
+
+  /** While the cluster is at its limit, the sites share this worker's part of it evenly. */
+  private long computeOpeningsPerHour() {
+    long workerLimit = admission.getOpeningsPerHour();
+    long share = workerLimit / Math.max(1, refillMillisBySite.size());
+    return workerLimit == 0
+        ? maxOpeningsPerHour
+        : Math.min(maxOpeningsPerHour, Math.max(MIN_OPENINGS_PER_HOUR, share));
+  }
+
+  private String describeLimit(long siteId, long openingsPerHour) {
+    return openingsPerHour == maxOpeningsPerHour
+        ? "site_id=%d opens more than max_site_openings_per_hour=%d streams and sequence gaps"
+            .formatted(siteId, maxOpeningsPerHour)
+        : "site_id=%d opens more than %d streams and sequence gaps per hour, its share while the cluster's id index is at a limit"
+            .formatted(siteId, openingsPerHour);
+  }
+
+  private boolean touchesKnownInterval(StreamKey key, Interval interval) {
+    HighestInterval highest = highestIntervals.get(key);
+    IntervalSet lower = lowerIntervals.get(key);
+    return (highest != null && highest.touchesInterval(interval.start(), interval.end()))
+        || (lower != null && lower.touchesInterval(interval.start(), interval.end()));
+  }
+
+  private void addInterval(StreamKey key, Interval interval) {
+    HighestInterval highest = highestIntervals.get(key);
+    if (highest == null) {
+      putBounded(highestIntervals, key, new HighestInterval(interval));
+    } else if (interval.start() > highest.end) {
+      addLowerInterval(key, highest.start, highest.end);
+      putBounded(highestIntervals, key, new HighestInterval(interval));
+    } else if (!highest.extendIfTouching(interval.start(), interval.end())) {
+      addLowerInterval(key, interval.start(), interval.end());
+    }
+  }
+
+  private void addLowerInterval(StreamKey key, long start, long end) {
+    IntervalSet lower = lowerIntervals.get(key);
+    if ((lower == null || !lower.touchesInterval(start, end))
+        && ++lowerAdditionCount > MAX_TRACKED_ENTRIES) {
+      lowerIntervals.clear();
+      lowerAdditionCount = 1;
+    }
+    lowerIntervals.computeIfAbsent(key, absent -> new IntervalSet()).addInterval(start, end);
   }
 
   private static <K, V> void putBounded(Map<K, V> map, K key, V value) {

@@ -36,7 +36,9 @@ public final class Receiver {
     this.context = context;
     this.log = log;
     builder = new BlockBuilder(context);
-    openingLimiter = new OpeningLimiter(context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR));
+    openingLimiter =
+        new OpeningLimiter(
+            context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR), context.admission());
     commitTimer = new CommitTimer(context, log.getRingIndex(), this::commitOpenBlock);
     maxPendingBytes = context.getScaledSetting(IngestSettings.MAX_PENDING_BYTES);
     readWindowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);
@@ -87,6 +89,9 @@ public final class Receiver {
     }
     if (context.history().isForked()) {
       return Deferral.FORKED;
+    }
+    if (context.admission().isStateMemoryFull()) {
+      return Deferral.STATE_MEMORY_FULL;
     }
     BlockLog.Status status = log.getStatus();
     if (status == BlockLog.Status.FULL) {

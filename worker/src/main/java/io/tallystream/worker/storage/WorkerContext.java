@@ -25,6 +25,7 @@ public record WorkerContext(
     Roster roster,
     HistoryWitness history,
     RefusedSiteSet refusedSites,
+    AdmissionState admission,
     int hostWorkerCount) {
   /** The number of workers per host for which the default memory and file sizes are chosen. */
   private static final int NOMINAL_HOST_WORKER_COUNT = 8;
@@ -53,6 +54,7 @@ public record WorkerContext(
         new Roster(cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger)),
         new HistoryWitness(environment, (int) hostWorkerCount),
         new RefusedSiteSet(),
+        new AdmissionState(),
         (int) hostWorkerCount);
   }
 

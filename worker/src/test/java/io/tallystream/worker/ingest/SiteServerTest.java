@@ -150,14 +150,14 @@ class SiteServerTest {
     TestWorkers cluster = new TestWorkers(1, "ab", Map.of(IngestSettings.MAX_OPENINGS_PER_HOUR, 3));
     TestSite site = cluster.connectSite(0);
     long[][] streamsAndSequences = {
-      {1, 0}, {1, 100}, {2, 0}, {3, 0}, {1, 200}, {1, 50}, {1, 101}, {2, 0}
+      {1, 0}, {1, 100}, {2, 0}, {3, 0}, {1, 200}, {1, 50}, {1, 1}, {1, 99}, {1, 101}, {2, 0}
     };
     for (long[] id : streamsAndSequences) {
       site.waitForAnswer(site.sendFrame(id[0], id[1], 1), 1_000);
     }
-    assertThat(site.answers.subList(1, 9))
+    assertThat(site.answers.subList(1, 11))
         .map(answer -> answer instanceof Acknowledgement)
-        .containsExactly(true, true, true, false, false, true, true, true);
+        .containsExactly(true, true, true, false, false, false, true, true, true, true);
     cluster.connectSite(0).sendAcknowledgedFrames(1, 1);
 
     cluster.simulator.runFor(((RetryLater) site.answers.get(4)).delayMillis());
