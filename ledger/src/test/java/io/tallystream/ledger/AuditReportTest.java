@@ -7,6 +7,8 @@ import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.SplitRecords;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -40,6 +42,26 @@ class AuditReportTest {
       assertThat(readRecord(ledger, parseValues(gap).subList(0, 3)).failure().orElseThrow().kind())
           .isEqualTo(ReadFailure.Kind.NOT_VISIBLE);
     }
+  }
+
+  @Test
+  void doesNotCallARecordBilledWhosePartsTwoShardsFiltered() {
+    LedgerFixture ledger = new LedgerFixture(1, 2, Map.of());
+    Columns parts = new Columns(SplitRecords.SCHEMA, 1);
+    SplitRecords.appendPart(parts, 0, 3, 0, 2, /* rejected= */ false);
+    for (int partition = 0; partition < 2; partition++) {
+      ledger.commitOutput(
+          ledger.job.getOutput(1, partition).toBuilder()
+              .setSplitRecords(RowCodec.encodeRows(parts))
+              .build());
+    }
+    ledger.publishThrough(1);
+    List<String> outcomes =
+        ledger.job.getRuns(1).subList(3, 5).stream()
+            .map(run -> readRecord(ledger, parseValues(run).subList(0, 3)))
+            .map(answer -> answer.value().orElseThrow().rows().getString(5, 0))
+            .toList();
+    assertThat(outcomes).containsExactly("billed_or_filtered", "billed");
   }
 
   @Test

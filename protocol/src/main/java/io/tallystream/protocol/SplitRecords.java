@@ -6,9 +6,11 @@ import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.table.KeyedTable;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Settles the outcome of the records whose rows went to several partitions. No reducer sees such a
@@ -57,6 +59,20 @@ public final class SplitRecords {
   }
 
   /**
+   * Returns, ascending, the sites with a rejected part if {@code rejected}, else with a filtered
+   * one.
+   */
+  public static List<Long> listSites(Map<Integer, EncodedRows> partsByPartition, boolean rejected) {
+    Columns parts = decodeParts(partsByPartition);
+    return IntStream.range(0, parts.getRowCount())
+        .filter(rowIndex -> (parts.getLong(REJECTED_FIELD, rowIndex) != 0) == rejected)
+        .mapToObj(rowIndex -> parts.getLong(SITE_FIELD, rowIndex))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /**
    * Returns the outcomes by site. A record is rejected if any of its parts is, and filtered if all
    * are. It is settled only with the partition of its first row, so that two shards never both
    * count it.
@@ -65,8 +81,7 @@ public final class SplitRecords {
    */
   public static SortedMap<Long, Outcomes> settleRecords(
       Map<Integer, EncodedRows> partsByPartition) {
-    Columns parts = new Columns(SCHEMA, 0);
-    partsByPartition.values().forEach(encoded -> RowCodec.appendRows(encoded, parts));
+    Columns parts = decodeParts(partsByPartition);
     // The values are the parts that were filtered so far, or -1 once one was rejected.
     KeyedTable records =
         new KeyedTable(
@@ -90,5 +105,11 @@ public final class SplitRecords {
       }
     }
     return outcomes;
+  }
+
+  private static Columns decodeParts(Map<Integer, EncodedRows> partsByPartition) {
+    Columns parts = new Columns(SCHEMA, 0);
+    partsByPartition.values().forEach(encoded -> RowCodec.appendRows(encoded, parts));
+    return parts;
   }
 }

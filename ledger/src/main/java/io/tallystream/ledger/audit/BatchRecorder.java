@@ -127,8 +127,14 @@ final class BatchRecorder {
     countsBySite.forEach(
         (siteId, counts) ->
             appendValues(siteCounts, siteId, counts[0], counts[1], counts[2], counts[3]));
+    BatchSummary.Builder summary = BatchSummary.newBuilder();
+    if (spec.shardCount() > 1) {
+      summary
+          .addAllPartlyFilteredSiteIds(SplitRecords.listSites(splitRecords, /* rejected= */ false))
+          .addAllPartlyRejectedSiteIds(SplitRecords.listSites(splitRecords, /* rejected= */ true));
+    }
     return Optional.of(
-        BatchSummary.newBuilder()
+        summary
             .setMark(HistoryMarks.createMark(manifest.getHeader()))
             .setCutTimeMillis(manifest.getHeader().getCutTimeMillis())
             .setRecordCount(manifest.getRecordCount())
