@@ -174,34 +174,55 @@ final class LengthClasses {
     byte[] target =
         output.ensureSpace(
             Math.toIntExact(classBytes + (long) count * maxWidth / 8 + 2 * Long.BYTES));
-    long[] table = buildTable();
-    int lastClass = getLastClass();
-    int classPosition = output.getLength();
-    int position = classPosition + classBytes;
+    byte[] classes = new byte[(count + CLASSES_PER_WORD - 1) & -CLASSES_PER_WORD];
+    int firstPosition = output.getLength();
+    int end = packValues(values, start, count, base, classes, target, firstPosition + classBytes);
+    packClasses(classes, target, firstPosition);
+    output.setInt(firstPosition - Integer.BYTES, end - firstPosition);
+    output.advance(end - firstPosition);
+  }
+
+  /**
+   * Writes the values, stores their classes, and returns the position after the last byte. Packing
+   * the classes here too would need more registers than x86-64 has.
+   */
+  private int packValues(
+      long[] values, int start, int count, long base, byte[] classes, byte[] target, int firstPosition) {
+    // By leading zeros modulo 64: the class shifted left by 8, plus its stored width.
+    short[] entries = new short[Long.SIZE];
+    for (int length = 0; length <= maxWidth; length++) {
+      int lengthClass = Math.min(Math.max(0, length - lowWidth), getLastClass());
+      entries[-length & 63] = (short) (lengthClass << 8 | getStoredWidth(lengthClass));
+    }
+    int position = firstPosition;
     long word = 0;
     int bitCount = 0;
-    for (int first = start; first < start + count; first += CLASSES_PER_WORD) {
-      int end = Math.min(start + count, first + CLASSES_PER_WORD);
-      long classWord = 0;
-      for (int index = first, shift = 0; index < end; index++, shift += classWidth) {
-        long value = values[index] - base;
-        int lengthClass = Math.min(getBitLength(value >>> lowWidth), lastClass);
-        classWord |= (long) lengthClass << shift;
-        long entry = table[lengthClass & CLASS_MASK];
-        word |= (value - (entry >>> 8)) << bitCount;
-        bitCount += (int) entry & 63;
-        ByteWriter.LONG_VIEW.set(target, position, word);
-        position += bitCount >>> 3;
-        word >>>= bitCount & ~7;
-        bitCount &= 7;
-      }
-      for (int index = 0; index < 2 * classWidth; index++, classWord >>>= 8) {
-        target[classPosition++] = (byte) classWord;
-      }
+    for (int index = 0; index < count; index++) {
+      long value = values[start + index] - base;
+      int entry = entries[Long.numberOfLeadingZeros(value) & 63];
+      classes[index] = (byte) (entry >>> 8);
+      word |= (value & ~(-1L << entry)) << bitCount;
+      bitCount += entry & 63;
+      ByteWriter.LONG_VIEW.set(target, position, word);
+      position += bitCount >>> 3;
+      word >>>= bitCount & ~7;
+      bitCount &= 7;
     }
-    int byteCount = position + (bitCount + 7) / 8 - output.getLength();
-    output.setInt(output.getLength() - Integer.BYTES, byteCount);
-    output.advance(byteCount);
+    return position + (bitCount + 7) / 8;
+  }
+
+  /** Packs eight classes at a time, by merging neighbouring lanes of 1, 2 and 4 bytes. */
+  private void packClasses(byte[] classes, byte[] target, int firstPosition) {
+    int end = firstPosition + getClassBytes(classes.length);
+    // The last store overwrites the start of the values.
+    long firstValues = (long) ByteWriter.LONG_VIEW.get(target, end);
+    for (int index = 0, position = firstPosition; position < end; index += Long.BYTES, position += classWidth) {
+      long word = (long) ByteWriter.LONG_VIEW.get(classes, index);
+      word = (word | word >>> (8 - classWidth)) & 0x00FF00FF00FF00FFL;
+      word = (word | word >>> (16 - 2 * classWidth)) & 0x0000FFFF0000FFFFL;
+      ByteWriter.LONG_VIEW.set(target, position, word | word >>> (32 - 4 * classWidth));
+    }
+    ByteWriter.LONG_VIEW.set(target, end, firstValues);
   }
 
   /** Returns, by class, its implied top bit shifted left by 8, plus its stored width. */
@@ -215,13 +236,10 @@ final class LengthClasses {
     return table;
   }
 
+  /** Has no branch, because the classes of a sample are unpredictable. */
   private int getStoredWidth(int lengthClass) {
-    if (lengthClass <= 0) {
-      return lowWidth;
-    }
-    return lengthClass >= getLastClass()
-        ? maxWidth
-        : Math.min(maxWidth, lowWidth + lengthClass - 1);
+    int lastClassBit = ((getLastClass() - 1 - lengthClass) >> 31) & Long.SIZE;
+    return Math.min(maxWidth, lowWidth + Math.max(0, lengthClass - 1) + lastClassBit);
   }
 
   private int getLastClass() {
