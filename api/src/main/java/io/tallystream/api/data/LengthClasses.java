@@ -187,7 +187,13 @@ final class LengthClasses {
    * the classes here too would need more registers than x86-64 has.
    */
   private int packValues(
-      long[] values, int start, int count, long base, byte[] classes, byte[] target, int firstPosition) {
+      long[] values,
+      int start,
+      int count,
+      long base,
+      byte[] classes,
+      byte[] target,
+      int firstPosition) {
     // By leading zeros modulo 64: the class shifted left by 8, plus its stored width.
     short[] entries = new short[Long.SIZE];
     for (int length = 0; length <= maxWidth; length++) {
@@ -216,7 +222,9 @@ final class LengthClasses {
     int end = firstPosition + getClassBytes(classes.length);
     // The last store overwrites the start of the values.
     long firstValues = (long) ByteWriter.LONG_VIEW.get(target, end);
-    for (int index = 0, position = firstPosition; position < end; index += Long.BYTES, position += classWidth) {
+    for (int index = 0, position = firstPosition;
+        position < end;
+        index += Long.BYTES, position += classWidth) {
       long word = (long) ByteWriter.LONG_VIEW.get(classes, index);
       word = (word | word >>> (8 - classWidth)) & 0x00FF00FF00FF00FFL;
       word = (word | word >>> (16 - 2 * classWidth)) & 0x0000FFFF0000FFFFL;

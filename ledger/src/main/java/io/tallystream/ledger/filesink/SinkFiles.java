@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
  * is held only briefly, so reads never wait for a sync. The index changes under both.
  */
 final class SinkFiles {
+  private static final int MAX_FIRST_MERGE_KEY_ESTIMATE = 100_000;
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkFiles.class);
   private static final int RECYCLED_FILE_COUNT = 8;
   private static final long VERIFIED_BYTES = 16 << 20;
@@ -158,10 +159,7 @@ final class SinkFiles {
     boolean singleKey = filter.bindsPrefix(schemas.keyFieldCount());
     long hash =
         lookup ? BloomFilter.hashKeys(filter.values(), schemas.partitionFieldCount())[0] : 0;
-    int expectedRowCount =
-        filter.fieldIndexes().isEmpty()
-            ? chunks.stream().mapToInt(chunk -> chunk.rows.getRowCount()).sum()
-            : 0;
+    int expectedRowCount = filter.fieldIndexes().isEmpty() ? estimateKeyCount(version) : 0;
     RowMerger merger = new RowMerger(schemas, expectedRowCount);
     int deltaCount = version.deltas().size();
     for (int age = 0; age < deltaCount + chunks.size() && (!singleKey || merger.isEmpty()); age++) {
@@ -179,6 +177,17 @@ final class SinkFiles {
       }
     }
     return merger.encodeChunks();
+  }
+
+  /** Before the first snapshot, most rows of the deltas are new keys. */
+  private static int estimateKeyCount(PartitionIndex.Version version) {
+    return version.chunks().isEmpty()
+        ? (int) Math.min(MAX_FIRST_MERGE_KEY_ESTIMATE, countRows(version.deltas()))
+        : Math.toIntExact(countRows(version.chunks()));
+  }
+
+  private static long countRows(List<? extends Layer> layers) {
+    return layers.stream().mapToLong(layer -> layer.rows.getRowCount()).sum();
   }
 
   /** Reads one of the partitions that recovery skipped, and returns whether there was one. */
