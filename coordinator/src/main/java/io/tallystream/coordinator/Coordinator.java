@@ -9,10 +9,12 @@ import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.time.SteadyTime;
 import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.LinkMonitor;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
@@ -67,7 +69,8 @@ public final class Coordinator implements MetadataLog.StateMachine {
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
     MembershipTracker membership = new MembershipTracker(environment, cluster, nodeName, messenger);
     MetadataLog log = new RaftMetadataLog(environment, cluster, nodeName, messenger);
-    LeaderWatchdog watchdog = new LeaderWatchdog(environment, log);
+    LinkMonitor.start(environment.getEventLoop(), cluster, Role.COORDINATOR, messenger);
+    LeaderWatchdog watchdog = new LeaderWatchdog(environment, cluster, log);
     Coordinator coordinator =
         new Coordinator(environment, cluster, nodeName, messenger, log, membership);
     messenger.setHandler(
@@ -81,11 +84,17 @@ public final class Coordinator implements MetadataLog.StateMachine {
         (sender, envelope) ->
             coordinator
                 .getLeader()
+                .ifPresent(leader -> leader.handleShardStatus(sender, envelope.getShardStatus())));
+    messenger.setHandler(
+        Envelope.BodyCase.SILENT_COORDINATOR,
+        (sender, envelope) ->
+            coordinator
+                .getLeader()
                 .ifPresentOrElse(
-                    leader -> leader.handleShardStatus(sender, envelope.getShardStatus()),
-                    () ->
-                        watchdog.handleStatus(
-                            sender, envelope.getShardStatus(), coordinator.metadata)));
+                    leader ->
+                        leader.handleSilentCoordinator(
+                            sender, envelope.getSilentCoordinator().getName()),
+                    () -> watchdog.handleReport(sender, envelope.getSilentCoordinator())));
     messenger.setHandler(
         Envelope.BodyCase.RESEND_REPORT,
         (sender, envelope) ->

@@ -1,69 +1,94 @@
 package io.tallystream.coordinator;
 
 import io.tallystream.coordinator.log.MetadataLog;
-import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.HealthIntervals;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.SilentCoordinator;
 import io.tallystream.runtime.NodeEnvironment;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a follower depose a leader that has its quorum but cannot reach a ledger shard, and so would
- * never publish. A shard that receives no fence sends its status to every coordinator; a shard that
- * is down sends nothing, and causes no election.
+ * Lets a follower depose a leader that has its quorum but does not answer the probes of a ledger
+ * node, or of two workers, which may hold the only copies of a block. Those nodes tell the other
+ * coordinators; a node that is down sends nothing, and causes no election.
  */
 final class LeaderWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWatchdog.class);
-
-  /** A longer gap between a shard's reports means that it was fenced in between. */
-  private static final long MAX_REPORT_GAP_MILLIS = 1_000;
-
   private static final long MIN_ELECTION_DELAY_MILLIS = 1_000;
 
-  private record Outage(long term, long electionMillis, long lastReportMillis) {}
+  /** The delay doubles with each election in a series, in case no coordinator reaches all nodes. */
+  private static final int MAX_BACKOFF_EXPONENT = 4;
+
+  private static final long BACKOFF_RESET_MILLIS = 120_000;
+  private static final long NO_ELECTION = Long.MAX_VALUE;
 
   private final NodeEnvironment environment;
+  private final ClusterSpec cluster;
   private final MetadataLog log;
-  private final Map<String, Outage> outagesByShard = new HashMap<>();
 
-  LeaderWatchdog(NodeEnvironment environment, MetadataLog log) {
+  /** A longer gap between a node's reports means that the leader answered in between. */
+  private final long maxReportGapMillis;
+
+  private final Map<String, Long> reportMillisByNode = new TreeMap<>();
+  private long term;
+  private long electionMillis = NO_ELECTION;
+  private long lastElectionMillis;
+  private int backoffExponent;
+
+  LeaderWatchdog(NodeEnvironment environment, ClusterSpec cluster, MetadataLog log) {
     this.environment = environment;
+    this.cluster = cluster;
     this.log = log;
+    maxReportGapMillis = HealthIntervals.fromCluster(cluster).getSlowWaitMillis();
   }
 
-  /** Receives a status that reached this node while it does not lead. */
-  void handleStatus(String shard, ShardStatus status, Metadata metadata) {
+  void handleReport(String sender, SilentCoordinator silent) {
     MetadataLog.Status logStatus = log.getStatus();
-    Outage outage = outagesByShard.remove(shard);
-    // Another leader cannot help if the ledger is ahead of the log.
-    if (logStatus.leader().isEmpty()
-        || status.getEpoch()
-            > logStatus.term() + metadata.getHistory().getResolution().getEpochOffset()
-        || status.getPublishedBatch() > metadata.getIntentBatch()) {
+    if (logStatus.leader().filter(silent.getName()::equals).isEmpty()) {
       return;
     }
     long nowMillis = environment.getEventLoop().getMonotonicMillis();
-    if (outage == null
-        || outage.term != logStatus.term()
-        || nowMillis - outage.lastReportMillis > MAX_REPORT_GAP_MILLIS) {
-      long delayMillis =
-          environment
-              .getRandom()
-              .nextLong(MIN_ELECTION_DELAY_MILLIS, 2 * MIN_ELECTION_DELAY_MILLIS);
-      outagesByShard.put(shard, new Outage(logStatus.term(), nowMillis + delayMillis, nowMillis));
-    } else if (nowMillis < outage.electionMillis) {
-      outagesByShard.put(shard, new Outage(outage.term, outage.electionMillis, nowMillis));
-    } else {
-      LOGGER.warn(
-          "Starting an election: leader={} does not reach {}", logStatus.leader().get(), shard);
-      environment
-          .getMetrics()
-          .getMetric(
-              "leader_depositions_total", "Elections started because the leader missed a shard.")
-          .increment();
-      log.startElection();
+    if (term != logStatus.term()) {
+      term = logStatus.term();
+      reportMillisByNode.clear();
     }
+    reportMillisByNode.values().removeIf(millis -> nowMillis - millis > maxReportGapMillis);
+    if (!isLeaderInsufficient()) {
+      electionMillis = NO_ELECTION;
+    }
+    reportMillisByNode.put(sender, nowMillis);
+    if (nowMillis >= electionMillis) {
+      startElection(silent.getName(), nowMillis);
+    } else if (electionMillis == NO_ELECTION && isLeaderInsufficient()) {
+      if (nowMillis - lastElectionMillis > BACKOFF_RESET_MILLIS) {
+        backoffExponent = 0;
+      }
+      long delayMillis = MIN_ELECTION_DELAY_MILLIS << backoffExponent;
+      electionMillis = nowMillis + environment.getRandom().nextLong(delayMillis, 2 * delayMillis);
+    }
+  }
+
+  private boolean isLeaderInsufficient() {
+    return reportMillisByNode.size() >= 2
+        || cluster.getNodes(Role.LEDGER).stream()
+            .anyMatch(node -> reportMillisByNode.containsKey(node.name()));
+  }
+
+  private void startElection(String leader, long nowMillis) {
+    LOGGER.warn(
+        "Starting an election: leader={} does not reach {}", leader, reportMillisByNode.keySet());
+    environment
+        .getMetrics()
+        .getMetric("leader_depositions_total", "Elections started because the leader missed nodes.")
+        .increment();
+    reportMillisByNode.clear();
+    electionMillis = NO_ELECTION;
+    lastElectionMillis = nowMillis;
+    backoffExponent = Math.min(MAX_BACKOFF_EXPONENT, backoffExponent + 1);
+    log.startElection();
   }
 }

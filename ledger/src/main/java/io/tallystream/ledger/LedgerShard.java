@@ -9,6 +9,7 @@ import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.read.QueryRouter;
 import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.LinkMonitor;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
@@ -76,6 +77,7 @@ public final class LedgerShard {
             Envelope.BodyCase.SEED_REQUEST)) {
       messenger.setHandler(type, this::handleWrite);
     }
+    LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger);
     messenger.setHandler(Envelope.BodyCase.LEDGER, this::handlePeerMessage);
     openStorage();
   }

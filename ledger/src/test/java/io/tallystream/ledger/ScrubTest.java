@@ -51,7 +51,12 @@ class ScrubTest {
     LedgerFixture ledger = publishAndScrub();
     for (String holder : HOLDERS.subList(1, HOLDERS.size())) {
       for (int count = 0; count < 3; count++) {
-        ledger.getHost(holder).getDisk().flipRandomBit(name -> name.contains(fileKind));
+        // Each archive is damaged in another part, so that every record keeps a copy.
+        ledger
+            .getHost(holder)
+            .getDisk()
+            .flipRandomBit(
+                name -> name.contains(fileKind), HOLDERS.indexOf(holder) - 1, HOLDERS.size() - 1);
       }
     }
     ledger.getHost("ledger-0").killProcess();

@@ -34,6 +34,11 @@ public interface Messenger {
     void handleMessage(String sender, Envelope envelope);
   }
 
+  /** Observes the messages to other nodes. */
+  interface SendListener {
+    void handleSend(String nodeName, Lane lane, Envelope envelope);
+  }
+
   /**
    * Queues {@code envelope}; drops it if the peer is unreachable or its queue is full, or if it
    * exceeds {@link #MAX_ENVELOPE_BYTES}. A node may send to itself.
@@ -49,6 +54,9 @@ public interface Messenger {
 
   /** Adds a listener for the name of a peer whose connection closed or was refused. */
   void addDisconnectListener(Consumer<String> listener);
+
+  /** Sets the only listener for sent messages, which includes those that are then dropped. */
+  default void setSendListener(SendListener listener) {}
 
   /** Adds a node that joined after the start, or changes a node's address. */
   default void addPeer(NodeSpec node) {}

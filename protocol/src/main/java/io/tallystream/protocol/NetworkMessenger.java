@@ -69,6 +69,7 @@ public final class NetworkMessenger implements Messenger {
   private final Metric refusedConnections;
   private final ThrottledWarning refusalWarning;
   private final ThrottledWarning sizeWarning;
+  private SendListener sendListener = (nodeName, lane, envelope) -> {};
 
   private NetworkMessenger(NodeEnvironment environment, ClusterSpec spec, String localName) {
     this.environment = environment;
@@ -114,6 +115,7 @@ public final class NetworkMessenger implements Messenger {
       environment.getEventLoop().execute(() -> dispatchEnvelope(localName, envelope));
       return;
     }
+    sendListener.handleSend(nodeName, lane, envelope);
     LinkKey key = new LinkKey(nodeName, lane);
     PeerLink link = endpointsByName.containsKey(nodeName) ? getLink(key) : links.get(key);
     if (link == null) {
@@ -169,6 +171,11 @@ public final class NetworkMessenger implements Messenger {
   @Override
   public void addDisconnectListener(Consumer<String> listener) {
     disconnectListeners.add(listener);
+  }
+
+  @Override
+  public void setSendListener(SendListener listener) {
+    sendListener = listener;
   }
 
   @Override

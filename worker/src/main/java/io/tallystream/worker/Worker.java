@@ -14,6 +14,7 @@ import io.tallystream.worker.ingest.SiteSteering;
 import io.tallystream.worker.ingest.TextIngest;
 import io.tallystream.worker.storage.StorageService;
 import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.storage.WorkerHealth;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.Optional;
 
@@ -45,9 +46,10 @@ public final class Worker {
         .roster()
         .start(() -> storage.applyOrders(StorageOrders.getDefaultInstance()).getBlocksList());
     Receiver receiver = new Receiver(context, storage.getBlockLog());
-    SiteSteering steering = new SiteSteering(context);
+    WorkerHealth health = storage.startHealthReports();
+    SiteSteering steering = new SiteSteering(context, health::isDegraded);
     SiteServer.start(context, receiver, steering, job.getInputSchema());
-    Executor executor = Executor.start(context, job, storage, steering);
+    Executor executor = Executor.start(context, job, storage, steering, health);
     return new Worker(
         storage, receiver, new TextIngest(context, receiver, job.getInputSchema()), executor);
   }

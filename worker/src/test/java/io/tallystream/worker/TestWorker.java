@@ -33,6 +33,7 @@ import java.util.function.Function;
 public final class TestWorker {
   public final NodeSpec node;
   public final SimulatedHost host;
+  public boolean degraded;
   private final Simulator simulator;
   private StorageService storage;
   private HttpRoutes routes;
@@ -52,7 +53,8 @@ public final class TestWorker {
           tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));
           tracker.confirmMembership();
           Receiver receiver = new Receiver(context, service.getBlockLog());
-          SiteServer.start(context, receiver, new SiteSteering(context), TestRecords.SCHEMA);
+          SiteServer.start(
+              context, receiver, new SiteSteering(context, () -> degraded), TestRecords.SCHEMA);
           routes = new HttpRoutes();
           HttpIngest.addRoutes(routes, new TextIngest(context, receiver, TestRecords.SCHEMA));
           storage = service;

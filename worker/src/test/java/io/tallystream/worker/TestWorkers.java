@@ -55,6 +55,12 @@ public final class TestWorkers {
     return new TestSite(simulator, siteHost, getWorker(workerIndex), nextSiteId++);
   }
 
+  /** Connects the latest site again. */
+  public TestSite reconnectSite(int workerIndex) {
+    nextSiteId--;
+    return connectSite(workerIndex);
+  }
+
   public TestSite connectSite(int workerIndex) {
     TestSite site = openConnection(workerIndex);
     site.sendMessage(new SiteMessage.Hello(SiteMessage.VERSION));

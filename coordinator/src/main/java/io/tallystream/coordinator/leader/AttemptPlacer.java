@@ -13,8 +13,12 @@ import java.util.stream.Stream;
  * checkpoint is stored.
  */
 final class AttemptPlacer {
+  /** A disk with such a wait may have hung too recently to be marked as degraded. */
+  private static final long BUSY_DISK_MILLIS = 500;
+
   private static final Comparator<Copy> PREFERENCE =
       Comparator.comparing((Copy copy) -> !copy.holder().isEligible())
+          .thenComparing(copy -> copy.holder().diskWaitMillis >= BUSY_DISK_MILLIS)
           .thenComparingLong(copy -> -copy.getBatch())
           .thenComparingInt(copy -> copy.holder().attempts.size());
 
@@ -39,7 +43,8 @@ final class AttemptPlacer {
 
   /**
    * Starts an attempt on a live worker that {@code filter} accepts and that has none of {@code
-   * partition}. Returns false if no such worker holds a usable checkpoint.
+   * partition}, and on a degraded one only if no other attempt runs. Returns false if no such
+   * worker holds a usable checkpoint.
    */
   boolean startAttempt(int partition, Predicate<WorkerView> filter, boolean preferred) {
     ShardView shard = shards.getShard(partition);
@@ -58,12 +63,14 @@ final class AttemptPlacer {
               workers.getWorkers().stream()
                   .map(worker -> new Copy(worker, CheckpointRef.getDefaultInstance())));
     }
+    boolean required =
+        attempts.getAttempts(partition).stream().noneMatch(other -> other.worker.live);
     Copy source =
         candidates
             .filter(copy -> copy.getBatch() >= minBatch && copy.getBatch() <= maxBatch)
             .filter(
                 copy ->
-                    copy.holder().live
+                    (required ? copy.holder().live : copy.holder().isHealthy())
                         && !copy.holder().attempts.containsKey(partition)
                         && filter.test(copy.holder()))
             .min(PREFERENCE)

@@ -37,9 +37,12 @@ final class BlockDirectory {
       return writer != null && writer.live ? writer : null;
     }
 
-    /** Returns the live workers that hold every block from {@code start} up to {@code end}. */
+    /**
+     * Returns the live workers that hold every block from {@code start} up to {@code end}; degraded
+     * ones only if there is no other.
+     */
     List<WorkerView> listLiveHolders(long start, long end) {
-      return listHolders(start, end).stream().filter(holder -> holder.live).toList();
+      return WorkerView.selectSources(listHolders(start, end));
     }
 
     /** Returns the held blocks that are not in {@code excluded}, split wherever holders change. */

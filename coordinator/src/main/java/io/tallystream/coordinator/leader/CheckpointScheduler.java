@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.CheckpointOrder;
 import io.tallystream.protocol.proto.MetadataEntry;
@@ -14,7 +15,11 @@ import java.util.stream.IntStream;
 
 /** Orders checkpoints at an even pace, oldest first, and releases the batches that they cover. */
 final class CheckpointScheduler {
+  static final AlarmType RELEASE_STALLED =
+      new AlarmType("release_stalled", "See \"A disk or a link is slow\" in the runbook.");
+
   private static final long INTERVAL_MILLIS = 250;
+  private static final long RELEASE_GRACE_MILLIS = 20_000;
   private static final long RELEASE_INTERVAL_MILLIS = 1_000;
 
   /** How long an ordered checkpoint may take to appear in inventories. */
@@ -43,6 +48,8 @@ final class CheckpointScheduler {
   private long creditedBatch;
   private long lastRunMillis;
   private long lastReleaseMillis;
+  private long lastReleasedBatch;
+  private long releaseProgressMillis;
   private boolean releasing;
 
   CheckpointScheduler(
@@ -62,6 +69,7 @@ final class CheckpointScheduler {
     orderMillis = new long[context.cluster.partitionCount()];
     Arrays.fill(orderMillis, Long.MIN_VALUE / 2);
     lastRunMillis = context.getMonotonicMillis();
+    releaseProgressMillis = lastRunMillis;
     creditedBatch = publisher.getPublishedBatch();
   }
 
@@ -73,6 +81,7 @@ final class CheckpointScheduler {
     }
     lastRunMillis = nowMillis;
     int copyCount = workers.getAchievableCopyCount();
+    checkReleaseProgress(copyCount, nowMillis);
     if (copyCount >= context.cluster.getDurableDomainCount() && publisher.isLedgerCaughtUp()) {
       addCredit(elapsedMillis);
       orderCheckpoints(copyCount, nowMillis);
@@ -95,12 +104,41 @@ final class CheckpointScheduler {
     orderMillis[attempt.partition] = context.getMonotonicMillis();
   }
 
-  /** Returns the earliest batch from which the recovery of any partition would start. */
-  long findOldestCheckpointBatch() {
-    return IntStream.range(0, orderMillis.length)
-        .mapToLong(partition -> checkpoints.findReplicatedBatch(partition, Long.MAX_VALUE, 1))
-        .min()
-        .orElse(0);
+  /** Returns whether published batches have waited too long for a release. */
+  boolean isReleaseOverdue() {
+    return context.getMonotonicMillis() - releaseProgressMillis
+        > 2 * context.getSetting(CoordinatorSettings.CHECKPOINT_INTERVAL) + RELEASE_GRACE_MILLIS;
+  }
+
+  private void checkReleaseProgress(int copyCount, long nowMillis) {
+    if (metadata.getReleasedBatch() > lastReleasedBatch
+        || metadata.getReleasedBatch() >= publisher.getPublishedBatch()) {
+      lastReleasedBatch = metadata.getReleasedBatch();
+      releaseProgressMillis = nowMillis;
+      context.alarms.clearAlarm(RELEASE_STALLED, "");
+    } else if (isReleaseOverdue()) {
+      context.alarms.raiseAlarm(
+          RELEASE_STALLED,
+          "",
+          "No batch has been released for %d s, so the workers' logs are filling: %s."
+              .formatted((nowMillis - releaseProgressMillis) / 1_000, describeObstacle(copyCount)));
+    }
+  }
+
+  private String describeObstacle(int copyCount) {
+    if (copyCount < context.cluster.getDurableDomainCount()) {
+      return "too few failure domains have a healthy worker";
+    }
+    for (int partition = 0;
+        publisher.isLedgerCaughtUp() && partition < orderMillis.length;
+        partition++) {
+      if (checkpoints.findReplicatedBatch(partition, Long.MAX_VALUE, copyCount)
+          <= lastReleasedBatch) {
+        return "partition %d has no checkpoint after batch %d in %d failure domains"
+            .formatted(partition, lastReleasedBatch, copyCount);
+      }
+    }
+    return "the ledger has not archived batch %d".formatted(lastReleasedBatch + 1);
   }
 
   private void addCredit(long elapsedMillis) {

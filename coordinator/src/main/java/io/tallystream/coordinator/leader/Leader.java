@@ -46,6 +46,8 @@ public final class Leader {
   private final MapScheduler mapScheduler;
   private final CheckpointScheduler checkpointScheduler;
   private final Rebalancer rebalancer;
+  private final HealthTracker health;
+  private final Evacuator evacuator;
   private final Repairer repairer;
   private final MembershipManager members;
   private final SiteBalancer siteBalancer;
@@ -83,6 +85,8 @@ public final class Leader {
         new AttemptPlacer(context.metadata, workers, checkpoints, shards, attempts);
     attemptScheduler =
         new AttemptScheduler(context, workers, shards, publisher, attempts, placer, timelines);
+    health = new HealthTracker(context, workers, shards);
+    evacuator = new Evacuator(context, workers, publisher, attempts, placer, timelines);
     mapScheduler = new MapScheduler(context, workers, blocks, timelines);
     checkpointScheduler =
         new CheckpointScheduler(context, workers, checkpoints, shards, publisher, attempts);
@@ -196,6 +200,7 @@ public final class Leader {
     if (worker == null) {
       return;
     }
+    health.handleReport(worker, report);
     if (report.getBrief()) {
       workers.acceptBriefReport(worker, report);
       return;
@@ -253,6 +258,10 @@ public final class Leader {
     cutter.cutIfDue(this::reconcile);
   }
 
+  public void handleSilentCoordinator(String sender, String coordinator) {
+    health.handleSilentCoordinator(sender, coordinator);
+  }
+
   public void handleDisconnect(String peer) {
     shards.handleDisconnect(peer);
     WorkerView worker = workers.findWorker(peer);
@@ -267,6 +276,7 @@ public final class Leader {
     // silent.
     workers.detectFailures(TICK_MILLIS);
     context.forks.reportFork();
+    health.evaluateIfDue();
     shards.fenceIfDue();
     repairer.repairIfDue(poller.getLastFullRoundMillis());
     checkpointScheduler.checkpointIfDue();
@@ -316,6 +326,7 @@ public final class Leader {
     runs.removePlanned();
     replans.proposeIfDue(this::reconcile);
     publisher.advancePublication(this::reconcile);
+    evacuator.replaceAttempts();
     attemptScheduler.scheduleAttempts();
     poller.sendChangedAssignments();
     if (publisher.hasFencedAll()) {

@@ -164,7 +164,10 @@ final class MapScheduler {
     BitSet orphanedRanges = new BitSet();
     for (int rangeIndex = 0; rangeIndex < launch.mappers.length; rangeIndex++) {
       WorkerView mapper = launch.mappers[rangeIndex];
-      if ((mapper == null || !mapper.live || mapper.livenessChangeMillis > launch.launchMillis)
+      if ((mapper == null
+              || !mapper.live
+              || mapper.livenessChangeMillis > launch.launchMillis
+              || (mapper.isDegraded() && mapper.healthChangeMillis > launch.launchMillis))
           && chooseMapper(plan.getRanges(rangeIndex), null) != null) {
         orphanedRanges.set(rangeIndex);
       }

@@ -165,7 +165,8 @@ final class Rebalancer {
   }
 
   private boolean isMovable(Attempt attempt, WorkerView target) {
-    return attempt.hasApplied(publisher.getPublishedBatch())
+    // Its last full report may predate the published batch.
+    return attempt.hasApplied(publisher.getPublishedBatch() - 1)
         && (attempt.worker.isEligible()
             ? isPreferred(attempt)
             : attempts.getAttempts(attempt.partition).stream().allMatch(Attempt::isEstablished))

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.CheckpointDirectory.Copy;
@@ -59,11 +60,13 @@ final class Repairer {
   }
 
   /**
-   * Returns whether every worker is live and has verified the data that it recovered and, since the
-   * last change of that, nothing lacked a copy.
+   * Returns whether every worker is healthy and has verified the data that it recovered and, since
+   * the last change of that, nothing lacked a copy.
    */
   boolean isComplete() {
-    return hasAllCopies() && verified && workers.countUnreachable() == 0;
+    return hasAllCopies()
+        && verified
+        && workers.getWorkers().stream().allMatch(WorkerView::isHealthy);
   }
 
   /** Returns whether eligible workers hold every copy of the data that the leader knows of. */
@@ -179,11 +182,12 @@ final class Repairer {
     }
     for (WorkerView target :
         chooseTargets(checkpoints.listHolders(partition, batch, holder -> true), partition)) {
-      List<Copy> sources =
+      WorkerView holder = chooseSource(checkpoints.listHolders(partition, batch, any -> true));
+      Copy source =
           checkpoints.getCopies(partition).stream()
-              .filter(copy -> copy.getBatch() == batch && copy.holder().live)
-              .toList();
-      Copy source = sources.get(getSourceIndex(sources.size()));
+              .filter(copy -> copy.getBatch() == batch && copy.holder() == holder)
+              .findFirst()
+              .orElseThrow();
       target.nextStorageOrders.addCheckpointCopies(
           CheckpointCopyOrder.newBuilder()
               .setCheckpoint(source.checkpoint())
@@ -208,8 +212,7 @@ final class Repairer {
     if (holders.stream().noneMatch(holder -> holder.live)) {
       return List.of();
     }
-    List<WorkerView> returning =
-        holders.stream().filter(holder -> !holder.live && workers.isRecentlyLive(holder)).toList();
+    List<WorkerView> returning = holders.stream().filter(this::mayReturn).toList();
     int expectedCount =
         Math.max(
             context.cluster.getDurableDomainCount(),
@@ -217,18 +220,24 @@ final class Repairer {
     return workers.chooseAdditionalHolders(eligible, expectedCount, key);
   }
 
+  private boolean mayReturn(WorkerView holder) {
+    return holder.isDegraded()
+        ? context.getMonotonicMillis() - holder.healthChangeMillis
+            < context.getSetting(CoordinatorSettings.REPAIR_DELAY)
+        : !holder.live && workers.isRecentlyLive(holder);
+  }
+
   private void orderBlockCopy(WorkerView target, BlockInterval interval, List<WorkerView> sources) {
     target.nextStorageOrders.addBlockCopies(
-        BlockCopyOrder.newBuilder()
-            .setBlocks(interval)
-            .setSource(sources.get(getSourceIndex(sources.size())).name));
+        BlockCopyOrder.newBuilder().setBlocks(interval).setSource(chooseSource(sources).name));
     context
         .getMetric("block_copy_orders_total", "Orders to copy blocks that lack a copy.")
         .increment();
   }
 
   /** Changes the source every few rounds, in case the target cannot reach one. */
-  private int getSourceIndex(int sourceCount) {
-    return (int) (roundNumber / 8 % sourceCount);
+  private WorkerView chooseSource(List<WorkerView> holders) {
+    List<WorkerView> sources = WorkerView.selectSources(holders);
+    return sources.get((int) (roundNumber / 8 % sources.size()));
   }
 }

@@ -26,8 +26,7 @@ record StatusReporter(
   LeaderStatus getStatus() {
     Metadata metadata = context.metadata;
     long publishedBatch = publisher.getPublishedBatch();
-    long checkpointBatch =
-        Math.max(metadata.getReleasedBatch(), checkpoints.findOldestCheckpointBatch());
+    long checkpointBatch = metadata.getReleasedBatch();
     long checkpointAgeMillis =
         metadata.hasPlan(checkpointBatch + 1)
             ? Math.max(
@@ -47,6 +46,7 @@ record StatusReporter(
                 .noneMatch(alarm -> alarm.code().equals(ConfigurationPolicy.EDIT_REFUSED.code()))
             && publisher.isLedgerCaughtUp()
             && publisher.isFullyArchived()
+            && !checkpoints.isReleaseOverdue()
             && context.getLogStatus().laggingMembers().isEmpty()
             && hasAllPartitions()
             && !context.forks.isForked();

@@ -142,6 +142,9 @@ final class WorkerPoller {
     worker.sentPollNumber = ++pollNumber;
     WorkerPoll.Builder poll = worker.nextPoll;
     worker.nextPoll = WorkerPoll.newBuilder();
+    if (worker.healthOrders.getSerializedSize() > 0) {
+      poll.setHealth(worker.healthOrders);
+    }
     return poll.setEpoch(context.epoch)
         .setPollNumber(pollNumber)
         .setHistory(context.forks.createUpdate(worker))

@@ -101,6 +101,15 @@ final class WorkerRegistry {
     return lastChangeMillis;
   }
 
+  /** Counts a change of health like one of liveness, since the same work has to move. */
+  void recordHealthChange(WorkerView worker) {
+    lastChangeMillis = context.getMonotonicMillis();
+    worker.healthChangeMillis = lastChangeMillis;
+    if (worker.isDegraded()) {
+      lastFailureMillis = lastChangeMillis;
+    }
+  }
+
   long getLastFailureMillis() {
     return lastFailureMillis;
   }

@@ -1,12 +1,16 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.proto.Degradation;
+import io.tallystream.protocol.proto.HealthOrders;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about one worker, and the orders for its next poll. */
 final class WorkerView implements Comparable<WorkerView> {
@@ -44,6 +48,15 @@ final class WorkerView implements Comparable<WorkerView> {
   /** The share that this leader has set, or 0. */
   int loadSharePercent;
 
+  /** Why its load is moved away although it may answer polls; see {@link HealthTracker}. */
+  @Nullable Degradation degradation;
+
+  /** When {@link #isDegraded} last changed. */
+  long healthChangeMillis = Long.MIN_VALUE;
+
+  long diskWaitMillis;
+  HealthOrders healthOrders = HealthOrders.getDefaultInstance();
+
   long sentPollNumber;
 
   /** The latest poll that a brief or full report has answered. */
@@ -62,9 +75,25 @@ final class WorkerView implements Comparable<WorkerView> {
     livenessChangeMillis = nowMillis;
   }
 
+  boolean isDegraded() {
+    return degradation != null;
+  }
+
+  boolean isHealthy() {
+    return live && !isDegraded();
+  }
+
+  /** Returns the healthy ones of {@code holders} or, if there is none, the live ones. */
+  static List<WorkerView> selectSources(List<WorkerView> holders) {
+    boolean anyHealthy = holders.stream().anyMatch(WorkerView::isHealthy);
+    return holders.stream()
+        .filter(holder -> anyHealthy ? holder.isHealthy() : holder.live)
+        .toList();
+  }
+
   /** Returns whether new attempts and copies may be placed here. */
   boolean isEligible() {
-    return live && !draining;
+    return isHealthy() && !draining;
   }
 
   /** Returns the machine's CPU utilization from {@code earlier} to the latest report, if known. */

@@ -136,6 +136,11 @@ public final class MessageFaults {
     }
 
     @Override
+    public void setSendListener(SendListener listener) {
+      delegate.setSendListener(listener);
+    }
+
+    @Override
     public void addPeer(NodeSpec node) {
       delegate.addPeer(node);
     }

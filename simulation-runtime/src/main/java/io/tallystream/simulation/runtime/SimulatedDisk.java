@@ -75,6 +75,11 @@ public final class SimulatedDisk {
 
   /** Flips a random bit in a non-empty file that matches; returns false if there is none. */
   public boolean flipRandomBit(Predicate<String> fileNameFilter) {
+    return flipRandomBit(fileNameFilter, 0, 1);
+  }
+
+  /** Likewise, in one of {@code partCount} equal parts of the file. */
+  public boolean flipRandomBit(Predicate<String> fileNameFilter, int partIndex, int partCount) {
     List<String> names =
         listFiles().stream().filter(fileNameFilter).filter(name -> getSize(name) > 0).toList();
     if (names.isEmpty()) {
@@ -82,7 +87,7 @@ public final class SimulatedDisk {
     }
     RandomGenerator random = simulator.getRandom();
     String name = names.get(random.nextInt(names.size()));
-    int position = random.nextInt(getSize(name));
+    int position = (partIndex * getSize(name) + random.nextInt(getSize(name))) / partCount;
     simulator.recordFault("bit_rot", hostName + " " + name + " at " + position);
     corrupted = true;
     getInode(name).flipBit(position, random.nextInt(8));

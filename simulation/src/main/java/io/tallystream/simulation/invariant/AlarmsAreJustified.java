@@ -5,9 +5,32 @@ import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.workload.RecordHistory;
+import java.util.Collections;
+import java.util.List;
 
-/** Within the fault model, the only alarm is the one for ids that a site really reused. */
+/** An alarm is raised only after the fault that it describes. */
 record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) implements Invariant {
+  private static final List<String> LINK_FAULTS =
+      List.of(
+          "link_block",
+          "link_bandwidth",
+          "large_packet_loss",
+          "partition",
+          "fault_slow_link",
+          "withheld_messages",
+          "message_loss");
+  private static final List<String> NODE_FAULTS =
+      List.of(
+          "kill",
+          "halt",
+          "power_loss",
+          "pause",
+          "straggler",
+          "disk_slow",
+          "disk_stall",
+          "disk_bandwidth",
+          "fault_full_disk");
+
   @Override
   public void checkLeaderStatus(LeaderStatus status) {
     for (String alarm : status.alarms()) {
@@ -17,12 +40,30 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     }
   }
 
+  private boolean hasOccurred(List<String> faultNames) {
+    return !Collections.disjoint(faultNames, cluster.getSimulator().getOccurrenceCounts().keySet());
+  }
+
   private boolean isJustified(String alarm) {
     if (alarm.startsWith("The configuration file of")) {
       return cluster.hasHadFileError();
     }
     if (alarm.contains("PlantedError")) {
       return cluster.canJobFail();
+    }
+    if (alarm.startsWith("The disk of")) {
+      return cluster.listNodes().stream()
+          .anyMatch(
+              node ->
+                  alarm.startsWith("The disk of %s ".formatted(node.getSpec().name()))
+                      && node.getHost().getDisk().wasSlowed());
+    }
+    if (alarm.startsWith("The link between")) {
+      // A node refuses the connections of a peer whose file disagrees.
+      return hasOccurred(LINK_FAULTS) || cluster.hasHadFileError();
+    }
+    if (alarm.startsWith("No batch has been released")) {
+      return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS);
     }
     if (alarm.contains("clock")) {
       return cluster.listNodes(Role.COORDINATOR).stream()

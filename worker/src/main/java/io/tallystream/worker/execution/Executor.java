@@ -18,6 +18,7 @@ import io.tallystream.worker.ingest.SiteSteering;
 import io.tallystream.worker.storage.RefusedSiteSet;
 import io.tallystream.worker.storage.Roster;
 import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.storage.WorkerHealth;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.BitSet;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class Executor {
   private final WorkerContext worker;
   private final Roster roster;
   private final SiteSteering steering;
+  private final WorkerHealth health;
   private final RefusedSiteSet refusedSites;
   private final long incarnation;
   private final AttemptSet attempts;
@@ -57,7 +59,9 @@ public final class Executor {
   private boolean advanceScheduled;
   private boolean replaced;
 
-  private Executor(ExecutorContext context, WorkerContext worker, SiteSteering steering) {
+  private Executor(
+      ExecutorContext context, WorkerContext worker, SiteSteering steering, WorkerHealth health) {
+    this.health = health;
     this.worker = worker;
     roster = worker.roster();
     this.steering = steering;
@@ -75,7 +79,11 @@ public final class Executor {
   }
 
   public static Executor start(
-      WorkerContext worker, CompiledJob job, WorkerStorage storage, SiteSteering steering) {
+      WorkerContext worker,
+      CompiledJob job,
+      WorkerStorage storage,
+      SiteSteering steering,
+      WorkerHealth health) {
     Executor executor =
         new Executor(
             new ExecutorContext(
@@ -86,7 +94,8 @@ public final class Executor {
                 storage,
                 new JobErrorTracker(worker.getEventLoop())),
             worker,
-            steering);
+            steering,
+            health);
     executor.registerHandlers(worker.messenger());
     worker.getEventLoop().schedule(TICK_MILLIS, executor::runTick);
     return executor;
@@ -167,6 +176,7 @@ public final class Executor {
     }
     roster.applyMembership(poll.getMembership());
     loadReporter.handlePoll(poll);
+    health.applyOrders(poll.getHealth());
     if (poll.hasRefusedSites()) {
       refusedSites.replaceSites(poll.getRefusedSites(), poll.getRefusedSitesHash());
     }
@@ -215,7 +225,7 @@ public final class Executor {
   private void abandonState() {
     replaced = true;
     attempts.applyAssignment(Assignment.getDefaultInstance());
-    start(worker, context.job(), context.storage(), steering);
+    start(worker, context.job(), context.storage(), steering, health);
   }
 
   private void handleLaunch(BatchLaunch launch) {
@@ -325,6 +335,7 @@ public final class Executor {
 
   private void sendToLeader(WorkerReport.Builder report) {
     report.setEpoch(epoch).setPollNumber(pollNumber).setIncarnation(incarnation);
+    report.setHealth(health.createReport());
     context.messenger().sendMessage(leader, Envelope.newBuilder().setWorkerReport(report));
   }
 }

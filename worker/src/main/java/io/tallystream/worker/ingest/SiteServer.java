@@ -43,6 +43,8 @@ public final class SiteServer {
 
   private static final long NO_ANSWER = Long.MIN_VALUE;
 
+  private static final Deferral DEGRADED =
+      new Deferral(250, true, "this worker's disk or links are slow");
   private static final Deferral TOO_MANY_CONNECTIONS =
       new Deferral(1_000, true, "this worker has reached max_site_connections");
 
@@ -143,6 +145,8 @@ public final class SiteServer {
 
     private int dependentFrameCount;
     private boolean readSuspended;
+    private long refusalWindow;
+    private boolean refusedAsDegraded;
     private boolean closed;
 
     Session(Connection connection) {
@@ -232,6 +236,10 @@ public final class SiteServer {
         refuseRequest(requestId, RefusalCode.INVALID_FRAME, String.valueOf(exception.getMessage()));
         return;
       }
+      if (isRefusedAsDegraded(frame.siteId())) {
+        deferRequest(requestId, DEGRADED);
+        return;
+      }
       recordCount += frame.recordCount();
       String preferredReceiver =
           steering.steerFrame(frame.recordCount(), recordCount, connectedMillis);
@@ -242,6 +250,16 @@ public final class SiteServer {
             new RetryLater(
                 requestId, 0, true, preferredReceiver, "another receiver has less input"));
       }
+    }
+
+    /** The connection's first frame in each window decides for all its frames. */
+    private boolean isRefusedAsDegraded(long siteId) {
+      long window = steering.getRefusalWindow();
+      if (window != refusalWindow) {
+        refusalWindow = window;
+        refusedAsDegraded = window != 0 && steering.refuseConnection(siteId);
+      }
+      return refusedAsDegraded;
     }
 
     private void submitFrame(long requestId, ValidFrame frame) {

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 /**
  * Chooses the replicas of a worker's blocks: its first unsuspected successors in other failure
  * domains, on a ring in which the domains alternate. With no failure and equal domains, every
- * worker holds the replicas of exactly two others.
+ * worker holds the replicas of exactly two others. A degraded worker is the last choice.
  */
 final class PeerSelector {
   private static final int PEER_COUNT = ClusterSpec.TARGET_COPY_COUNT - 1;
@@ -23,6 +23,7 @@ final class PeerSelector {
   private int durableDomainCount;
 
   private final Map<String, Long> lastProbeMillisBySuspect = new TreeMap<>();
+  private List<String> degradedWorkers = List.of();
   private int ringIndex;
   private List<NodeSpec> successors = List.of();
   private List<NodeSpec> peers = List.of();
@@ -51,6 +52,11 @@ final class PeerSelector {
 
   void setDurableDomainCount(int count) {
     durableDomainCount = count;
+  }
+
+  void setDegradedWorkers(List<String> names) {
+    degradedWorkers = names;
+    selectPeers();
   }
 
   int getRingIndex() {
@@ -102,12 +108,20 @@ final class PeerSelector {
   }
 
   private void selectPeers() {
+    selectPeersExcept(degradedWorkers);
+    if (!canReachDurability()) {
+      selectPeersExcept(List.of());
+    }
+  }
+
+  private void selectPeersExcept(List<String> excludedWorkers) {
     List<NodeSpec> selected = new ArrayList<>();
     List<NodeSpec> sameDomainCandidates = new ArrayList<>();
     Set<String> domains = new HashSet<>(List.of(ownNode.domain()));
     for (int index = 0; index < successors.size() && selected.size() < PEER_COUNT; index++) {
       NodeSpec candidate = successors.get(index);
-      if (!lastProbeMillisBySuspect.containsKey(candidate.name())) {
+      if (!lastProbeMillisBySuspect.containsKey(candidate.name())
+          && !excludedWorkers.contains(candidate.name())) {
         (domains.add(candidate.domain()) ? selected : sameDomainCandidates).add(candidate);
       }
     }

@@ -166,6 +166,12 @@ final class Replicator implements BlockLog {
     }
   }
 
+  /** Replicates to {@code degradedWorkers} only where durability needs them. */
+  void avoidPeers(List<String> degradedWorkers) {
+    selector.setDegradedWorkers(degradedWorkers);
+    resendPendingBlocks();
+  }
+
   private void updateSelector() {
     selector.setDurableDomainCount(context.roster().getDurableDomainCount());
     selector.setWorkers(context.roster().getActiveWorkers());

@@ -90,6 +90,12 @@ public final class StorageService implements WorkerStorage {
         (sender, envelope) -> runner.compareResends(envelope.getForwardedComparisons()));
   }
 
+  /** Starts to measure the logs and links, and lets replication avoid degraded workers. */
+  public WorkerHealth startHealthReports() {
+    return new WorkerHealth(
+        context, List.of(blocks.getStore(), checkpoints.getStore()), replicator::avoidPeers);
+  }
+
   public BlockLog getBlockLog() {
     return replicator;
   }

@@ -86,6 +86,21 @@ class SiteServerTest {
   }
 
   @Test
+  void degradedWorkerAdmitsOnlySiteThatKeepsReturning() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    TestSite site = cluster.connectSite(0);
+    site.sendAcknowledgedFrames(1, 1);
+    cluster.getWorker(0).degraded = true;
+    for (int refusalCount = 0; refusalCount < 2; refusalCount++) {
+      SiteMessage answer = site.waitForAnswer(site.sendFrame(1, 1, 1), 1_000);
+      assertThat(((RetryLater) answer).switchReceiver()).isTrue();
+      site = cluster.reconnectSite(0);
+    }
+    assertThat(site.waitForAnswer(site.sendFrame(1, 1, 1), 1_000))
+        .isInstanceOf(SiteMessage.Acknowledgement.class);
+  }
+
+  @Test
   void groupsFramesIntoBoundedBlocks() {
     TestWorkers cluster = new TestWorkers(1, "ab", Map.of(IngestSettings.MAX_BLOCK_RECORDS, 100));
     TestSite site = cluster.connectSite(0);

@@ -6,6 +6,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.worker.TestWorkers;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,16 @@ class PeerSelectorTest {
           .forEach(peer -> replicaCountsByWorker.merge(peer.name(), 1, Integer::sum));
     }
     assertThat(replicaCountsByWorker.values()).hasSize(domains.length()).containsOnly(2);
+  }
+
+  @Test
+  void usesDegradedWorkerOnlyForDurability() {
+    ClusterSpec cluster = TestWorkers.createSpec("abc", Map.of());
+    PeerSelector selector = new PeerSelector(cluster, cluster.nodes().get(0));
+    selector.setDegradedWorkers(List.of("worker-1"));
+    assertThat(selector.getPeers()).extracting(NodeSpec::name).containsExactly("worker-2");
+    selector.suspectPeer("worker-2", 0);
+    assertThat(selector.getPeers()).extracting(NodeSpec::name).containsExactly("worker-1");
   }
 
   @Test

@@ -1,0 +1,170 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.HealthIntervals;
+import io.tallystream.protocol.LinkMonitor;
+import io.tallystream.protocol.RecentPeak;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.HealthOrders;
+import io.tallystream.protocol.proto.HealthReport;
+import io.tallystream.protocol.proto.LoadTest;
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.DiskFile;
+import io.tallystream.runtime.TaskExecutor;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reports this worker's disk and link waits, and holds the leader's list of degraded workers. */
+public final class WorkerHealth {
+  private static final String LOAD_TEST_FILE = "load-test.tmp";
+  private static final int MAX_LOAD_TEST_BYTES = 32 << 20;
+  private static final int LOAD_TEST_CHUNK_BYTES = 1 << 20;
+  private static final double RATE_AVERAGING_MILLIS = 10_000;
+
+  /** Without a leader, nobody would notice that the healthy workers have become too few. */
+  private static final long ORDERS_TIMEOUT_MILLIS = 10_000;
+
+  private final WorkerContext context;
+  private final List<RecordStore> stores;
+  private final Consumer<List<String>> degradedWorkersListener;
+  private final HealthIntervals intervals;
+  private final LinkMonitor links;
+  private final RecentPeak diskWait;
+  private @Nullable TaskExecutor loadTestExecutor;
+  private HealthOrders orders = HealthOrders.getDefaultInstance();
+  private long ordersMillis;
+  private long loadTestId;
+  private OptionalLong diskTestStartMillis = OptionalLong.empty();
+  private long sentBytes;
+  private long writtenBytes;
+  private double sentBytesPerSecond;
+  private double writtenBytesPerSecond;
+
+  WorkerHealth(
+      WorkerContext context,
+      List<RecordStore> stores,
+      Consumer<List<String>> degradedWorkersListener) {
+    this.context = context;
+    this.stores = stores;
+    this.degradedWorkersListener = degradedWorkersListener;
+    intervals = HealthIntervals.fromCluster(context.cluster());
+    links =
+        LinkMonitor.start(
+            context.getEventLoop(), context.cluster(), Role.WORKER, context.messenger());
+    diskWait = new RecentPeak(intervals.getRetentionMillis());
+    ordersMillis = context.getMonotonicMillis();
+    context.getEventLoop().scheduleRepeating(intervals.probeMillis(), this::runTick);
+  }
+
+  /** Returns whether the leader has moved this worker's load to others. */
+  public boolean isDegraded() {
+    return orders.hasDegradation();
+  }
+
+  /** Applies the orders of a poll, which are empty while no worker is degraded. */
+  public void applyOrders(HealthOrders newOrders) {
+    ordersMillis = context.getMonotonicMillis();
+    replaceOrders(newOrders);
+    if (newOrders.hasLoadTest() && newOrders.getLoadTest().getId() != loadTestId) {
+      startLoadTest(newOrders.getLoadTest());
+    }
+  }
+
+  public HealthReport createReport() {
+    HealthReport.Builder report =
+        HealthReport.newBuilder()
+            .addAllLinks(links.listWaits())
+            .setDiskWaitMillis(sampleDiskWaitMillis())
+            .setRunningMillis(links.getRunningMillis())
+            .setSentBytesPerSecond((long) sentBytesPerSecond)
+            .setWrittenBytesPerSecond((long) writtenBytesPerSecond)
+            .setLoadTestId(loadTestId);
+    if (isDegraded()) {
+      report.setDegradation(orders.getDegradation());
+    }
+    return report.build();
+  }
+
+  private void replaceOrders(HealthOrders newOrders) {
+    boolean changed = !newOrders.getDegradedWorkersList().equals(orders.getDegradedWorkersList());
+    orders = newOrders;
+    if (changed) {
+      degradedWorkersListener.accept(newOrders.getDegradedWorkersList());
+    }
+  }
+
+  private long sampleDiskWaitMillis() {
+    long nowMillis = context.getMonotonicMillis();
+    long waitMillis = nowMillis - diskTestStartMillis.orElse(nowMillis);
+    for (RecordStore store : stores) {
+      waitMillis = Math.max(waitMillis, store.getSyncLagMillis());
+    }
+    diskWait.addSample(Math.min(waitMillis, links.getRunningMillis()), nowMillis);
+    return diskWait.getPeak(nowMillis);
+  }
+
+  private void runTick() {
+    long newWrittenBytes = stores.stream().mapToLong(RecordStore::getWrittenBytes).sum();
+    writtenBytesPerSecond = updateRate(writtenBytesPerSecond, newWrittenBytes - writtenBytes);
+    writtenBytes = newWrittenBytes;
+    sentBytesPerSecond = updateRate(sentBytesPerSecond, links.getSentBytes() - sentBytes);
+    sentBytes = links.getSentBytes();
+    long unpolledMillis = context.getMonotonicMillis() - ordersMillis;
+    if (unpolledMillis > intervals.getSlowWaitMillis()) {
+      links.watchCoordinators();
+    }
+    if (unpolledMillis > ORDERS_TIMEOUT_MILLIS) {
+      replaceOrders(HealthOrders.getDefaultInstance());
+    }
+  }
+
+  private double updateRate(double bytesPerSecond, long tickBytes) {
+    return bytesPerSecond
+        + (1_000.0 * tickBytes - bytesPerSecond * intervals.probeMillis()) / RATE_AVERAGING_MILLIS;
+  }
+
+  /** The test has no result of its own: it causes waits if the disk or a link is still slow. */
+  private void startLoadTest(LoadTest test) {
+    loadTestId = test.getId();
+    for (String peer : test.getPeersList()) {
+      links.sendLoad(peer, limitBytes(test.getLinkBytes()) / test.getPeersCount());
+    }
+    if (diskTestStartMillis.isEmpty() && test.getDiskBytes() > 0) {
+      if (loadTestExecutor == null) {
+        loadTestExecutor = context.environment().createSerialExecutor("load-test");
+      }
+      diskTestStartMillis = OptionalLong.of(context.getMonotonicMillis());
+      // A failed write is no wait. The logs halt the node if theirs fail.
+      loadTestExecutor.submitTask(
+          () -> writeTestFile(limitBytes(test.getDiskBytes())),
+          byteCount -> finishDiskTest(),
+          failure -> finishDiskTest());
+    }
+  }
+
+  private static int limitBytes(long byteCount) {
+    return (int) Math.max(0, Math.min(MAX_LOAD_TEST_BYTES, byteCount));
+  }
+
+  private int writeTestFile(int byteCount) throws IOException {
+    Disk disk = context.environment().getDisk();
+    ByteSlice chunk = ByteSlice.wrap(new byte[Math.min(byteCount, LOAD_TEST_CHUNK_BYTES)]);
+    try (DiskFile file = disk.openFile(LOAD_TEST_FILE)) {
+      for (int position = 0; position < byteCount; position += chunk.length()) {
+        file.writeBytes(position, chunk);
+      }
+      file.sync();
+    } finally {
+      disk.deleteFile(LOAD_TEST_FILE);
+    }
+    return byteCount;
+  }
+
+  private void finishDiskTest() {
+    sampleDiskWaitMillis();
+    diskTestStartMillis = OptionalLong.empty();
+  }
+}
