@@ -5,6 +5,7 @@ import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Window;
+import io.tallystream.engine.operator.CallMonitor;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.table.KeyedTable;
@@ -103,10 +104,16 @@ final class BatchChanges {
         markEvicted(rows, rowIndex);
       }
     }
-    collectTouchedRows(rows, context);
-    state.imageChanges.markRows(touchedRows, rows.getRowCount());
-    removeEvictedRows(state);
-    sweepRows(state, context);
+    CallMonitor monitor = CallMonitor.getCurrent();
+    monitor.startStep("finalizeWhen", stateRow, null, operatorContext);
+    try {
+      collectTouchedRows(rows, context);
+      state.imageChanges.markRows(touchedRows, rows.getRowCount());
+      removeEvictedRows(state);
+      sweepRows(state, context);
+    } finally {
+      monitor.finishStep();
+    }
     rows.compactStrings();
     touchedRows.clear();
   }

@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.PlanRange;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A job in the form that workers execute, for a fixed partition count. Thread-safe. */
 public interface CompiledJob {
@@ -14,6 +15,14 @@ public interface CompiledJob {
 
   /** Returns whether a batch whose job version has this {@code jar_hash} can run. */
   boolean hasJar(String jarHash);
+
+  /** Returns the JAR that {@link #addJar} got, an empty one for an empty hash, or null. */
+  @Nullable ByteSlice findJar(String jarHash);
+
+  int getPartitionCount();
+
+  /** Makes later tasks run on newly loaded classes, with fresh static fields. It does not block. */
+  void reloadClasses();
 
   /** Makes the versions available whose {@code jar_hash} is that of {@code jar}. */
   void addJar(ByteSlice jar);

@@ -15,6 +15,9 @@ public interface JobResolver {
     return false;
   }
 
+  /** Makes every later pipeline come from a new class loader. */
+  default void discardClassLoaders() {}
+
   /** Returns the context class loader for the code in {@code jar}, if it needs its own. */
   default Optional<ClassLoader> findClassLoader(ByteSlice jar) {
     return Optional.empty();

@@ -64,6 +64,13 @@ final class KeyedPartition implements PartitionState {
   }
 
   @Override
+  public List<ByteSlice> writeCopy() {
+    List<ByteSlice> chunks = writeCheckpoint();
+    state.imageChanges.requireFullImage();
+    return chunks;
+  }
+
+  @Override
   public boolean canWriteIncrement() {
     return state.imageChanges.isIncrementPossible();
   }

@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.time.EventTimeLimits;
 import java.util.BitSet;
 import java.util.List;
@@ -47,6 +48,8 @@ final class MapTask implements OperatorContext {
   private BatchContext context = new BatchContext(0, 0, 0);
   private BatchHeader batchHeader = BatchHeader.getDefaultInstance();
   private int nextExclusion;
+  private int nextQuarantine;
+  private int rangeIndex;
 
   /** The limits on the current batch's event times, if it has any. */
   private @Nullable BatchTimes times;
@@ -84,6 +87,11 @@ final class MapTask implements OperatorContext {
     reader.writeRecordId(origin, target, firstField, rowIndex);
   }
 
+  @Override
+  public long getRecordKey(int origin) {
+    return (long) rangeIndex << 32 | (reader.getFirstRecordIndex() + origin);
+  }
+
   ByteSlice[] mapRange(
       BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet requestedPartitions) {
     batchHeader = header;
@@ -96,6 +104,8 @@ final class MapTask implements OperatorContext {
     }
     BatchSummary summary = new BatchSummary(program.rejectSchema);
     nextExclusion = 0;
+    nextQuarantine = 0;
+    rangeIndex = range.getRangeIndex();
     sectionWriter.startRange(getPlanRules());
     reader.openRange(blocks);
     while (reader.readRecords(input.getColumns())) {
@@ -136,6 +146,7 @@ final class MapTask implements OperatorContext {
     summary.processedCount += input.getRowCount();
     removePlaceholders(summary);
     rejectInvalidTimes();
+    rejectQuarantinedRecords(range);
     chain.run(this, rejections, origin -> summary.countFiltered(reader.getSiteId(origin)));
     summary.countRejected(rejections.getReasons().size());
     rejections
@@ -149,6 +160,7 @@ final class MapTask implements OperatorContext {
     removeExcludedRecords(range, unusedSummary);
     removePlaceholders(unusedSummary);
     rejectInvalidTimes();
+    rejectQuarantinedRecords(range);
     if (program.partitionsByInputFields) {
       computePartitions(input, inputPartitionFields);
       int[] selection = input.getSelection();
@@ -214,6 +226,22 @@ final class MapTask implements OperatorContext {
       }
     }
     input.retainRows(rowIndex -> !placeholderRows.get(origins[rowIndex]));
+  }
+
+  private void rejectQuarantinedRecords(PlanRange range) {
+    int firstQuarantine = nextQuarantine;
+    for (; nextQuarantine < range.getQuarantinedRecordsCount(); nextQuarantine++) {
+      QuarantinedRecord record = range.getQuarantinedRecords(nextQuarantine);
+      if (record.getRecordIndex() >= reader.getEndRecordIndex()) {
+        break;
+      }
+      rejections.rejectOrigin(
+          record.getRecordIndex() - reader.getFirstRecordIndex(), record.getReason());
+    }
+    if (nextQuarantine > firstQuarantine) {
+      int[] origins = input.getOrigins();
+      input.retainRows(rowIndex -> !rejections.getReasons().containsKey(origins[rowIndex]));
+    }
   }
 
   /** An optional event time that the sender omitted is 0, and is valid. */

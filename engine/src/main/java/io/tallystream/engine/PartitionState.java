@@ -42,6 +42,9 @@ public interface PartitionState {
    */
   List<ByteSlice> writeIncrement();
 
+  /** Returns a full image that no increment will extend. The next checkpoint is full too. */
+  List<ByteSlice> writeCopy();
+
   /** Returns the latest output row of every key in the state, as one or more chunks. */
   List<EncodedRows> exportRows();
 

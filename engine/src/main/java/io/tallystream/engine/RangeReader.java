@@ -82,6 +82,11 @@ final class RangeReader {
     return runStarts[firstRunOfChunk];
   }
 
+  /** Returns the index in the range after the chunk's last record. */
+  int getEndRecordIndex() {
+    return runStarts[nextRun];
+  }
+
   /** Returns the indexes of the chunk's rows that stand for an id without a record. */
   BitSet getPlaceholderRows() {
     return placeholderRows;

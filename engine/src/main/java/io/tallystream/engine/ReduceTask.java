@@ -233,7 +233,8 @@ final class ReduceTask {
       return (int) (splits[origin] / program.partitionCount);
     }
 
-    private long getRecordKey(int origin) {
+    @Override
+    public long getRecordKey(int origin) {
       return (long) rangeIndexes[origin] << 32 | recordIndexes[origin];
     }
 

@@ -62,6 +62,11 @@ final class StateRow extends RowView implements KeyedState {
   }
 
   @Override
+  protected int getRowIndex() {
+    return rowIndex;
+  }
+
+  @Override
   protected long getCell(int fieldIndex) {
     return rows.getLong(fieldIndex, rowIndex);
   }

@@ -6,6 +6,7 @@ import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.KeyedState;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Row;
+import io.tallystream.engine.operator.CallMonitor;
 import io.tallystream.engine.operator.ColumnsRow;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.Rejections;
@@ -81,7 +82,13 @@ final class StateUpdater {
         touchedRows.addRow(rowIndexes[index]);
       }
     } else if (rowCount > 0) {
-      updateRowByRow(context, expiry, rejections);
+      CallMonitor monitor = CallMonitor.getCurrent();
+      monitor.startStep(STEP_NAME, inputRow, input, context);
+      try {
+        updateRowByRow(context, expiry, rejections);
+      } finally {
+        monitor.finishStep();
+      }
     }
   }
 
@@ -96,7 +103,9 @@ final class StateUpdater {
     int rowCount = input.getRowCount();
     int[] origins = input.getOrigins();
     int end = 0;
-    if (!functions.isEmpty() && !isFirstRowReproducible()) {
+    if (!functions.isEmpty()
+        && !CallMonitor.getCurrent().isScreening()
+        && !isFirstRowReproducible()) {
       rejections.rejectNondeterministic(origins[0], STEP_NAME);
       end = input.findOriginEnd(0);
     }
@@ -111,7 +120,7 @@ final class StateUpdater {
         for (int index = start; index < end; index++) {
           changes.getTouchedRows().addRow(rowIndexes[index]);
         }
-      } catch (Exception | AssertionError exception) {
+      } catch (Throwable exception) {
         restoreRows(start, end, resetCount);
         rejections.rejectOrigin(origins[start], STEP_NAME, exception);
       }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ final class VersionedJob implements CompiledJob {
 
   /** In access order. It has its own lock, so that the event loop never waits for a class load. */
   private final Map<String, ByteSlice> jarsByHash = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final AtomicBoolean reloadRequested = new AtomicBoolean();
+  private boolean reloaded;
 
   VersionedJob(Program initial, JobResolver resolver) {
     this.initial = initial;
@@ -153,7 +157,18 @@ final class VersionedJob implements CompiledJob {
             loaded.classLoader().get(), () -> function.apply(loaded.program()));
   }
 
-  private @Nullable ByteSlice findJar(String jarHash) {
+  @Override
+  public int getPartitionCount() {
+    return initial.partitionCount;
+  }
+
+  @Override
+  public void reloadClasses() {
+    reloadRequested.set(true);
+  }
+
+  @Override
+  public @Nullable ByteSlice findJar(String jarHash) {
     synchronized (jarsByHash) {
       return jarHash.isEmpty() ? ByteSlice.EMPTY : jarsByHash.get(jarHash);
     }
@@ -165,6 +180,11 @@ final class VersionedJob implements CompiledJob {
   }
 
   private synchronized LoadedProgram resolveProgram(BatchHeader header) {
+    if (reloadRequested.getAndSet(false)) {
+      reloaded = true;
+      programs.clear();
+      resolver.discardClassLoaders();
+    }
     ProgramKey key =
         new ProgramKey(header.getJobVersion().getNumber(), PlanRules.forHeader(header));
     LoadedProgram loaded = programs.get(key);
@@ -187,7 +207,7 @@ final class VersionedJob implements CompiledJob {
       }
     }
     return new LoadedProgram(
-        version.getNumber() == 0
+        version.getNumber() == 0 && !(reloaded && resolver.isLoadedFromJar(version))
             ? initial
             : createProgram(resolver.resolvePipeline(version, jar), version),
         resolver.findClassLoader(jar));

@@ -97,6 +97,11 @@ class ReduceTaskTest {
     RowView row =
         new RowView(Schema.of(text)) {
           @Override
+          protected int getRowIndex() {
+            return 0;
+          }
+
+          @Override
           protected long getCell(int fieldIndex) {
             return 0;
           }

@@ -33,8 +33,10 @@ public final class JobLoader implements JobResolver {
 
   private final JobConfig config;
 
-  /** Stays open for as long as the job runs. */
-  private final ClassLoader configuredLoader;
+  /** They stay open for as long as the job runs. */
+  private final List<JobArchive> configuredArchives;
+
+  private ClassLoader configuredLoader;
 
   private final LoadedJob configuredJob;
 
@@ -43,10 +45,8 @@ public final class JobLoader implements JobResolver {
 
   public JobLoader(JobConfig config) {
     this.config = config;
-    configuredLoader =
-        config.classpath().isEmpty()
-            ? Job.class.getClassLoader()
-            : new JobClassLoader(config.classpath().stream().map(JobArchive::openPath).toList());
+    configuredArchives = config.classpath().stream().map(JobArchive::openPath).toList();
+    configuredLoader = createConfiguredLoader();
     configuredJob =
         defineVersion(JobVersion.getDefaultInstance(), ByteSlice.EMPTY, configuredLoader);
   }
@@ -66,7 +66,13 @@ public final class JobLoader implements JobResolver {
 
   @Override
   public Pipeline resolvePipeline(JobVersion version, ByteSlice jar) {
-    return loadVersion(version, jar).pipeline();
+    return defineVersion(version, jar, getClassLoader(jar)).pipeline();
+  }
+
+  @Override
+  public synchronized void discardClassLoaders() {
+    configuredLoader = createConfiguredLoader();
+    loadersByJarHash.clear();
   }
 
   @Override
@@ -98,6 +104,12 @@ public final class JobLoader implements JobResolver {
     return version.getNumber() == 0
         ? configuredJob
         : defineVersion(version, jar, getClassLoader(jar));
+  }
+
+  private ClassLoader createConfiguredLoader() {
+    return configuredArchives.isEmpty()
+        ? Job.class.getClassLoader()
+        : new JobClassLoader(configuredArchives);
   }
 
   private synchronized ClassLoader getClassLoader(ByteSlice jar) {

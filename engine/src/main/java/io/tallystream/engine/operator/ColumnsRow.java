@@ -28,6 +28,11 @@ public final class ColumnsRow extends RowView {
   }
 
   @Override
+  protected int getRowIndex() {
+    return rowIndex;
+  }
+
+  @Override
   protected long getCell(int fieldIndex) {
     return columns.getLong(fieldIndex, rowIndex);
   }

@@ -29,8 +29,13 @@ final class FinalKeyGuard extends Operator {
     }
     keyRow.setContext(context);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      if (isFinalKey(rowIndex)) {
-        rejections.rejectOrigin(origins[rowIndex], REASON);
+      inputRow.moveTo(rowIndex);
+      try {
+        if (isFinalKey(rowIndex)) {
+          rejections.rejectOrigin(origins[rowIndex], REASON);
+        }
+      } catch (Error error) {
+        rejections.rejectOrigin(origins[rowIndex], stepName, error);
       }
     }
   }
@@ -61,6 +66,11 @@ final class FinalKeyGuard extends Operator {
           pipeline.keyFields().stream()
               .mapToInt(field -> inputSchema.getFieldIndex(field.name()))
               .toArray();
+    }
+
+    @Override
+    protected int getRowIndex() {
+      return rowIndex;
     }
 
     @Override

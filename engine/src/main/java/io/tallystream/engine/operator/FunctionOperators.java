@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 
 /**
  * The operators that call a job's functions. Each has its own loop, so that each call site sees few
- * functions and the JIT compiler can inline them. An {@link Error} is not caught: it fails the
- * task.
+ * functions and the JIT compiler can inline them. An {@link Error} fails the task, except in a
+ * screening.
  */
 final class FunctionOperators {
   private FunctionOperators() {}
@@ -35,7 +35,7 @@ final class FunctionOperators {
         try {
           selection[selectedCount] = rowIndex;
           selectedCount += predicate.test(inputRow.moveTo(rowIndex)) ? 1 : 0;
-        } catch (Exception | AssertionError exception) {
+        } catch (Throwable exception) {
           rejections.rejectOrigin(origins[rowIndex], stepName, exception);
         }
       }
@@ -59,7 +59,7 @@ final class FunctionOperators {
           if (predicate.test(inputRow.moveTo(rowIndex))) {
             rejections.rejectOrigin(origins[rowIndex], transform.reason());
           }
-        } catch (Exception | AssertionError exception) {
+        } catch (Throwable exception) {
           rejections.rejectOrigin(origins[rowIndex], stepName, exception);
         }
       }
@@ -83,7 +83,7 @@ final class FunctionOperators {
         try {
           column[rowIndex] = transform.function().applyAsLong(inputRow.moveTo(rowIndex));
           outputRow.checkValue(fieldIndex, column[rowIndex]);
-        } catch (Exception | AssertionError exception) {
+        } catch (Throwable exception) {
           rejections.rejectOrigin(origins[rowIndex], stepName, exception);
         }
       }
@@ -106,7 +106,7 @@ final class FunctionOperators {
         try {
           String value = transform.function().apply(inputRow.moveTo(rowIndex));
           outputRow.moveTo(rowIndex).setString(transform.field(), value);
-        } catch (Exception | AssertionError exception) {
+        } catch (Throwable exception) {
           rejections.rejectOrigin(origins[rowIndex], stepName, exception);
         }
       }
@@ -135,7 +135,7 @@ final class FunctionOperators {
         try {
           function.accept(inputRow.moveTo(rowIndex), outputRow.moveTo(rowIndex));
           outputRow.checkRequiredFields(0, fieldCount);
-        } catch (Exception | AssertionError exception) {
+        } catch (Throwable exception) {
           rejections.rejectOrigin(origins[rowIndex], stepName, exception);
         }
       }
@@ -190,7 +190,7 @@ final class FunctionOperators {
             outputRow.moveTo(index).checkRequiredFields(0, Integer.MAX_VALUE);
             outputOrigins[index] = origins[rowIndex];
           }
-        } catch (Exception | AssertionError exception) {
+        } catch (Throwable exception) {
           output.getColumns().truncateRows(firstRowOfCall);
           rejections.rejectOrigin(origins[rowIndex], stepName, exception);
         }

@@ -20,7 +20,13 @@ abstract class Operator {
   final void run(OperatorContext context, Rejections rejections) {
     inputRow.setContext(context);
     outputRow.setContext(context);
-    processRows(input.getRowCount(), input.getOrigins(), context, rejections);
+    CallMonitor monitor = CallMonitor.getCurrent();
+    monitor.startStep(stepName, inputRow, input, context);
+    try {
+      processRows(input.getRowCount(), input.getOrigins(), context, rejections);
+    } finally {
+      monitor.finishStep();
+    }
   }
 
   abstract void processRows(

@@ -105,7 +105,9 @@ public final class OperatorChain {
     for (Step step : steps) {
       Operator operator = step.operator();
       int rejectedCount = rejections.getReasons().size();
-      if (step.probe().isPresent() && operator.input.getRowCount() > 0) {
+      if (step.probe().isPresent()
+          && operator.input.getRowCount() > 0
+          && !CallMonitor.getCurrent().isScreening()) {
         Operator probe = step.probe().get();
         long firstDigest = runProbe(probe, operator.input, context);
         if (firstDigest != runProbe(probe, operator.input, context)) {

@@ -20,6 +20,11 @@ public interface OperatorContext {
     throw new IllegalStateException("record ids are not available after the shuffle");
   }
 
+  /** Returns the range index of the record at {@code origin} times 2^32, plus its index there. */
+  default long getRecordKey(int origin) {
+    throw new IllegalStateException("the records of a sample have no range");
+  }
+
   /** Returns this partition's part of a lookup table. Available after the shuffle. */
   default KeyedTable getLookupTable(String name) {
     throw new IllegalStateException(

@@ -21,8 +21,14 @@ public final class Rejections {
             : new String(reason.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8));
   }
 
-  /** Rejects an origin because the function of {@code stepName} threw {@code exception}. */
+  /**
+   * Rejects an origin because the function of {@code stepName} threw {@code exception}. An error
+   * need not recur in a replay, so it is thrown again unless the task is only screened.
+   */
   public void rejectOrigin(int origin, String stepName, Throwable exception) {
+    if (exception instanceof Error error && !(error instanceof AssertionError)) {
+      CallMonitor.getCurrent().handleError(error);
+    }
     // The JIT compiler may omit an exception's message, so only the class is reproducible.
     rejectOrigin(
         origin,

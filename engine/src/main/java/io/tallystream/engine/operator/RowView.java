@@ -29,6 +29,9 @@ public abstract class RowView implements MutableRow {
         IntStream.range(0, fields.length).filter(index -> !fields[index].accepts(0)).toArray();
   }
 
+  /** Returns the current row. Another thread may see an outdated value. */
+  protected abstract int getRowIndex();
+
   protected abstract long getCell(int fieldIndex);
 
   protected abstract void setCell(int fieldIndex, long value);

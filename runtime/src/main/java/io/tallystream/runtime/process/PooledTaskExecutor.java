@@ -41,6 +41,13 @@ final class PooledTaskExecutor implements TaskExecutor {
           T result;
           try {
             result = task.call();
+          } catch (OutOfMemoryError exhausted) {
+            // A worker's JVM does not exit by itself, because its job's code may be the cause.
+            resultLoop.execute(
+                () -> {
+                  throw exhausted;
+                });
+            return;
           } catch (Throwable failure) {
             resultLoop.execute(() -> onFailure.accept(failure));
             return;

@@ -1,0 +1,94 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.engine.operator.CallMonitor;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.PoisonRecords;
+import io.tallystream.protocol.proto.ScreeningRequest;
+import io.tallystream.protocol.proto.ScreeningResult;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Runs one task only to list its poison records: those on which a function throws an {@link Error}.
+ * The task continues without each of them, as it will once they are quarantined.
+ */
+public final class TaskScreen {
+  private static final String REASON_PREFIX = "poison_record: ";
+
+  private final ScreeningRequest request;
+  private final Function<Error, String> describeError;
+  private final SortedMap<Long, String> reasonsByRecordKey = new TreeMap<>();
+
+  /**
+   * Prepares a screening. {@code describeError} returns what the function did, or throws the error
+   * if the record is not at fault.
+   */
+  public TaskScreen(ScreeningRequest request, Function<Error, String> describeError) {
+    this.request = request;
+    this.describeError = describeError;
+  }
+
+  public static String describeThrown(Error error) {
+    return "threw " + error.getClass().getName();
+  }
+
+  public ScreeningResult runTask(
+      CompiledJob job, List<ByteSlice> stateChunks, List<ByteSlice> inputs) {
+    CallMonitor monitor = CallMonitor.getCurrent();
+    monitor.setErrorHandler(this::addRecord);
+    try {
+      if (!request.getJar().isEmpty()) {
+        job.addJar(ByteStrings.toSlice(request.getJar()));
+      }
+      if (request.hasRange()) {
+        BitSet partitions = new BitSet();
+        partitions.set(0, job.getPartitionCount());
+        job.mapRange(request.getHeader(), request.getRange(), inputs, partitions);
+      } else {
+        job.readCheckpoint(stateChunks).replayBatch(request.getHeader(), inputs);
+      }
+      return getResult(true);
+    } catch (RuntimeException | Error failure) {
+      return getResult(false);
+    } finally {
+      monitor.setErrorHandler(null);
+    }
+  }
+
+  /**
+   * Returns the records found so far; {@code finished} says whether the task has run to its end.
+   */
+  public synchronized ScreeningResult getResult(boolean finished) {
+    ScreeningResult.Builder result = ScreeningResult.newBuilder();
+    if (reasonsByRecordKey.size() > request.getMaxPoisonCount()) {
+      return result.setOverLimit(true).build();
+    }
+    Map<PoisonRecords, PoisonRecords.Builder> groups = new LinkedHashMap<>();
+    reasonsByRecordKey.forEach(
+        (recordKey, reason) ->
+            groups
+                .computeIfAbsent(
+                    PoisonRecords.newBuilder()
+                        .setRangeIndex((int) (recordKey >>> 32))
+                        .setReason(reason)
+                        .build(),
+                    PoisonRecords::toBuilder)
+                .addRecordIndexes(recordKey.intValue()));
+    groups.values().forEach(result::addRecords);
+    return result.setInconclusive(!finished && groups.isEmpty()).build();
+  }
+
+  private synchronized void addRecord(String stepName, long recordKey, Error error) {
+    reasonsByRecordKey.putIfAbsent(
+        recordKey, REASON_PREFIX + stepName + " " + describeError.apply(error));
+    if (reasonsByRecordKey.size() > request.getMaxPoisonCount()) {
+      throw error;
+    }
+  }
+}
