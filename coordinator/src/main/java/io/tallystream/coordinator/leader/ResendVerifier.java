@@ -255,7 +255,9 @@ final class ResendVerifier {
     BlockDirectory.SegmentView segment = blocks.getSegment(block);
     List<WorkerView> holders = segment.listLiveHolders(block.getStart(), block.getEnd());
     if (holders.isEmpty()) {
-      if (workers.isStable()) {
+      // A late verdict of an earlier round can release the block while its page is being searched.
+      if (workers.isStable()
+          && !context.metadata.getReleasedBlocks().getBlocks(resend.segment()).containsInterval(block.getStart(), block.getEnd())) {
         context.alarms.raiseAlarm(
             Repairer.BLOCKS_MISSING,
             "",
