@@ -39,6 +39,7 @@ class KafkaOffsetsIT {
   @BeforeAll
   void startProcesses(@TempDir Path directory) throws Exception {
     kafka = new KafkaFixture(directory);
+    // The compacted topic has 50 gaps, which a receiver that did not see its first read counts.
     kafka.cluster.createCluster("--set", "max_site_openings_per_hour=100");
   }
 

@@ -7,6 +7,7 @@ import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.fault.FaultInjector;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.invariant.InvariantChecker;
+import io.tallystream.simulation.invariant.WatermarkFollowsSenders;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.model.BlockContents;
 import io.tallystream.simulation.model.FaultyJobModel;
@@ -32,6 +33,7 @@ public final class SimulationRun {
 
   private static final long MAX_FAULT_PHASE_MILLIS = 90_000;
   private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
+  private static final long WATERMARK_PAUSE_MILLIS = 1_500;
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final double FORK_PROBABILITY = 0.1;
 
@@ -84,6 +86,7 @@ public final class SimulationRun {
   public void runWithRandomFaults() {
     workload.enableSpools();
     FaultInjector injector = new FaultInjector(cluster, faults, checker::auditRepairedState);
+    operator.startDismissals();
     long faultCount = simulator.drawLogUniform(MIN_FAULT_COUNT, 4L * MIN_FAULT_COUNT);
     simulator.runAtMost(
         MAX_FAULT_PHASE_MILLIS,
@@ -96,7 +99,14 @@ public final class SimulationRun {
     if (simulator.drawChance(FORK_PROBABILITY)) {
       new ForkPhase(this).runPhase();
     }
+    stopInput();
+    simulator.runFor(WATERMARK_PAUSE_MILLIS + 4 * cluster.getSpec().batchIntervalMillis());
+    long batchAfterPause = history.getPlannedBatch() + 1;
     finishRun();
+    simulator.schedule(
+        0,
+        () -> new WatermarkFollowsSenders(cluster, history).checkBatchAfterPause(batchAfterPause));
+    simulator.runFor(0);
   }
 
   /**
@@ -104,9 +114,7 @@ public final class SimulationRun {
    * record per subscriber, and compares the whole ledger with the model.
    */
   public void finishRun() {
-    operator.stopCommands();
-    workload.setProducing(false);
-    waitUntilDrained();
+    stopInput();
     workload.sendRecordPerSubscriber();
     waitUntilDrained();
     waitUntil("the end of the resize", () -> !faults.getResizer().isResizing());
@@ -175,6 +183,12 @@ public final class SimulationRun {
     coverage.put("published_batches", getPublishedBatch());
     coverage.put("unfinished_sweep", history.countUnfinishedSweeps());
     return coverage;
+  }
+
+  private void stopInput() {
+    operator.stopCommands();
+    workload.setProducing(false);
+    waitUntilDrained();
   }
 
   private void waitUntilDrained() {

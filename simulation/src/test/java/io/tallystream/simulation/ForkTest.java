@@ -93,6 +93,26 @@ class ForkTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void resumesWithoutTwoOfFiveCoordinators(long seed) {
+    shape.setCoordinatorCount(5);
+    startCluster(seed);
+    List<SimulatedNode> remaining = cluster.listNodes(Role.COORDINATOR).subList(0, 3);
+    ActiveFault absence = faults.cutPower(cluster.listNodes(Role.COORDINATOR).subList(3, 5));
+    faults.cutPower(remaining).endFault();
+    simulator.runFor(10_000);
+    assertThat(cluster.findLeader()).isEmpty();
+    for (SimulatedNode node : remaining) {
+      Optional<String> refusal =
+          node.callCoordinator(
+              role -> role.resumeWithout(List.of("coordinator-3", "coordinator-4")));
+      assertThat(refusal).isEmpty();
+    }
+    run.waitForBatches(10);
+    absence.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
   void stopsAfterResumeOnStaleDisks(long seed) {
     startCluster(seed);
     List<SimulatedNode> remaining = cluster.listNodes(Role.COORDINATOR).subList(0, 2);

@@ -257,7 +257,11 @@ final class ResendVerifier {
     if (holders.isEmpty()) {
       // A late verdict of an earlier round can release the block while its page is being searched.
       if (workers.isStable()
-          && !context.metadata.getReleasedBlocks().getBlocks(resend.segment()).containsInterval(block.getStart(), block.getEnd())) {
+          && !context
+              .metadata
+              .getReleasedBlocks()
+              .getBlocks(resend.segment())
+              .containsInterval(block.getStart(), block.getEnd())) {
         context.alarms.raiseAlarm(
             Repairer.BLOCKS_MISSING,
             "",

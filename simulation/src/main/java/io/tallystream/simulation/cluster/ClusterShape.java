@@ -44,6 +44,11 @@ public final class ClusterShape {
     return this;
   }
 
+  public ClusterShape setCoordinatorCount(int count) {
+    coordinatorCount = count;
+    return this;
+  }
+
   public ClusterShape setDomainCount(int count) {
     domainCount = count;
     return this;

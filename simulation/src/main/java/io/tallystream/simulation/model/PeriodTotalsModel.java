@@ -53,7 +53,9 @@ public final class PeriodTotalsModel implements JobModel {
 
   @Override
   public void applyBatch(BatchHeader header, List<SentRecord> records, ExpectedOutput output) {
-    header.getCommandsList().forEach(command -> applyChunk(JobCommands.parseLookupChunk(command)));
+    header.getCommandsList().stream()
+        .filter(command -> command.getType().equals(JobCommands.LOOKUP_TABLE))
+        .forEach(command -> applyChunk(JobCommands.parseLookupChunk(command)));
     long lastClosedDay =
         PeriodTotalsJob.getLastClosedDay(JobVersions.getParameters(header.getJobVersion()));
     for (SentRecord record : records) {

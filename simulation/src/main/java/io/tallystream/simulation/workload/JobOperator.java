@@ -3,14 +3,20 @@ package io.tallystream.simulation.workload;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.OptionalLong;
 
-/** Submits the job's control commands at random times, sometimes two that conflict. */
+/**
+ * Submits the job's control commands and dismissals at random times, sometimes two that conflict.
+ */
 public final class JobOperator {
+  private static final double DISMISSAL_PROBABILITY = 0.25;
+
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final JobModel model;
@@ -22,6 +28,13 @@ public final class JobOperator {
     this.model = model;
     if (model.hasCommands()) {
       scheduleCommand();
+    }
+  }
+
+  /** In some runs, also dismisses the rejects of random batches. */
+  public void startDismissals() {
+    if (simulator.drawChance(DISMISSAL_PROBABILITY)) {
+      scheduleDismissal();
     }
   }
 
@@ -39,6 +52,29 @@ public final class JobOperator {
               .ifPresent(leader -> leader.node().runOnCoordinator(this::submitCommand));
           scheduleCommand();
         });
+  }
+
+  private void scheduleDismissal() {
+    simulator.schedule(
+        simulator.drawLogUniform(200, 10_000),
+        () -> {
+          if (!stopped) {
+            cluster
+                .findLeader()
+                .ifPresent(leader -> leader.node().runOnCoordinator(this::submitDismissal));
+            scheduleDismissal();
+          }
+        });
+  }
+
+  private void submitDismissal(Coordinator coordinator) {
+    long lastBatch =
+        simulator.getRandom().nextLong(coordinator.getMetadata().getPlannedBatch() + 2);
+    ControlCommand command =
+        RejectFilters.createDismissal(
+            "dismissal-" + simulator.getNowMillis(),
+            RejectFilter.newBuilder().setFirstBatch(lastBatch / 2).setLastBatch(lastBatch).build());
+    coordinator.submitCommand(command, batch -> countOutcome(command, batch));
   }
 
   private void submitCommand(Coordinator coordinator) {
