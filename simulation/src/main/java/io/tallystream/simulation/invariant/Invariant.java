@@ -23,6 +23,11 @@ interface Invariant {
   /** Runs when the history has the publish intent of {@code batch}. */
   default void checkIntent(long batch) {}
 
+  /**
+   * Receives a plan that the first coordinator to apply it had replaced before its next message.
+   */
+  default void checkReplacedPlan(BatchPlan plan) {}
+
   default void checkRelease(long releasedBatch) {}
 
   default void checkSentMessage(Message message) {}

@@ -130,7 +130,12 @@ public final class InvariantChecker {
         batch <= plannedBatch;
         batch++) {
       BatchPlan plan = metadata.getPlan(batch);
-      if (batch <= history.getPlannedBatch()) {
+      if (batch <= history.getPlannedBatch()
+          && metadata.getReplanCount() < replanCount
+          && history.findPlan(plan.getManifest().getHeader().getPlanHash()) == null) {
+        checkAll(invariant -> invariant.checkReplacedPlan(plan));
+        history.addReplacedPlan(plan);
+      } else if (batch <= history.getPlannedBatch()) {
         checkAll(invariant -> invariant.checkRepeatedPlan(plan));
       } else {
         checkAll(invariant -> invariant.checkNewPlan(plan));

@@ -27,6 +27,12 @@ record PlansAreCommittedAndDurable(BatchHistory history) implements Invariant {
     if (batch <= history.getIntentBatch()) {
       throw createViolation("batch=%d is replanned after its intent".formatted(batch));
     }
+    checkReplacedPlan(plan);
+  }
+
+  @Override
+  public void checkReplacedPlan(BatchPlan plan) {
+    long batch = plan.getManifest().getHeader().getBatch();
     if (!clearReplaceableFields(plan).equals(clearReplaceableFields(history.getPlan(batch)))) {
       throw createViolation("a replan changes the input of batch=%d".formatted(batch));
     }

@@ -98,7 +98,7 @@ public final class BatchHistory {
 
   /** Returns the latest batch with a publish intent. Its plan and the earlier ones are final. */
   public long getIntentBatch() {
-    return outputs.size() - 1;
+    return outputs.size() - 1L;
   }
 
   /** Returns the output of {@code batch}, which must have an intent; that of batch 0 is empty. */
@@ -151,6 +151,11 @@ public final class BatchHistory {
     ExpectedOutput output = new ExpectedOutput(null);
     exclusionOutputs.add(output);
     acceptedRecords.add(exclusions.applyPlan(plan, output));
+  }
+
+  /** Remembers an earlier version of a batch's plan. */
+  public void addReplacedPlan(BatchPlan plan) {
+    plansByHash.put(plan.getManifest().getHeader().getPlanHash(), plan);
   }
 
   public void replacePlan(BatchPlan plan) {
