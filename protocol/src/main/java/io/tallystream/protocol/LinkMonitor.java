@@ -222,13 +222,16 @@ public final class LinkMonitor {
     messenger.sendMessage(peer, lane, Envelope.newBuilder().setLinkProbe(probe).build());
   }
 
+  /** Tells the silent coordinator too, on the lane that no large packet has blocked. */
   private void reportSilence(String silent, List<String> silentCoordinators) {
+    Envelope report =
+        Envelope.newBuilder()
+            .setSilentCoordinator(SilentCoordinator.newBuilder().setName(silent))
+            .build();
+    messenger.sendMessage(silent, Lane.BULK, report);
     for (String coordinator : coordinators) {
       if (!silentCoordinators.contains(coordinator)) {
-        messenger.sendMessage(
-            coordinator,
-            Envelope.newBuilder()
-                .setSilentCoordinator(SilentCoordinator.newBuilder().setName(silent)));
+        messenger.sendMessage(coordinator, Lane.DEFAULT, report);
       }
     }
   }

@@ -153,6 +153,18 @@ class PartialFaultsTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void namesLinkOfWorkerWhoseReportsAreLost(long seed) {
+    startCluster(seed);
+    SimulatedNode leader = getLeader();
+    ActiveFault fault =
+        faults.dropLargePackets(
+            listWorkerHosts(0, 1), Faults.listHosts(cluster.listNodes()), MAX_SMALL_MESSAGE_BYTES);
+    checkProgress();
+    assertThat(getStatus().alarms().get(0)).contains(leader.getSpec().name() + " and worker-0 ");
+    checkAlarmsAndReturn(fault, "slow_link " + leader.getSpec().name());
+  }
+
+  @SeededTest
   void keepsWorkerAwayAcrossElection(long seed) {
     startCluster(seed);
     ActiveFault fault = faults.separateHosts(listWorkerHosts(0, 1), listWorkerHosts(1, 6));
