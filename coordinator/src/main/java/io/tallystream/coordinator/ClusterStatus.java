@@ -20,7 +20,7 @@ public record ClusterStatus(
    * @param publishedBatch the latest batch known to be published on every shard
    * @param pendingRecordCount stored records, resends included, that the leader knows of and that
    *     are not published
-   * @param lineageBatchCount the most batches that the recovery of a partition would replay
+   * @param lineageBatchCount the unreleased batches: the most that a recovery would replay
    * @param checkpointAgeMillis the time since the cut of the first of those batches
    * @param waitingFor one sentence that says what the next batch needs
    * @param alarms the cause and next step of each of {@code alarmDetails}, as text

@@ -46,6 +46,11 @@ final class HealthTracker {
     HealthReport report = HealthReport.getDefaultInstance();
     long heardMillis = Long.MIN_VALUE / 2;
     long returnMillis = Long.MIN_VALUE / 2;
+
+    /** When the node last started or resumed. No earlier wait for it is its links' fault. */
+    long resumedMillis = context.getMonotonicMillis();
+
+    long startNonce;
     @Nullable LoadTest loadTest;
 
     void recordContact(long contactMillis) {
@@ -93,6 +98,7 @@ final class HealthTracker {
     }
     node.report = report.getHealth();
     node.recordContact(context.getMonotonicMillis());
+    node.resumedMillis = node.heardMillis - node.report.getRunningMillis();
     worker.diskWaitMillis = node.report.getDiskWaitMillis();
   }
 
@@ -109,20 +115,29 @@ final class HealthTracker {
     lastRunMillis = nowMillis;
     List<String> ledgerNodes = shards.getShards().stream().map(shard -> shard.name).toList();
     nodesByName.keySet().removeIf(this::forgetIfRemoved);
-    shards.getShards().forEach(shard -> getNode(shard.name).recordContact(shard.statusMillis));
+    shards.getShards().forEach(this::recordShardStatus);
     Map<String, Degradation> findings = findSlowNodes(ledgerNodes, nowMillis);
     for (ShardView shard : shards.getShards()) {
       advanceOtherNode(shard.name, findings.get(shard.name), nowMillis);
     }
     silenceReports.values().removeIf(reportMillis -> nowMillis - reportMillis > slowMillis);
     for (NodeSpec coordinator : context.cluster.getNodes(Role.COORDINATOR)) {
-      advanceOtherNode(coordinator.name(), findSilentLinks(coordinator.name()), nowMillis);
+      advanceOtherNode(coordinator.name(), findSilentLinks(coordinator.name(), nowMillis), nowMillis);
     }
     for (WorkerView worker : workers.getWorkers()) {
       advanceWorker(worker, findings.get(worker.name), nowMillis);
     }
     markWorkers(nowMillis);
     updateOrders();
+  }
+
+  private void recordShardStatus(ShardView shard) {
+    Node node = getNode(shard.name);
+    node.recordContact(shard.statusMillis);
+    if (node.startNonce != shard.status.getStartNonce()) {
+      node.startNonce = shard.status.getStartNonce();
+      node.resumedMillis = node.heardMillis;
+    }
   }
 
   private boolean forgetIfRemoved(String name) {
@@ -164,9 +179,7 @@ final class HealthTracker {
                 && !ledgerNodes.contains(wait.getPeer()))) {
           // The time for which the peer was silent or paused is the failure detector's subject.
           long waitMillis = wait.getWaitMillis() - (nowMillis - peer.heardMillis);
-          if (!ledgerNodes.contains(wait.getPeer())) {
-            waitMillis = Math.min(waitMillis, peer.report.getRunningMillis());
-          }
+          waitMillis = Math.min(waitMillis, nowMillis - peer.resumedMillis);
           links.add(new Link(worker.name, wait.getPeer(), Math.max(0, waitMillis)));
         }
       }
@@ -179,15 +192,19 @@ final class HealthTracker {
     return attempt.getAppliedBatch() < attempt.startPlannedBatch - 1;
   }
 
-  /** Returns null for a coordinator that does not follow this leader either, and so is down. */
-  private @Nullable Degradation findSilentLinks(String coordinator) {
+  /** Returns null for a coordinator that recently did not follow this leader either. */
+  private @Nullable Degradation findSilentLinks(String coordinator, long nowMillis) {
+    Node node = getNode(coordinator);
+    if (context.getLogStatus().laggingMembers().contains(coordinator)) {
+      node.resumedMillis = nowMillis;
+    }
     List<String> peers =
         silenceReports.keySet().stream()
             .filter(link -> link.target().equals(coordinator))
             .map(Link::source)
             .filter(peer -> !getNode(peer).suspicion.isDegraded())
             .toList();
-    return peers.isEmpty() || context.getLogStatus().laggingMembers().contains(coordinator)
+    return peers.isEmpty() || nowMillis - node.resumedMillis < 3 * slowMillis
         ? null
         : Degradation.newBuilder().addAllPeers(peers).build();
   }
