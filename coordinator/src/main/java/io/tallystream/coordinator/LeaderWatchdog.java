@@ -18,10 +18,10 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWatchdog.class);
-  private static final long MIN_ELECTION_DELAY_MILLIS = 1_000;
+  private static final long MIN_ELECTION_DELAY_MILLIS = 500;
 
   /** The delay doubles with each election in a series, in case no coordinator reaches all nodes. */
-  private static final int MAX_BACKOFF_EXPONENT = 4;
+  private static final int MAX_BACKOFF_EXPONENT = 5;
 
   private static final long BACKOFF_RESET_MILLIS = 120_000;
   private static final long NO_ELECTION = Long.MAX_VALUE;

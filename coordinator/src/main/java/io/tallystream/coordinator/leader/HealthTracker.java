@@ -122,7 +122,8 @@ final class HealthTracker {
     }
     silenceReports.values().removeIf(reportMillis -> nowMillis - reportMillis > slowMillis);
     for (NodeSpec coordinator : context.cluster.getNodes(Role.COORDINATOR)) {
-      advanceOtherNode(coordinator.name(), findSilentLinks(coordinator.name(), nowMillis), nowMillis);
+      advanceOtherNode(
+          coordinator.name(), findSilentLinks(coordinator.name(), nowMillis), nowMillis);
     }
     for (WorkerView worker : workers.getWorkers()) {
       advanceWorker(worker, findings.get(worker.name), nowMillis);
