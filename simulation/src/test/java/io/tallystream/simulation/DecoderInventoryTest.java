@@ -43,6 +43,7 @@ class DecoderInventoryTest {
           entry(
               "FrameValidator",
               "FrameValidatorTest.acceptsMutatedBodyOnlyIfItDecodesToValidValues"),
+          entry("IdLayer", "PackedIdSetTest.readsOrRefusesMutatedLayer"),
           entry("IndexLog", FILES),
           entry("JsonRowReader", TEXT),
           entry("AcceptedIdsRoute", "DecoderFuzzTest.fuzzesRunLists"),
@@ -53,6 +54,7 @@ class DecoderInventoryTest {
               "MessengerCodec",
               "MessengerCodecTest.arbitraryBytesWithValidChecksumFailOnlyAsMalformed"),
           entry("PackedRows", "DecoderFuzzTest.fuzzesBinaryRows"),
+          entry("PackedStreams", "AuditStateTest.decodersRefuseMutatedInputCleanly"),
           entry("PendingOutput", "DecoderFuzzTest.fuzzesFetchedRejects"),
           entry("Placeholder", "FrameValidatorTest.acceptsOnlyWellFormedPlaceholders"),
           entry("PlanBuilder", "DecoderFuzzTest.fuzzesMetadataEntries"),

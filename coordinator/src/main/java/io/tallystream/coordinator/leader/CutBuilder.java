@@ -5,12 +5,14 @@ import io.tallystream.coordinator.leader.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.RunCollector.PendingBlock;
 import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.CutRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.ToLongFunction;
 
 /** Selects the durable, unplanned blocks of one batch and groups them into ranges. */
 final class CutBuilder {
@@ -36,6 +38,12 @@ final class CutBuilder {
     }
   }
 
+  /**
+   * The intervals of the id index that one cut may add or overlap. It keeps applying the cut well
+   * below the leader timeout, and bounds the plan's exclusions; see journal/id-index.md.
+   */
+  private static final long MAX_INDEX_INTERVALS = 45_000;
+
   private final LeaderContext context;
   private final BlockDirectory directory;
   private final RunCollector runs;
@@ -58,18 +66,21 @@ final class CutBuilder {
             context.getSetting(CoordinatorSettings.MAX_BATCH_RUNS),
             context.metadata.getExcludedRecords().getFreeRangeCount());
     long byteBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_BYTES);
+    long intervalBudget = MAX_INDEX_INTERVALS;
+    ToLongFunction<RunList> workEstimator = context.metadata.getSequenceIndex().createWorkEstimator();
     // Segments take turns, from a rotating start, so that a capped batch is fair to all of them.
     Queue<Candidates> rotation = new ArrayDeque<>();
     for (int offset = 0; offset < segments.size(); offset++) {
       rotation.add(
           segments.get((int) ((context.metadata.getPlannedBatch() + offset) % segments.size())));
     }
-    while (!rotation.isEmpty() && recordBudget > 0 && runBudget > 0 && byteBudget > 0) {
+    while (!rotation.isEmpty() && recordBudget > 0 && runBudget > 0 && byteBudget > 0 && intervalBudget > 0) {
       Candidates candidates = rotation.remove();
       PendingBlock block = candidates.blocks.get(candidates.selectedCount++);
       recordBudget -= block.recordCount();
       runBudget -= block.runCount();
       byteBudget -= block.byteCount();
+      intervalBudget -= workEstimator.applyAsLong(RunList.decodeRuns(block.encodedRuns()));
       if (candidates.selectedCount < candidates.blocks.size()) {
         rotation.add(candidates);
       }

@@ -22,6 +22,11 @@ final class LogCompactor {
   /** The library's ring buffer has this share of the interval as additional capacity. */
   private static final int RETAINED_ENTRIES_DIVISOR = 10;
 
+  /** Two intervals of the log are in memory, so a large image's interval is a share of it. */
+  private static final long LARGE_IMAGE_BYTES = 32 << 20;
+
+  private static final int LARGE_IMAGE_DIVISOR = 16;
+
   private final RaftGroup group;
   private final RaftCodec codec;
   private final long intervalBytes;
@@ -96,7 +101,9 @@ final class LogCompactor {
   }
 
   private long getEffectiveIntervalBytes() {
-    return Math.max(intervalBytes, latestImageBytes);
+    return Math.max(
+        Math.max(intervalBytes, Math.min(latestImageBytes, LARGE_IMAGE_BYTES)),
+        latestImageBytes / LARGE_IMAGE_DIVISOR);
   }
 
   /** One interval stays in memory, so that a briefly lagging follower needs no snapshot. */

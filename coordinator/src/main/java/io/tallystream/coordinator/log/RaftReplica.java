@@ -384,6 +384,8 @@ final class RaftReplica {
         if (appliedBytesSinceYield >= yieldIntervalBytes) {
           effects.add(StepQueue.YIELD_POINT);
           appliedBytesSinceYield = 0;
+        } else if (appliedBytesSinceYield > 0) {
+          effects.add(StepQueue.OPTIONAL_YIELD_POINT);
         }
         appliedBytesSinceYield += payload.size();
         effects.add(() -> driver.applyEntry(payload));

@@ -22,6 +22,7 @@ import io.tallystream.runtime.Checksums;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -160,6 +161,10 @@ public final class Metadata {
     return streamTimes;
   }
 
+  public SequenceIndex getSequenceIndex() {
+    return sequenceIndex;
+  }
+
   public ExcludedRecords getExcludedRecords() {
     return excludedRecords;
   }
@@ -204,6 +209,7 @@ public final class Metadata {
                 MetadataSnapshot.PlannedCommand.newBuilder().setId(id).setBatch(batch)));
     List<ByteSlice> chunks = new ArrayList<>();
     plans.values().forEach(retained -> chunks.add(retained.encoded()));
+    snapshot.addAllIndexLayerCounts(sequenceIndex.getPackedIds().exportLayers(chunks));
     for (RunList page : sequenceIndex.exportIntervals(SNAPSHOT_RUNS_PER_CHUNK)) {
       chunks.add(ByteStrings.toSlice(page.encodeRuns()));
     }
@@ -238,15 +244,16 @@ public final class Metadata {
         .getPlannedCommandsList()
         .forEach(command -> metadata.batchesByCommandId.put(command.getId(), command.getBatch()));
     chunks.subList(1, 1 + planCount).forEach(metadata::retainPlan);
-    List<ByteSlice> indexPages =
+    Iterator<ByteSlice> indexPages =
         metadata.excludedRecords.readSnapshot(
-            snapshot.getExclusions(), chunks.subList(1 + planCount, chunks.size()));
+            snapshot.getExclusions(), chunks.subList(1 + planCount, chunks.size())).iterator();
     if (!snapshot.hasExclusions()) {
       metadata.excludedRecords.readVersion1Snapshot(
           snapshot.getReleasedBlocksList(), listPlans(metadata.plans));
     }
-    for (ByteSlice page : indexPages) {
-      metadata.sequenceIndex.importIntervals(RunList.decodeRuns(ByteStrings.wrapSlice(page)));
+    metadata.sequenceIndex.getPackedIds().importLayers(snapshot.getIndexLayerCountsList(), indexPages);
+    while (indexPages.hasNext()) {
+      metadata.sequenceIndex.importIntervals(RunList.decodeRuns(ByteStrings.wrapSlice(indexPages.next())));
     }
     metadata.history.readSnapshot(snapshot.getHistory(), metadata.getPlannedBatch());
     return metadata;
@@ -280,6 +287,9 @@ public final class Metadata {
     PlanBuilder builder = new PlanBuilder(sequenceIndex, excludedRecords);
     retainPlan(ByteSlice.wrap(builder.buildPlan(cut, header.build()).toByteArray()));
     cut.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
+    if (formatVersion > 1) {
+      sequenceIndex.packIdsIfDue();
+    }
     long eventTimeMillis = Math.min(builder.getMaxAcceptedEventTime(), header.getCutTimeMillis());
     if (cut.hasTimes()) {
       streamTimes.addBatch(header.build(), builder.getAcceptedRuns());

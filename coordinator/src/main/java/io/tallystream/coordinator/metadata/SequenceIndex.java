@@ -1,17 +1,26 @@
 package io.tallystream.coordinator.metadata;
 
 import io.tallystream.coordinator.metadata.StreamTable.Column;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
-/** The exact set of record ids that plans have accepted, as intervals per stream. */
-final class SequenceIndex {
+/**
+ * The exact set of record ids that plans have accepted, as intervals per stream. Recent intervals
+ * are in mutable tables, and all others in a {@link PackedIdSet}; no id is in both.
+ */
+public final class SequenceIndex {
   /** Receives the parts of an inserted run in ascending order. */
   interface RunVisitor {
     void visitAccepted(long firstSequence, long count);
@@ -23,11 +32,47 @@ final class SequenceIndex {
   /** Both ends are inclusive, because a sequence may be {@link Long#MAX_VALUE}. */
   private record Interval(long first, long last, long maxEventTime) {}
 
-  /** Holds each stream's highest interval, which nearly every run extends. */
-  private final StreamTable streams = new StreamTable();
+  private static final int DEFAULT_PACKING_INTERVAL_COUNT = 1 << 15;
 
-  /** The other intervals by their first sequence, for the rows whose streams have gaps. */
+  /** The heap that an entry of {@link #lowerIntervalsByRow} takes. */
+  private static final int LOWER_INTERVAL_BYTES = 104;
+
+  /** Holds each recent stream's highest interval, which nearly every run extends. */
+  private StreamTable streams = new StreamTable();
+
+  /** The other recent intervals by their first sequence, for the rows whose streams have gaps. */
   private final Map<Integer, NavigableMap<Long, Interval>> lowerIntervalsByRow = new HashMap<>();
+
+  private final PackedIdSet packedIds;
+
+  /** The number of new intervals after which ids are packed. */
+  private final int packingIntervalCount;
+
+  private long lowerIntervalCount;
+  private int keptStreamCount;
+
+  SequenceIndex() {
+    this(new PackedIdSet(), DEFAULT_PACKING_INTERVAL_COUNT);
+  }
+
+  SequenceIndex(PackedIdSet packedIds, int packingIntervalCount) {
+    this.packedIds = packedIds;
+    this.packingIntervalCount = packingIntervalCount;
+  }
+
+  PackedIdSet getPackedIds() {
+    return packedIds;
+  }
+
+  public long getIntervalCount() {
+    return packedIds.getIntervalCount() + streams.getStreamCount() + lowerIntervalCount;
+  }
+
+  public long getRetainedBytes() {
+    return packedIds.getByteCount()
+        + streams.getRetainedBytes()
+        + LOWER_INTERVAL_BYTES * lowerIntervalCount;
+  }
 
   /** Speeds up the insertion of {@code runs}, and changes nothing. */
   void prefetchStreams(RunList runs) {
@@ -37,27 +82,55 @@ final class SequenceIndex {
   /** Adds run {@code runIndex} of {@code runs} and tells {@code visitor} which parts were new. */
   void insertRun(RunList runs, int runIndex, RunVisitor visitor) {
     Interval run = readInterval(runs, runIndex);
-    int row = streams.findRow(runs.getSiteId(runIndex), runs.getStreamId(runIndex));
+    long siteId = runs.getSiteId(runIndex);
+    long streamId = runs.getStreamId(runIndex);
+    int row = streams.findRow(siteId, streamId);
+    long packedLast = findPackedLast(row, siteId, streamId);
+    if (run.first() > packedLast) {
+      insertRecent(row, siteId, streamId, packedLast, run, visitor);
+      return;
+    }
+    // The parts must not depend on what is packed, which differs between coordinators.
+    long visitedLast = run.first() - 1;
+    for (IntervalSet.Interval absent :
+        findOverlaps(siteId, streamId, run.first(), run.last())
+            .listAbsent(run.first() - 1, run.last())) {
+      if (absent.start() > visitedLast) {
+        visitor.visitExcluded(visitedLast + 1, absent.start() - visitedLast, Long.MAX_VALUE);
+      }
+      Interval part = new Interval(absent.start() + 1, absent.end(), run.maxEventTime());
+      insertRecent(streams.findRow(siteId, streamId), siteId, streamId, packedLast, part, visitor);
+      visitedLast = absent.end();
+    }
+    if (run.last() > visitedLast) {
+      visitor.visitExcluded(visitedLast + 1, run.last() - visitedLast, Long.MAX_VALUE);
+    }
+  }
+
+  /** Inserts a run that has no packed id. */
+  private void insertRecent(
+      int row, long siteId, long streamId, long packedLast, Interval run, RunVisitor visitor) {
     if (row == StreamTable.NO_ROW) {
-      addStream(runs, runIndex);
+      addStream(siteId, streamId, packedLast, run);
     } else if (run.first() - 1 == streams.getCell(row, Column.LAST)) {
       long maxEventTime = Math.max(streams.getCell(row, Column.MAX_EVENT_TIME), run.maxEventTime());
       streams.setCell(row, Column.LAST, run.last());
       streams.setCell(row, Column.MAX_EVENT_TIME, maxEventTime);
+      streams.setCell(row, Column.CONTINUED, 1);
     } else {
       NavigableMap<Long, Interval> intervals = takeIntervals(row);
-      mergeRun(intervals, runs, runIndex, visitor);
+      mergeRun(intervals, run, visitor);
       putIntervals(row, intervals);
       return;
     }
-    visitor.visitAccepted(run.first(), runs.getCount(runIndex));
+    visitor.visitAccepted(run.first(), run.last() - run.first() + 1);
   }
 
-  private void mergeRun(
-      NavigableMap<Long, Interval> intervals, RunList runs, int runIndex, RunVisitor visitor) {
-    long first = runs.getFirstSequence(runIndex);
-    long count = runs.getCount(runIndex);
-    long last = first + count - 1;
+  private static void mergeRun(
+      NavigableMap<Long, Interval> intervals, Interval run, RunVisitor visitor) {
+    long first = run.first();
+    long last = run.last();
+    long count = last - first + 1;
     long mergedFirst = first;
     long mergedLast = last;
     long mergedTime = Long.MIN_VALUE;
@@ -91,40 +164,116 @@ final class SequenceIndex {
     }
     // A run that adds no id must not raise the time, or it would hide later conflicts.
     if (excludedCount < count) {
-      mergedTime = Math.max(mergedTime, runs.getMaxEventTime(runIndex));
+      mergedTime = Math.max(mergedTime, run.maxEventTime());
     }
     intervals.put(mergedFirst, new Interval(mergedFirst, mergedLast, mergedTime));
   }
 
   /** Returns how many of {@code count} ids from {@code first} the index holds. */
   long countIds(long siteId, long streamId, long first, long count) {
-    int row = streams.findRow(siteId, streamId);
-    if (row == StreamTable.NO_ROW || count < 1) {
+    if (count < 1) {
       return 0;
     }
     long last = first + Math.min(count - 1, Long.MAX_VALUE - first);
-    List<Interval> candidates = new ArrayList<>(List.of(getHighestInterval(row)));
-    NavigableMap<Long, Interval> lower = lowerIntervalsByRow.get(row);
-    if (lower != null) {
-      long start = Objects.requireNonNullElse(lower.floorKey(first), first);
-      candidates.addAll(lower.subMap(start, true, last, true).values());
-    }
-    return candidates.stream()
-        .filter(interval -> interval.first() <= last && interval.last() >= first)
-        .mapToLong(
-            interval -> Math.min(last, interval.last()) - Math.max(first, interval.first()) + 1)
+    return findOverlaps(siteId, streamId, first, last).listPresent(first - 1, last).stream()
+        .mapToLong(present -> present.end() - present.start())
         .sum();
   }
 
-  /** Returns every interval as a run, in lists of at most {@code maxRunCount}. */
+  /**
+   * Returns a function that estimates the work of inserting each block of one cut, in intervals
+   * that are added or overlapped. A run that continues its stream counts nothing.
+   */
+  public ToLongFunction<RunList> createWorkEstimator() {
+    Int2LongMap lastSequencesByRow = new Int2LongOpenHashMap();
+    return runs -> {
+      streams.prefetchRows(runs);
+      long intervalCount = 0;
+      for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
+        Interval run = readInterval(runs, runIndex);
+        long siteId = runs.getSiteId(runIndex);
+        long streamId = runs.getStreamId(runIndex);
+        int row = streams.findRow(siteId, streamId);
+        if (row == StreamTable.NO_ROW
+            || run.first() <= streams.getCell(row, Column.LAST)
+            || run.first() <= streams.getCell(row, Column.PACKED_LAST)) {
+          // A single id overlaps at most one interval.
+          int overlapCount =
+              run.first() == run.last()
+                  ? 1
+                  : findOverlaps(siteId, streamId, run.first(), run.last()).listIntervals().size();
+          intervalCount += Math.max(1, overlapCount);
+        } else {
+          long last = lastSequencesByRow.getOrDefault(row, streams.getCell(row, Column.LAST));
+          lastSequencesByRow.put(row, run.last());
+          intervalCount += run.first() - 1 == last ? 0 : 1;
+        }
+      }
+      return intervalCount;
+    };
+  }
+
+  /**
+   * Packs all recent intervals except the highest of each continuing stream, if enough are new.
+   * Packed ids have no event time, which the plans of release 0.1 need.
+   */
+  void packIdsIfDue() {
+    if (streams.getStreamCount() + lowerIntervalCount - keptStreamCount < packingIntervalCount) {
+      return;
+    }
+    RunList runs = new RunList();
+    StreamTable kept = new StreamTable();
+    for (int row = 1; row <= streams.getStreamCount(); row++) {
+      long packedLast = streams.getCell(row, Column.PACKED_LAST);
+      for (Interval interval : getLowerIntervals(row).values()) {
+        appendInterval(row, interval, runs);
+        packedLast = Math.max(packedLast, interval.last());
+      }
+      if (streams.getCell(row, Column.CONTINUED) == 0) {
+        appendInterval(row, getHighestInterval(row), runs);
+      } else {
+        int keptRow = kept.copyRow(streams, row);
+        kept.setCell(keptRow, Column.PACKED_LAST, packedLast);
+        kept.setCell(keptRow, Column.CONTINUED, 0);
+      }
+    }
+    packedIds.addRuns(runs);
+    streams = kept;
+    keptStreamCount = kept.getStreamCount();
+    lowerIntervalsByRow.clear();
+    lowerIntervalCount = 0;
+  }
+
+  /** Like {@link PackedIdSet#findOverlaps}, with the recent intervals too. */
+  private IntervalSet findOverlaps(long siteId, long streamId, long first, long last) {
+    IntervalSet overlaps = packedIds.findOverlaps(siteId, streamId, first, last);
+    int row = streams.findRow(siteId, streamId);
+    if (row != StreamTable.NO_ROW) {
+      NavigableMap<Long, Interval> lower = getLowerIntervals(row);
+      long start = Objects.requireNonNullElse(lower.floorKey(first), first);
+      List<Interval> candidates = new ArrayList<>(lower.subMap(start, true, last, true).values());
+      candidates.add(getHighestInterval(row));
+      for (Interval interval : candidates) {
+        if (interval.first() <= last && interval.last() >= first) {
+          overlaps.addInterval(interval.first() - 1, interval.last());
+        }
+      }
+    }
+    return overlaps;
+  }
+
+  private long findPackedLast(int row, long siteId, long streamId) {
+    return row == StreamTable.NO_ROW
+        ? packedIds.findLastSequence(siteId, streamId)
+        : streams.getCell(row, Column.PACKED_LAST);
+  }
+
+  /** Returns every recent interval as a run, in lists of at most {@code maxRunCount}. */
   List<RunList> exportIntervals(int maxRunCount) {
     List<RunList> pages = new ArrayList<>(List.of(new RunList()));
     for (int row = 1; row <= streams.getStreamCount(); row++) {
-      NavigableMap<Long, Interval> lowerIntervals = lowerIntervalsByRow.get(row);
-      if (lowerIntervals != null) {
-        for (Interval interval : lowerIntervals.values()) {
-          exportInterval(row, interval, pages, maxRunCount);
-        }
+      for (Interval interval : getLowerIntervals(row).values()) {
+        exportInterval(row, interval, pages, maxRunCount);
       }
       exportInterval(row, getHighestInterval(row), pages, maxRunCount);
     }
@@ -135,22 +284,27 @@ final class SequenceIndex {
     if (pages.get(pages.size() - 1).getRunCount() == maxRunCount) {
       pages.add(new RunList());
     }
-    pages
-        .get(pages.size() - 1)
-        .addRun(
-            streams.getCell(row, Column.SITE_ID),
-            streams.getCell(row, Column.STREAM_ID),
-            interval.first(),
-            interval.last() - interval.first() + 1,
-            interval.maxEventTime());
+    appendInterval(row, interval, pages.get(pages.size() - 1));
   }
 
-  /** Adds one list from {@link #exportIntervals}. */
+  private void appendInterval(int row, Interval interval, RunList runs) {
+    runs.addRun(
+        streams.getCell(row, Column.SITE_ID),
+        streams.getCell(row, Column.STREAM_ID),
+        interval.first(),
+        interval.last() - interval.first() + 1,
+        interval.maxEventTime());
+  }
+
+  /** Adds one list from {@link #exportIntervals}, after the packed ids have been imported. */
   void importIntervals(RunList runs) {
     for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
-      int row = streams.findRow(runs.getSiteId(runIndex), runs.getStreamId(runIndex));
+      long siteId = runs.getSiteId(runIndex);
+      long streamId = runs.getStreamId(runIndex);
+      int row = streams.findRow(siteId, streamId);
       if (row == StreamTable.NO_ROW) {
-        addStream(runs, runIndex);
+        addStream(
+            siteId, streamId, findPackedLast(row, siteId, streamId), readInterval(runs, runIndex));
       } else {
         NavigableMap<Long, Interval> intervals = takeIntervals(row);
         intervals.put(runs.getFirstSequence(runIndex), readInterval(runs, runIndex));
@@ -164,16 +318,23 @@ final class SequenceIndex {
     return new Interval(first, first + runs.getCount(runIndex) - 1, runs.getMaxEventTime(runIndex));
   }
 
-  /** Adds a stream whose only interval is run {@code runIndex}. */
-  private void addStream(RunList runs, int runIndex) {
-    int row = streams.addRow(runs.getSiteId(runIndex), runs.getStreamId(runIndex));
-    setHighestInterval(row, readInterval(runs, runIndex));
+  /** Adds a stream whose only recent interval is {@code run}. */
+  private void addStream(long siteId, long streamId, long packedLast, Interval run) {
+    int row = streams.addRow(siteId, streamId);
+    setHighestInterval(row, run);
+    streams.setCell(row, Column.PACKED_LAST, packedLast);
+    streams.setCell(row, Column.CONTINUED, packedLast >= 0 ? 1 : 0);
   }
 
-  /** Returns all intervals in a map that the caller must pass to {@link #putIntervals}. */
+  private NavigableMap<Long, Interval> getLowerIntervals(int row) {
+    return lowerIntervalsByRow.getOrDefault(row, Collections.emptyNavigableMap());
+  }
+
+  /** Returns all recent intervals in a map that the caller must pass to {@link #putIntervals}. */
   private NavigableMap<Long, Interval> takeIntervals(int row) {
     NavigableMap<Long, Interval> intervals =
         Objects.requireNonNullElseGet(lowerIntervalsByRow.remove(row), TreeMap::new);
+    lowerIntervalCount -= intervals.size();
     Interval highest = getHighestInterval(row);
     intervals.put(highest.first(), highest);
     return intervals;
@@ -181,6 +342,7 @@ final class SequenceIndex {
 
   private void putIntervals(int row, NavigableMap<Long, Interval> intervals) {
     setHighestInterval(row, intervals.pollLastEntry().getValue());
+    lowerIntervalCount += intervals.size();
     if (!intervals.isEmpty()) {
       lowerIntervalsByRow.put(row, intervals);
     }

@@ -5,18 +5,24 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * One row of five longs per stream, in insertion order, with a linear-probing index by id. A stream
+ * One row of seven longs per stream, in insertion order, with a linear-probing index by id. A stream
  * is used about once a second, so a lookup costs its cache misses, which {@link #prefetchRows}
  * overlaps (journal/cpu-profile.md).
  */
 final class StreamTable {
-  /** The columns of a row. The last three describe the stream's highest interval. */
+  /** The columns of a row. {@code FIRST} to {@code MAX_EVENT_TIME} are its highest interval. */
   enum Column {
     SITE_ID(0),
     STREAM_ID(1),
     FIRST(2),
     LAST(3),
-    MAX_EVENT_TIME(4);
+    MAX_EVENT_TIME(4),
+
+    /** The stream's highest sequence among the packed ids, or -1. */
+    PACKED_LAST(5),
+
+    /** 1 if the stream has continued since ids were last packed. */
+    CONTINUED(6);
 
     private final int offset;
 
@@ -41,6 +47,10 @@ final class StreamTable {
   /** Returns the number of streams, whose rows are numbered from 1. */
   int getStreamCount() {
     return streamCount;
+  }
+
+  long getRetainedBytes() {
+    return (long) Long.BYTES * cells.elements().length + (long) Integer.BYTES * slots.length;
   }
 
   long getCell(int row, Column column) {
@@ -73,6 +83,16 @@ final class StreamTable {
                   getCell(unindexedRow, Column.SITE_ID), getCell(unindexedRow, Column.STREAM_ID))] =
           unindexedRow;
     }
+    return row;
+  }
+
+  /** Adds a copy of a row of {@code source}, and returns its number in this table. */
+  int copyRow(StreamTable source, int sourceRow) {
+    int row =
+        addRow(
+            source.getCell(sourceRow, Column.SITE_ID), source.getCell(sourceRow, Column.STREAM_ID));
+    source.cells.getElements(
+        sourceRow * COLUMN_COUNT, cells.elements(), row * COLUMN_COUNT, COLUMN_COUNT);
     return row;
   }
 

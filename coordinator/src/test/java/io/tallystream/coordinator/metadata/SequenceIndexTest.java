@@ -2,12 +2,15 @@ package io.tallystream.coordinator.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -41,6 +44,71 @@ class SequenceIndexTest {
     }
   }
 
+  @Property(tries = 200, seed = "1")
+  void reportsTheSamePartsWhateverIsPacked(@ForAll long seed, @ForAll boolean nearMaximum) {
+    Random random = new Random(seed);
+    long base = nearMaximum ? Long.MAX_VALUE - 299 : 0;
+    SequenceIndex unpacked = new SequenceIndex();
+    SequenceIndex packed = new SequenceIndex(new PackedIdSet(50), 5);
+    for (int step = 1; step <= 600; step++) {
+      long siteId = random.nextInt(3);
+      long streamId = random.nextInt(2) * (Long.MAX_VALUE - random.nextInt(3));
+      int offset = random.nextInt(300);
+      int count = 1 + random.nextInt(Math.min(step % 20 == 0 ? 300 : 3, 300 - offset));
+      RunList runs = new RunList();
+      runs.addRun(siteId, streamId, base + offset, count, 0);
+      assertThat(packed.countIds(siteId, streamId, base + offset, count))
+          .isEqualTo(unpacked.countIds(siteId, streamId, base + offset, count));
+      assertThat(listParts(packed, runs)).isEqualTo(listParts(unpacked, runs));
+      packed.packIdsIfDue();
+      if (step % 97 == 0) {
+        List<ByteSlice> chunks = new ArrayList<>();
+        List<Integer> layerCounts = packed.getPackedIds().exportLayers(chunks);
+        SequenceIndex restored = new SequenceIndex(new PackedIdSet(50), 5);
+        restored.getPackedIds().importLayers(layerCounts, chunks.iterator());
+        packed.exportIntervals(7).forEach(restored::importIntervals);
+        packed = restored;
+      }
+    }
+    assertThat(packed.getPackedIds().getSegmentCount()).isGreaterThan(1);
+  }
+
+  @Example
+  void keepsMillionClosedStreamsInSixteenBytesEachAndRecognizesTheirResends() {
+    int streamCount = 1_000_000;
+    SequenceIndex index = new SequenceIndex();
+    for (boolean resend : new boolean[] {false, true}) {
+      Random random = new Random(1);
+      int acceptedCount = 0;
+      for (int stream = 0; stream < streamCount; stream++) {
+        RunList runs = new RunList();
+        runs.addRun(stream % 40_000, random.nextLong() >>> 1, 0, 1, 0);
+        acceptedCount += insertRun(index, runs).get(0).accepted() ? 1 : 0;
+        index.packIdsIfDue();
+      }
+      assertThat(acceptedCount).isEqualTo(resend ? 0 : streamCount);
+      assertThat(index.getIntervalCount()).isEqualTo(streamCount);
+      assertThat(index.getRetainedBytes()).isLessThan(16L * streamCount);
+    }
+  }
+
+  @Example
+  void estimatesWorkByAddedAndOverlappedIntervals() {
+    SequenceIndex index = new SequenceIndex();
+    for (int sequence = 0; sequence < 20; sequence += 2) {
+      insertRun(index, sequence, 1, 0);
+    }
+    ToLongFunction<RunList> estimator = index.createWorkEstimator();
+    long[][] streamFirstCountAndWork = {
+      {8, 19, 5, 0}, {8, 24, 5, 0}, {8, 30, 1, 1}, {9, 0, 1, 1}, {8, 0, 19, 10}
+    };
+    for (long[] row : streamFirstCountAndWork) {
+      RunList runs = new RunList();
+      runs.addRun(7, row[0], row[1], row[2], 0);
+      assertThat(estimator.applyAsLong(runs)).isEqualTo(row[3]);
+    }
+  }
+
   @Example
   void excludedRunDoesNotRaiseTheIntervalTime() {
     SequenceIndex index = new SequenceIndex();
@@ -67,6 +135,25 @@ class SequenceIndexTest {
     assertThat(index.exportIntervals(3_000))
         .map(RunList::encodeRuns)
         .containsExactly(expected.encodeRuns());
+  }
+
+  private static List<String> listParts(SequenceIndex index, RunList runs) {
+    List<String> parts = new ArrayList<>();
+    index.insertRun(
+        runs,
+        0,
+        new SequenceIndex.RunVisitor() {
+          @Override
+          public void visitAccepted(long first, long partCount) {
+            parts.add("accepted %d+%d".formatted(first, partCount));
+          }
+
+          @Override
+          public void visitExcluded(long first, long partCount, long intervalTime) {
+            parts.add("excluded %d+%d".formatted(first, partCount));
+          }
+        });
+    return parts;
   }
 
   private static List<Decision> insertRun(

@@ -32,7 +32,8 @@ import java.util.Map;
  * <p>A compacted run is the varint {@code count << 2 | flags}. Runs are ordered by stream index,
  * the order of first appearance. With flag 1, the index's distance from the previous run's follows;
  * otherwise it is 1. A new stream's site and stream ids come next. With flag 2, the first sequence
- * follows; otherwise the run continues the stream's previous one.
+ * follows; otherwise the run continues the stream's previous one. A zero byte before the runs moves
+ * all streams into {@link PackedStreams} and empties the dictionary, which bounds its size.
  */
 final class AuditState {
   private static final int HAS_INDEX_DISTANCE = 1;
@@ -47,12 +48,21 @@ final class AuditState {
   private static final Schema STREAMS =
       AuditSchemas.createSchema("site_id", "stream_id", "next_sequence");
 
+  private static final int PACKING_MARKER = 0;
+  private static final int DEFAULT_MAX_RECENT_COUNT = 1 << 19;
+
+  /** Counting gaps visits every stream, so it is done once in this many batches. */
+  private static final int GAP_COUNT_INTERVAL = 64;
+
   private final List<StreamCoverage> streams = new ArrayList<>();
-  private final StreamDictionary dictionary;
+  private final PackedStreams packed = new PackedStreams();
+  private final long hashSalt;
+  private final int maxRecentCount;
   private final Columns sites = new Columns(AuditSchemas.SITE_COUNTERS, 0);
   private final Map<Long, Integer> siteRows = new HashMap<>();
   private final LongSet correctingSites = new LongOpenHashSet();
   private final List<RejectFilter> dismissals = new ArrayList<>();
+  private StreamDictionary dictionary;
   private long batch;
   private long processedCount;
   private long unverifiedCount;
@@ -60,6 +70,13 @@ final class AuditState {
 
   /** {@code hashSalt} is a random value, which affects no result. */
   AuditState(long hashSalt) {
+    this(hashSalt, DEFAULT_MAX_RECENT_COUNT);
+  }
+
+  /** Streams are packed once they, or their intervals, number {@code maxRecentCount}. */
+  AuditState(long hashSalt, int maxRecentCount) {
+    this.hashSalt = hashSalt;
+    this.maxRecentCount = maxRecentCount;
     dictionary = new StreamDictionary(hashSalt);
   }
 
@@ -90,6 +107,10 @@ final class AuditState {
     }
     state.lastResolutionBatch = batch;
     if (input.getRemaining() > 0) { // Format version 1 ends here.
+      state.packed.readStreams(input);
+      for (int count = input.readCount(input.getRemaining()); count > 0; count--) {
+        state.correctingSites.add(input.readVarLong());
+      }
       BatchSummary sums =
           ByteStrings.parseMessage(BatchSummary.parser(), input.readSlice(input.getRemaining()));
       state.dismissals.addAll(sums.getDismissalsList());
@@ -108,12 +129,15 @@ final class AuditState {
         appendValues(intervals, index, interval.start() + 1, interval.end() - interval.start());
       }
     }
-    ByteWriter output = new ByteWriter(64 + 40 * streams.size());
+    ByteWriter output = new ByteWriter(Math.toIntExact(64 + 40L * streams.size() + 80L * sites.getRowCount() + packed.getMaxEncodedBytes()));
     output.writeVarLong(processedCount);
     for (Columns table : List.of(sites, streamRows, intervals)) {
       output.writeVarLong(table.getRowCount());
       table.writeRows(0, table.getRowCount(), output);
     }
+    packed.writeStreams(output);
+    output.writeVarLong(correctingSites.size());
+    Arrays.stream(correctingSites.toLongArray()).sorted().forEach(output::writeVarLong);
     output.writeBytes(
         ByteSlice.wrap(
             BatchSummary.newBuilder()
@@ -158,13 +182,21 @@ final class AuditState {
 
   /** Encodes the runs of the next batch, without changing this state. */
   ByteString compactRuns(RunList runs) {
-    int[] indexes = dictionary.computeIndexes(runs);
+    boolean packs =
+        streams.size() >= maxRecentCount
+            || (batch % GAP_COUNT_INTERVAL == 0
+                && streams.stream().mapToLong(StreamCoverage::countIntervals).sum() >= maxRecentCount);
+    int knownCount = packs ? 0 : streams.size();
+    int[] indexes = (packs ? new StreamDictionary(hashSalt) : dictionary).computeIndexes(runs);
     long[] order = new long[indexes.length];
     for (int run = 0; run < order.length; run++) {
       order[run] = (long) indexes[run] << 32 | run;
     }
     Arrays.sort(order);
     ByteWriter output = new ByteWriter(2 * order.length);
+    if (packs) {
+      output.writeByte(PACKING_MARKER);
+    }
     int previousIndex = -1;
     long nextSequence = 0;
     for (long entry : order) {
@@ -172,7 +204,7 @@ final class AuditState {
       int run = (int) entry;
       int distance = index - previousIndex;
       if (distance > 0) {
-        nextSequence = index < streams.size() ? streams.get(index).getNextSequence() : 0;
+        nextSequence = index < knownCount ? streams.get(index).getNextSequence() : 0;
       }
       boolean continues = runs.getFirstSequence(run) == nextSequence;
       output.writeVarLong(
@@ -182,7 +214,7 @@ final class AuditState {
       if (distance != 1) {
         output.writeVarLong(distance);
       }
-      if (distance > 0 && index >= streams.size()) {
+      if (distance > 0 && index >= knownCount) {
         output.writeVarLong(runs.getSiteId(run));
         output.writeVarLong(runs.getStreamId(run));
       }
@@ -199,6 +231,12 @@ final class AuditState {
   void applySummary(BatchSummary summary, Columns runs) {
     runs.clear();
     ByteReader input = new ByteReader(ByteStrings.toSlice(summary.getCompactedRuns()));
+    if (input.getRemaining() > 0 && input.peekByte() == PACKING_MARKER) {
+      input.skip(1);
+      packed.addStreams(streams);
+      streams.clear();
+      dictionary = new StreamDictionary(hashSalt);
+    }
     long index = -1;
     while (input.getRemaining() > 0) {
       long header = input.readVarLong();
@@ -238,7 +276,8 @@ final class AuditState {
 
   boolean containsRecord(long siteId, long streamId, long sequence) {
     int index = dictionary.findIndex(siteId, streamId);
-    return index != KeyedTable.ABSENT && streams.get(index).containsSequence(sequence);
+    return (index != KeyedTable.ABSENT && streams.get(index).containsSequence(sequence))
+ || packed.containsRecord(siteId, streamId, sequence);
   }
 
   /** Returns rows of {@link AuditSchemas#SITE_COUNTERS}, which the next batch changes. */
@@ -247,21 +286,32 @@ final class AuditState {
   }
 
   /**
-   * Appends to {@code gaps} the missing sequences between the accepted runs of the streams from
-   * index {@code firstStream} on, until it has {@code maxRowCount} rows or a few more.
+   * Appends to {@code gaps} the missing sequences between accepted runs, from {@code position} on,
+   * until it has {@code maxRowCount} rows or more. Positions number the packed segments, and then
+   * the recent streams.
    *
-   * @return the index of the next stream, or 0 after the last one
+   * @return the next position, or 0 after the last one
    */
-  int listGaps(int firstStream, int maxRowCount, Columns gaps) {
-    for (int streamIndex = firstStream; streamIndex < streams.size(); streamIndex++) {
+  int listGaps(int position, int maxRowCount, Columns gaps) {
+    int segmentCount = packed.getSegmentCount();
+    if (position < segmentCount) {
+      return packed.listGaps(
+          position,
+          maxRowCount,
+          (siteId, streamId) ->
+              !CorrectionIds.isCorrectionStream(streamId)
+                  && dictionary.findIndex(siteId, streamId) == KeyedTable.ABSENT,
+          gaps);
+    }
+    for (int streamIndex = position - segmentCount; streamIndex < streams.size(); streamIndex++) {
       if (gaps.getRowCount() >= maxRowCount) {
-        return streamIndex;
+        return segmentCount + streamIndex;
       }
       StreamCoverage stream = streams.get(streamIndex);
       if (CorrectionIds.isCorrectionStream(stream.streamId)) {
         continue;
       }
-      List<IntervalSet.Interval> intervals = stream.listIntervals();
+      List<IntervalSet.Interval> intervals = packed.listAllIntervals(stream);
       for (int index = 1; index < intervals.size(); index++) {
         long start = intervals.get(index - 1).end();
         appendValues(

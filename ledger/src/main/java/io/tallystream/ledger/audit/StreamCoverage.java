@@ -45,6 +45,10 @@ final class StreamCoverage {
     return mergeIntervals().containsInterval(sequence - 1, sequence);
   }
 
+  int countIntervals() {
+    return earlier == null ? 1 : listIntervals().size();
+  }
+
   /** Returns the accepted runs in ascending order, as intervals of {@code sequence - 1}. */
   List<IntervalSet.Interval> listIntervals() {
     return mergeIntervals().listIntervals();

@@ -24,11 +24,11 @@ class AuditStateTest {
   private final Columns decoded = new Columns(AuditSchemas.RUNS, 0);
 
   @Property(tries = 200, seed = "1")
-  void compactedRunsDecodeFromACheckpoint(@ForAll long seed) {
+  void compactedRunsDecodeFromACheckpoint(@ForAll long seed, @ForAll boolean packing) {
     Random random = new Random(seed);
     long[] bases = {0, 1L << 40, Long.MAX_VALUE - 199};
     Set<List<Long>> acceptedIds = new HashSet<>();
-    AuditState writer = new AuditState(1);
+    AuditState writer = packing ? new AuditState(1, 8) : new AuditState(1);
     AuditState reader = new AuditState(1);
     for (int batch = 1; batch <= 10; batch++) {
       RunList runs = new RunList();
@@ -72,16 +72,51 @@ class AuditStateTest {
     assertThat(listGaps(state).getRowCount()).isZero();
   }
 
+  @Test
+  void listsEachGapOnceWhetherItsStreamIsPackedOrRecent() {
+    AuditState packed = new AuditState(1, 2);
+    AuditState unpacked = new AuditState(1);
+    for (int batch = 0; batch < 3; batch++) {
+      RunList runs = new RunList();
+      // The last batch fills gaps of one stream. The other stream spans several segments.
+      for (long index = 0; index < 30_000; index++) {
+        if (batch < 2) {
+          runs.addRun(1, 2, 6 * index + 3 * batch, 1, 0);
+        }
+        if (index < 10) {
+          runs.addRun(1, 3, 4 * index + new int[] {0, 2, 1}[batch], 1, 0);
+        }
+      }
+      for (AuditState state : List.of(packed, unpacked)) {
+        state.applySummary(
+            BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs)).build(), decoded);
+      }
+    }
+    AuditState restored = AuditState.decodeCheckpoint(3, packed.encodeCheckpoint(), 1);
+    List<List<Long>> rows = new ArrayList<>();
+    int position = 0;
+    do {
+      Columns page = new Columns(AuditSchemas.RUNS, 0);
+      position = restored.listGaps(position, 100, page);
+      rows.addAll(listRows(page));
+    } while (position != 0);
+    assertThat(rows).hasSize(59_999 + 9).isEqualTo(listRows(listGaps(unpacked)));
+    assertThat(packed.encodeCheckpoint().length()).isNotEqualTo(unpacked.encodeCheckpoint().length());
+  }
+
   @Property(tries = 3000, seed = "2")
   void decodersRefuseMutatedInputCleanly(@ForAll long seed) {
     Random random = new Random(seed);
-    AuditState state = new AuditState(1);
+    AuditState state = new AuditState(1, 2);
     RunList runs = new RunList();
     for (int index = 0; index < 6; index++) {
       runs.addRun(index % 3, random.nextInt(2), 1000L * index, 1 + random.nextInt(100), 0);
     }
     ByteString compacted = state.compactRuns(runs);
     state.applySummary(BatchSummary.newBuilder().setCompactedRuns(compacted).build(), decoded);
+    if (random.nextBoolean()) {
+      applyRun(state, 0, 1);
+    }
     ByteSlice checkpoint =
         ByteSlice.wrap(mutateBytes(state.encodeCheckpoint().toByteArray(), random));
     ByteSlice rows =
@@ -92,7 +127,7 @@ class AuditStateTest {
             .build();
     List<Runnable> decoders =
         List.of(
-            () -> listGaps(AuditState.decodeCheckpoint(1, checkpoint, 1)),
+            () -> AuditState.decodeCheckpoint(1, checkpoint, 1).listGaps(0, 100, new Columns(AuditSchemas.RUNS, 0)),
             () -> new AuditState(1).applySummary(summary, decoded),
             () -> new PackedRows(random.nextInt() >> random.nextInt(32), rows).decodeInto(decoded));
     for (Runnable decoder : decoders) {

@@ -1,0 +1,112 @@
+package io.tallystream.ledger.audit;
+
+import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
+
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.PackedIdSet;
+import io.tallystream.protocol.RunList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+
+/**
+ * The accepted sequences that have left an {@link AuditState}'s dictionary. Encoded, they are the
+ * segment count and each segment's layer count as varints, and then each layer behind its length.
+ */
+final class PackedStreams {
+  /** Bounds the time of a query that finds few gaps. */
+  private static final int MAX_SEGMENTS_PER_PAGE = 256;
+
+  private static final int MAX_SEGMENT_OVERHEAD_BYTES = 64;
+
+  private final PackedIdSet ids = new PackedIdSet();
+
+  int getSegmentCount() {
+    return ids.getSegmentCount();
+  }
+
+  long getMaxEncodedBytes() {
+    return ids.getByteCount() + MAX_SEGMENT_OVERHEAD_BYTES * (ids.getSegmentCount() + 1L);
+  }
+
+  void addStreams(List<StreamCoverage> streams) {
+    RunList runs = new RunList();
+    for (StreamCoverage stream : streams) {
+      for (IntervalSet.Interval interval : stream.listIntervals()) {
+        long count = interval.end() - interval.start();
+        runs.addRun(stream.siteId, stream.streamId, interval.start() + 1, count, 0);
+      }
+    }
+    ids.addRuns(runs);
+  }
+
+  boolean containsRecord(long siteId, long streamId, long sequence) {
+    return !ids.findOverlaps(siteId, streamId, sequence, sequence).isEmpty();
+  }
+
+  /** Like {@link StreamCoverage#listIntervals}, with the stream's packed intervals too. */
+  List<IntervalSet.Interval> listAllIntervals(StreamCoverage stream) {
+    IntervalSet all = ids.findOverlaps(stream.siteId, stream.streamId, 0, Long.MAX_VALUE);
+    stream.listIntervals().forEach(interval -> all.addInterval(interval.start(), interval.end()));
+    return all.listIntervals();
+  }
+
+  /**
+   * Appends the gaps of the streams that {@code filter} accepts by site and stream id, in one or
+   * more segments from {@code firstSegment} on. Returns the index after the last of them.
+   */
+  int listGaps(int firstSegment, int maxRowCount, BiPredicate<Long, Long> filter, Columns gaps) {
+    int end = Math.min(getSegmentCount(), firstSegment + MAX_SEGMENTS_PER_PAGE);
+    RunList previous = firstSegment == 0 ? new RunList() : ids.listRuns(firstSegment - 1);
+    int previousIndex = previous.getRunCount() - 1;
+    int segment = firstSegment;
+    do {
+      RunList runs = ids.listRuns(segment++);
+      for (int index = 0; index < runs.getRunCount(); index++) {
+        long siteId = runs.getSiteId(index);
+        long streamId = runs.getStreamId(index);
+        if (previousIndex >= 0
+            && previous.getSiteId(previousIndex) == siteId
+            && previous.getStreamId(previousIndex) == streamId) {
+          long next = previous.getFirstSequence(previousIndex) + previous.getCount(previousIndex);
+          if (next < runs.getFirstSequence(index) && filter.test(siteId, streamId)) {
+            appendValues(gaps, siteId, streamId, next, runs.getFirstSequence(index) - next);
+          }
+        }
+        previous = runs;
+        previousIndex = index;
+      }
+    } while (segment < end && gaps.getRowCount() < maxRowCount);
+    return segment;
+  }
+
+  void writeStreams(ByteWriter output) {
+    List<ByteSlice> layers = new ArrayList<>();
+    List<Integer> layerCounts = ids.exportLayers(layers);
+    output.writeVarLong(layerCounts.size());
+    for (int layerCount : layerCounts) {
+      output.writeVarLong(layerCount);
+    }
+    for (ByteSlice layer : layers) {
+      output.writeVarLong(layer.length());
+      output.writeBytes(layer);
+    }
+  }
+
+  void readStreams(ByteReader input) {
+    List<Integer> layerCounts = new ArrayList<>();
+    for (int count = input.readCount(input.getRemaining()); count > 0; count--) {
+      layerCounts.add(input.readCount(input.getRemaining()));
+    }
+    List<ByteSlice> layers = new ArrayList<>();
+    for (long count = layerCounts.stream().mapToLong(Integer::longValue).sum(); count > 0; count--) {
+      // A slice would retain the whole checkpoint.
+      layers.add(ByteSlice.wrap(input.readSlice(input.readCount(input.getRemaining())).toByteArray()));
+    }
+    ids.importLayers(layerCounts, layers.iterator());
+  }
+}
