@@ -242,14 +242,18 @@ public final class PackedIdSet {
   }
 
   private static int[] sortRuns(RunList runs) {
-    return IntStream.range(0, runs.getRunCount()).boxed().sorted(
-        (left, right) -> {
-          if (runs.getSiteId(left) != runs.getSiteId(right)) {
-            return Long.compare(runs.getSiteId(left), runs.getSiteId(right));
-          }
-          return runs.getStreamId(left) != runs.getStreamId(right)
-              ? Long.compare(runs.getStreamId(left), runs.getStreamId(right))
-              : Long.compare(runs.getFirstSequence(left), runs.getFirstSequence(right));
-        }).mapToInt(Integer::intValue).toArray();
+    return IntStream.range(0, runs.getRunCount())
+        .boxed()
+        .sorted(
+            (left, right) -> {
+              if (runs.getSiteId(left) != runs.getSiteId(right)) {
+                return Long.compare(runs.getSiteId(left), runs.getSiteId(right));
+              }
+              return runs.getStreamId(left) != runs.getStreamId(right)
+                  ? Long.compare(runs.getStreamId(left), runs.getStreamId(right))
+                  : Long.compare(runs.getFirstSequence(left), runs.getFirstSequence(right));
+            })
+        .mapToInt(Integer::intValue)
+        .toArray();
   }
 }

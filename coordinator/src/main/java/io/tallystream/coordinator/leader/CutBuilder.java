@@ -67,14 +67,19 @@ final class CutBuilder {
             context.metadata.getExcludedRecords().getFreeRangeCount());
     long byteBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_BYTES);
     long intervalBudget = MAX_INDEX_INTERVALS;
-    ToLongFunction<RunList> workEstimator = context.metadata.getSequenceIndex().createWorkEstimator();
+    ToLongFunction<RunList> workEstimator =
+        context.metadata.getSequenceIndex().createWorkEstimator();
     // Segments take turns, from a rotating start, so that a capped batch is fair to all of them.
     Queue<Candidates> rotation = new ArrayDeque<>();
     for (int offset = 0; offset < segments.size(); offset++) {
       rotation.add(
           segments.get((int) ((context.metadata.getPlannedBatch() + offset) % segments.size())));
     }
-    while (!rotation.isEmpty() && recordBudget > 0 && runBudget > 0 && byteBudget > 0 && intervalBudget > 0) {
+    while (!rotation.isEmpty()
+        && recordBudget > 0
+        && runBudget > 0
+        && byteBudget > 0
+        && intervalBudget > 0) {
       Candidates candidates = rotation.remove();
       PendingBlock block = candidates.blocks.get(candidates.selectedCount++);
       recordBudget -= block.recordCount();

@@ -58,9 +58,8 @@ final class StepQueue {
         runEffects(step.view(), effects);
         continue;
       }
-        runEffects(step.view().withoutLeadingEpoch(), effects.subList(0, yieldIndex));
-        steps.addFirst(
-            new PendingStep(step.view(), effects.subList(yieldIndex + 1, effects.size())));
+      runEffects(step.view().withoutLeadingEpoch(), effects.subList(0, yieldIndex));
+      steps.addFirst(new PendingStep(step.view(), effects.subList(yieldIndex + 1, effects.size())));
       if (effects.get(yieldIndex) == YIELD_POINT
           || mainLoop.getMonotonicMillis() - startMillis >= MAX_EVENT_MILLIS) {
         metrics.replayYields.increment();

@@ -82,7 +82,8 @@ public final class Metadata {
       case MEMBERSHIP -> applyMembership(entry.getMembership());
       case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
       case FORK_RESOLUTION -> history.applyResolution(entry.getForkResolution());
-      case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
+      case SHARD_HOLDER, BODY_NOT_SET ->
+          throw new MalformedDataException("metadata entry has no known body");
     }
   }
 
@@ -245,15 +246,21 @@ public final class Metadata {
         .forEach(command -> metadata.batchesByCommandId.put(command.getId(), command.getBatch()));
     chunks.subList(1, 1 + planCount).forEach(metadata::retainPlan);
     Iterator<ByteSlice> indexPages =
-        metadata.excludedRecords.readSnapshot(
-            snapshot.getExclusions(), chunks.subList(1 + planCount, chunks.size())).iterator();
+        metadata
+            .excludedRecords
+            .readSnapshot(snapshot.getExclusions(), chunks.subList(1 + planCount, chunks.size()))
+            .iterator();
     if (!snapshot.hasExclusions()) {
       metadata.excludedRecords.readVersion1Snapshot(
           snapshot.getReleasedBlocksList(), listPlans(metadata.plans));
     }
-    metadata.sequenceIndex.getPackedIds().importLayers(snapshot.getIndexLayerCountsList(), indexPages);
+    metadata
+        .sequenceIndex
+        .getPackedIds()
+        .importLayers(snapshot.getIndexLayerCountsList(), indexPages);
     while (indexPages.hasNext()) {
-      metadata.sequenceIndex.importIntervals(RunList.decodeRuns(ByteStrings.wrapSlice(indexPages.next())));
+      metadata.sequenceIndex.importIntervals(
+          RunList.decodeRuns(ByteStrings.wrapSlice(indexPages.next())));
     }
     metadata.history.readSnapshot(snapshot.getHistory(), metadata.getPlannedBatch());
     return metadata;

@@ -5,9 +5,9 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * One row of seven longs per stream, in insertion order, with a linear-probing index by id. A stream
- * is used about once a second, so a lookup costs its cache misses, which {@link #prefetchRows}
- * overlaps (journal/cpu-profile.md).
+ * One row of seven longs per stream, in insertion order, with a linear-probing index by id. A
+ * stream is used about once a second, so a lookup costs its cache misses, which {@link
+ * #prefetchRows} overlaps (journal/cpu-profile.md).
  */
 final class StreamTable {
   /** The columns of a row. {@code FIRST} to {@code MAX_EVENT_TIME} are its highest interval. */

@@ -129,7 +129,13 @@ final class AuditState {
         appendValues(intervals, index, interval.start() + 1, interval.end() - interval.start());
       }
     }
-    ByteWriter output = new ByteWriter(Math.toIntExact(64 + 40L * streams.size() + 80L * sites.getRowCount() + packed.getMaxEncodedBytes()));
+    ByteWriter output =
+        new ByteWriter(
+            Math.toIntExact(
+                64
+                    + 40L * streams.size()
+                    + 80L * sites.getRowCount()
+                    + packed.getMaxEncodedBytes()));
     output.writeVarLong(processedCount);
     for (Columns table : List.of(sites, streamRows, intervals)) {
       output.writeVarLong(table.getRowCount());
@@ -185,7 +191,8 @@ final class AuditState {
     boolean packs =
         streams.size() >= maxRecentCount
             || (batch % GAP_COUNT_INTERVAL == 0
-                && streams.stream().mapToLong(StreamCoverage::countIntervals).sum() >= maxRecentCount);
+                && streams.stream().mapToLong(StreamCoverage::countIntervals).sum()
+                    >= maxRecentCount);
     int knownCount = packs ? 0 : streams.size();
     int[] indexes = (packs ? new StreamDictionary(hashSalt) : dictionary).computeIndexes(runs);
     long[] order = new long[indexes.length];
@@ -277,7 +284,7 @@ final class AuditState {
   boolean containsRecord(long siteId, long streamId, long sequence) {
     int index = dictionary.findIndex(siteId, streamId);
     return (index != KeyedTable.ABSENT && streams.get(index).containsSequence(sequence))
- || packed.containsRecord(siteId, streamId, sequence);
+        || packed.containsRecord(siteId, streamId, sequence);
   }
 
   /** Returns rows of {@link AuditSchemas#SITE_COUNTERS}, which the next batch changes. */

@@ -103,9 +103,12 @@ final class PackedStreams {
       layerCounts.add(input.readCount(input.getRemaining()));
     }
     List<ByteSlice> layers = new ArrayList<>();
-    for (long count = layerCounts.stream().mapToLong(Integer::longValue).sum(); count > 0; count--) {
+    for (long count = layerCounts.stream().mapToLong(Integer::longValue).sum();
+        count > 0;
+        count--) {
       // A slice would retain the whole checkpoint.
-      layers.add(ByteSlice.wrap(input.readSlice(input.readCount(input.getRemaining())).toByteArray()));
+      layers.add(
+          ByteSlice.wrap(input.readSlice(input.readCount(input.getRemaining())).toByteArray()));
     }
     ids.importLayers(layerCounts, layers.iterator());
   }

@@ -101,7 +101,8 @@ class AuditStateTest {
       rows.addAll(listRows(page));
     } while (position != 0);
     assertThat(rows).hasSize(59_999 + 9).isEqualTo(listRows(listGaps(unpacked)));
-    assertThat(packed.encodeCheckpoint().length()).isNotEqualTo(unpacked.encodeCheckpoint().length());
+    assertThat(packed.encodeCheckpoint().length())
+        .isNotEqualTo(unpacked.encodeCheckpoint().length());
   }
 
   @Property(tries = 3000, seed = "2")
@@ -127,7 +128,9 @@ class AuditStateTest {
             .build();
     List<Runnable> decoders =
         List.of(
-            () -> AuditState.decodeCheckpoint(1, checkpoint, 1).listGaps(0, 100, new Columns(AuditSchemas.RUNS, 0)),
+            () ->
+                AuditState.decodeCheckpoint(1, checkpoint, 1)
+                    .listGaps(0, 100, new Columns(AuditSchemas.RUNS, 0)),
             () -> new AuditState(1).applySummary(summary, decoded),
             () -> new PackedRows(random.nextInt() >> random.nextInt(32), rows).decodeInto(decoded));
     for (Runnable decoder : decoders) {
