@@ -30,6 +30,7 @@ public record Report(JsonNode figures) {
           "whole_run_visible_p99_ms",
           "visible_max_ms",
           "max_stall_ms",
+          "ack_to_visible_max_ms",
           "max_ack_gap_ms",
           "backlog_clear_s",
           "lookup_p99_ms",

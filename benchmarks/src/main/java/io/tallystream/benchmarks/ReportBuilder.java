@@ -186,6 +186,9 @@ final class ReportBuilder {
     putPercentile("visible_max_ms", run.audit().getMeasuredLatencies(), 100);
     figures.put("max_stall_ms", findMaximum(stalls, Stall::getDurationMillis));
     figures.put(
+        "ack_to_visible_max_ms",
+        findMaximum(filterMeasured(analysis.listAcknowledgedWaits()), Stall::getDurationMillis));
+    figures.put(
         "max_ack_gap_ms",
         findMaximum(filterMeasured(analysis.listAcknowledgementGaps()), Stall::getDurationMillis));
     putPercentile("feed_lag_p99_ms", mergeHistograms(FeedLog::sendLags), 99);

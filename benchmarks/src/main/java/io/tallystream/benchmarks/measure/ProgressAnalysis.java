@@ -73,6 +73,18 @@ public final class ProgressAnalysis {
 
   /** Returns the time before each batch in which acknowledged records were not visible. */
   public List<Stall> listVisibilityStalls() {
+    return listWaits(true);
+  }
+
+  /**
+   * Returns for each batch the time since the cluster acknowledged more records than were visible
+   * before that batch. It is the longest wait of a record if records become visible in order.
+   */
+  public List<Stall> listAcknowledgedWaits() {
+    return listWaits(false);
+  }
+
+  private List<Stall> listWaits(boolean sincePreviousBatch) {
     List<Stall> stalls = new ArrayList<>();
     long visibleRecords = 0;
     long previousMillis = 0;
@@ -83,7 +95,7 @@ public final class ProgressAnalysis {
           && earlierAcknowledged + acknowledgedByBucket[bucket] <= visibleRecords) {
         earlierAcknowledged += acknowledgedByBucket[bucket++];
       }
-      long startMillis = Math.max(previousMillis, getMillis(bucket));
+      long startMillis = Math.max(sincePreviousBatch ? previousMillis : 0, getMillis(bucket));
       if (startMillis < batch.visibleMillis()) {
         stalls.add(new Stall(startMillis, batch.visibleMillis()));
       }
