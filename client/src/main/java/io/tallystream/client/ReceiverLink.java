@@ -3,6 +3,7 @@ package io.tallystream.client;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
+import io.tallystream.protocol.site.SiteMessage.Busy;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
@@ -73,6 +74,10 @@ final class ReceiverLink {
   private boolean rebalanceScheduled;
   private boolean retriedSinceAcknowledgement;
   private String lastProblem = "";
+
+  /** Until this time, the current connection does not time out. */
+  private long busyUntilMillis = Long.MIN_VALUE;
+
   private long lastProgressMillis;
 
   ReceiverLink(
@@ -170,6 +175,7 @@ final class ReceiverLink {
     }
     long nowMillis = eventLoop.getMonotonicMillis();
     if (!frames.hasInFlight()) {
+      busyUntilMillis = Long.MIN_VALUE;
       lastProgressMillis = nowMillis;
     }
     frames.transmitUnsent(connection, nowMillis);
@@ -181,10 +187,13 @@ final class ReceiverLink {
       return DeadlineTimer.NO_DEADLINE;
     }
     long deadlineMillis = lastProgressMillis + getTimeoutMillis(connection);
-    return frames.hasInFlight()
-        ? Math.min(
-            deadlineMillis, frames.getOldestSentMillis() + 2 * AdaptiveTimeout.MAX_TIMEOUT_MILLIS)
-        : deadlineMillis;
+    if (frames.hasInFlight()) {
+      deadlineMillis =
+          Math.min(
+              deadlineMillis,
+              frames.getOldestSentMillis() + 2 * AdaptiveTimeout.MAX_TIMEOUT_MILLIS);
+    }
+    return Math.max(deadlineMillis, busyUntilMillis);
   }
 
   private long getTimeoutMillis(ReceiverConnection current) {
@@ -241,6 +250,7 @@ final class ReceiverLink {
   /** Closes the connection and the home probe, and queues the frames in flight for a resend. */
   private void closeConnections() {
     pendingSwitch = null;
+    busyUntilMillis = Long.MIN_VALUE;
     closeHomeProbe();
     if (connection != null) {
       connection.close();
@@ -350,6 +360,17 @@ final class ReceiverLink {
     listener.handleWorkerList();
   }
 
+  private void handleBusy(ReceiverConnection source, Busy busy) {
+    if (source == fallback && (connection == null || !connection.isWelcomed())) {
+      // Nothing has been resent yet, and the frames already have their turn there.
+      returnToConnection(source);
+    }
+    if (source == connection) {
+      lastProblem = selector.getCurrent() + ": the cluster gets more input than it can take";
+      busyUntilMillis = eventLoop.getMonotonicMillis() + limitRetryDelay(busy.delayMillis());
+    }
+  }
+
   private void handleSiteLimit(SiteLimited limited) {
     countEvent("client_retries_total", "Frames that a receiver asked to be sent again.");
     lastProblem = selector.getCurrent() + ": " + limited.reason();
@@ -432,6 +453,10 @@ final class ReceiverLink {
     public void handleAnswer(ReceiverConnection source, SiteMessage answer) {
       if (answer instanceof WorkerList list) {
         handleWorkerList(source, list);
+        return;
+      }
+      if (answer instanceof Busy busy) {
+        handleBusy(source, busy);
         return;
       }
       if (source == fallback || source == slowHello) {

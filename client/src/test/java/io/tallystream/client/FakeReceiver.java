@@ -42,6 +42,10 @@ final class FakeReceiver {
 
   int maxVersion = SiteMessage.LATEST_VERSION;
   int helloCount;
+
+  /** Sent at once in reply to each frame, before its answer, if not null. */
+  SiteMessage notice;
+
   private long busyUntilMillis;
 
   static SiteMessage acknowledgeFrame(DataFrame frame) {
@@ -95,6 +99,9 @@ final class FakeReceiver {
         SiteMessage request = SiteCodec.decodeMessage(message);
         if (request instanceof DataFrame frame) {
           frames.add(frame);
+          if (notice != null) {
+            connection.sendMessage(SiteCodec.encodeMessage(notice));
+          }
           ByteSlice answer = SiteCodec.encodeMessage(responder.apply(frame));
           environment
               .getEventLoop()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
@@ -88,6 +89,19 @@ class SiteClientTest {
     receivers.forEach(receiver -> receiver.frames.clear());
     sendEverySecond(clients, 1);
     assertThat(countFrames()).containsExactly(100, 100, 100);
+  }
+
+  @Test
+  void waitsForBusyReceiverUntilItsNoticeExpires() {
+    SiteClient client = createClient(0, options -> options);
+    sendEverySecond(List.of(client), 10);
+    receivers.get(0).notice = new SiteMessage.Busy(5_000);
+    receivers.get(0).answerDelayMillis = 60_000;
+    sendFrame(client);
+    simulator.runFor(4_900);
+    assertThat(receivers).extracting(receiver -> receiver.helloCount).containsExactly(1, 0, 0);
+    simulator.runFor(500);
+    assertThat(latenciesMillis).hasSize(11);
   }
 
   @Test

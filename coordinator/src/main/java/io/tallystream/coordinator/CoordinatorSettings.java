@@ -26,13 +26,30 @@ public final class CoordinatorSettings {
           0,
           3_600_000,
           "Time after which the third copies and the attempts of an unreachable worker are given up.");
+  public static final Setting MAX_BACKLOG_MILLIS =
+      new Setting(
+          "max_backlog_millis",
+          1_000,
+          100,
+          86_400_000,
+          "Time beyond the batch interval that acknowledged records wait for publication, on average, when input exceeds the capacity. Further input waits at its senders.");
+
+  public static final Setting MIN_ADMISSION_RATE =
+      new Setting(
+          "min_admission_rate",
+          10_000,
+          1,
+          1_000_000_000,
+          "Records per second and worker that are admitted however slow publication is.");
+
   public static final Setting MAX_BATCH_RECORDS =
       new Setting(
           "max_batch_records",
-          24_000_000,
-          1,
+          0,
+          0,
           1_000_000_000,
-          "Records after which a backlog continues in the next batch. Unpublished batches hold at most about twice as many.");
+          "Records after which a backlog continues in the next batch. Unpublished batches hold at most about twice as many. 0 allows 3 million per worker, or fewer with small heaps.");
+
   public static final Setting MAX_BATCH_RUNS =
       new Setting(
           "max_batch_runs",
@@ -43,10 +60,10 @@ public final class CoordinatorSettings {
   public static final Setting MAX_BATCH_BYTES =
       new Setting(
           "max_batch_bytes",
-          1 << 30,
-          1,
+          0,
+          0,
           1L << 40,
-          "Block bytes after which a backlog continues in the next batch.");
+          "Block bytes after which a backlog continues in the next batch. 0 allows 128 MiB per worker, or less with small heaps.");
   public static final Setting MAX_RANGE_BYTES =
       new Setting(
           "max_range_bytes",
@@ -143,6 +160,8 @@ public final class CoordinatorSettings {
           POLL_INTERVAL,
           WORKER_TIMEOUT,
           REPAIR_DELAY,
+          MAX_BACKLOG_MILLIS,
+          MIN_ADMISSION_RATE,
           MAX_BATCH_RECORDS,
           MAX_BATCH_RUNS,
           MAX_BATCH_BYTES,

@@ -49,6 +49,14 @@ public interface Messenger {
     sendMessage(nodeName, Lane.DEFAULT, envelope.build());
   }
 
+  /**
+   * Returns whether a producer of map output for {@code nodeName} may start. What it then sends is
+   * not dropped at the queue's bound.
+   */
+  default boolean hasCapacity(String nodeName) {
+    return true;
+  }
+
   /** Sets the only handler of {@code type}. Messages without a handler are dropped. */
   void setHandler(Envelope.BodyCase type, Handler handler);
 

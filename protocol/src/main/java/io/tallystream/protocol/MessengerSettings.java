@@ -12,7 +12,7 @@ public final class MessengerSettings {
           64 << 20,
           1 << 10,
           1L << 32,
-          "Unsent bytes for one peer and lane, above which further messages are dropped.");
+          "Unsent bytes for one peer and lane, above which messages other than shuffle and commits are dropped. Map tasks wait from a quarter of it.");
 
   public static final Setting MAX_RECONNECT_DELAY_MILLIS =
       new Setting(

@@ -38,6 +38,13 @@ public final class NetworkMessenger implements Messenger {
 
   private static final Logger LOG = LoggerFactory.getLogger(NetworkMessenger.class);
 
+  /**
+   * Producers stop well below the bound, which leaves room for running tasks and other messages.
+   */
+  private static final int PRODUCER_QUEUE_DIVISOR = 4;
+
+  private static final int BATCH_DATA_QUEUE_FACTOR = 8;
+
   private record LinkKey(String peerName, Lane lane) {
     // The generated methods go through method handles, which only the C2 compiler inlines.
     @Override
@@ -122,7 +129,7 @@ public final class NetworkMessenger implements Messenger {
       // A peer without an address is reachable only on a lane that it has opened.
       link = links.get(new LinkKey(nodeName, lane == Lane.BULK ? Lane.DEFAULT : Lane.BULK));
     }
-    if (link == null || link.getQueuedBytes() > maxQueuedBytes) {
+    if (link == null || link.getQueuedBytes() > getQueueBound(envelope)) {
       droppedMessages.increment();
       return;
     }
@@ -142,6 +149,21 @@ public final class NetworkMessenger implements Messenger {
     } else {
       queueEnvelope(link, envelope);
     }
+  }
+
+  @Override
+  public boolean hasCapacity(String nodeName) {
+    PeerLink link = links.get(new LinkKey(nodeName, Lane.DEFAULT));
+    return link == null || link.getQueuedBytes() <= maxQueuedBytes / PRODUCER_QUEUE_DIVISOR;
+  }
+
+  /** The producers of a batch's data limit themselves, so their bound only protects the heap. */
+  private long getQueueBound(Envelope envelope) {
+    return switch (envelope.getBodyCase()) {
+      case BATCH_LAUNCH, SLICE, RELAY_SLICE, COMMIT_REQUEST ->
+          BATCH_DATA_QUEUE_FACTOR * maxQueuedBytes;
+      default -> maxQueuedBytes;
+    };
   }
 
   /** Ignores the queue bound, which would otherwise drop the same fragments at every retry. */

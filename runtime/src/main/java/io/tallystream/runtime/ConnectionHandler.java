@@ -7,6 +7,12 @@ public interface ConnectionHandler {
   /** Receives one message, which the handler may keep. */
   void handleMessage(ByteSlice message);
 
+  /**
+   * Runs when input has waited {@link Network#READ_DELAY_MILLIS} because of {@link
+   * Network#limitSiteReads}, and again every {@link Network#READ_DELAY_REPEAT_MILLIS}.
+   */
+  default void handleReadDelay() {}
+
   /** Runs once, last, when either end closes the connection or connecting fails. */
   void handleClose();
 }

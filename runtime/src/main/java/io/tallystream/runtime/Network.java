@@ -9,10 +9,15 @@ import java.util.function.Function;
  * inside a call other than {@link #pollSites}.
  */
 public interface Network {
+  /** Below the least answer timeout of a site; see {@link ConnectionHandler#handleReadDelay}. */
+  long READ_DELAY_MILLIS = 200;
+
+  long READ_DELAY_REPEAT_MILLIS = 2_000;
+
   /** Who is at the other end, which selects limits, socket options and credentials. */
   enum Audience {
     /** Cluster nodes and administration commands; messages of up to 256 MiB. */
-    NODES(256 << 20, 1_000, 2_000),
+    NODES(256 << 20, 1_000, 3_000),
     /** Sites; many connections, and messages of up to 4 MiB. */
     SITES(4 << 20, 10_000, 60_000);
 

@@ -50,7 +50,6 @@ class RandomRunTest {
           "relayed_ranges_total",
           "releases_total",
           "replayed_batches_total",
-          "retained_slice_hits_total",
           "sequence_conflicts_total",
           "site_connections_dropped_total",
           "site_placeholder",

@@ -20,6 +20,7 @@ import io.tallystream.worker.ingest.Receiver;
 import io.tallystream.worker.ingest.SiteServer;
 import io.tallystream.worker.ingest.SiteSteering;
 import io.tallystream.worker.ingest.TextIngest;
+import io.tallystream.worker.storage.InputRateLimiter;
 import io.tallystream.worker.storage.StorageService;
 import io.tallystream.worker.storage.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage;
@@ -33,6 +34,7 @@ import java.util.function.Function;
 public final class TestWorker {
   public final NodeSpec node;
   public final SimulatedHost host;
+  public InputRateLimiter inputLimiter;
   public boolean degraded;
   private final Simulator simulator;
   private StorageService storage;
@@ -48,6 +50,7 @@ public final class TestWorker {
           WorkerContext context =
               WorkerContext.createContext(
                   environment, cluster, node.name(), faults.wrapMessenger(host, messenger));
+          inputLimiter = context.inputLimiter();
           StorageService service = StorageService.start(context);
           MembershipTracker tracker = context.roster().getTracker();
           tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));

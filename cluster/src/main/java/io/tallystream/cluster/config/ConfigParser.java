@@ -135,8 +135,10 @@ final class ConfigParser {
     for (Map.Entry<String, ConfigValue> entry : object.entrySet()) {
       String name = String.join(".", ConfigUtil.splitPath(entry.getKey()));
       long value = getInteger(object, entry.getKey(), Long.MAX_VALUE);
-      KnownSettings.checkSetting(name, value);
-      settings.put(name, value);
+      if (!KnownSettings.REMOVED_NAMES.contains(name)) {
+        KnownSettings.checkSetting(name, value);
+        settings.put(name, value);
+      }
     }
     return settings;
   }

@@ -9,6 +9,7 @@ import io.tallystream.protocol.config.Setting;
 import io.tallystream.worker.WorkerSettings;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The settings of all areas. */
@@ -26,6 +27,9 @@ public final class KnownSettings {
           .distinct()
           .sorted(Comparator.comparing(Setting::name))
           .toList();
+
+  /** Settings of earlier releases, which a configuration file may still have. */
+  static final Set<String> REMOVED_NAMES = Set.of("retained_slice_bytes");
 
   private KnownSettings() {}
 

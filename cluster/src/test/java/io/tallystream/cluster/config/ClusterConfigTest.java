@@ -69,6 +69,15 @@ class ClusterConfigTest {
         .isTrue();
   }
 
+  @Test
+  void ignoresSettingThatWasRemoved() throws IOException {
+    String text =
+        new ClusterTemplate()
+            .formatConfig()
+            .replace("settings {", "settings { retained_slice_bytes = 5");
+    assertThat(readConfig(text).spec().settings()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

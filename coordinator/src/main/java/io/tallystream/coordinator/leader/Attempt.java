@@ -20,6 +20,9 @@ final class Attempt {
 
   AttemptProgress progress;
 
+  /** Whether it was started because the partition had no running attempt. */
+  boolean recovery;
+
   /** The last batch whose map tasks were told to send to this attempt. */
   long launchedBatch;
 

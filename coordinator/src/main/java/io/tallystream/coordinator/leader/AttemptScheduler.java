@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.BackgroundBudget.Work;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.ShardStatus;
 import java.util.ArrayList;
@@ -94,6 +95,7 @@ final class AttemptScheduler {
           && (shard.status.getReseeding()
               || shard.status.getPublishedBatch() >= latestReleasedBatch)) {
         attempts.removeAttempts(partition, attempt -> isUseless(attempt, shard.status));
+        cancelNeedlessReplay(partition);
         removeSurplusAttempts(partition);
         addMissingAttempt(partition, massFailure, nowMillis);
       }
@@ -131,6 +133,22 @@ final class AttemptScheduler {
     long committedBatch = attempt.progress.getCommittedBatch();
     return attempt.getAppliedBatch() < releasedBatch
         || (committedBatch >= 0 && committedBatch < releasedBatch);
+  }
+
+  /** Stops a recovery that has not caught up with the attempt of a worker that has returned. */
+  private void cancelNeedlessReplay(int partition) {
+    List<Attempt> partitionAttempts = attempts.getAttempts(partition);
+    if (partitionAttempts.size() <= getExpectedAttemptCount(partition)) {
+      return;
+    }
+    Attempt original = partitionAttempts.get(0);
+    Attempt replacement = partitionAttempts.get(partitionAttempts.size() - 1);
+    if (replacement.recovery && original.hasApplied(replacement.getAppliedBatch() + 1)) {
+      attempts.removeAttempt(replacement);
+      context
+          .getMetric("partition_recoveries_canceled_total", "Replays stopped by a worker's return.")
+          .increment();
+    }
   }
 
   /** Removes attempts once enough preferred ones have passed the point at which any was added. */
@@ -183,6 +201,8 @@ final class AttemptScheduler {
     }
     if (placer.startAttempt(partition, worker -> !optional || hasSpareMemory(worker), false)) {
       if (runningCount == 0 && context.metadata.getPlannedBatch() > 0) {
+        List<Attempt> partitionAttempts = attempts.getAttempts(partition);
+        partitionAttempts.get(partitionAttempts.size() - 1).recovery = true;
         nextSpeculationMillis = Math.max(nextSpeculationMillis, nowMillis + REPLAY_GRACE_MILLIS);
         context
             .getMetric(
@@ -205,8 +225,7 @@ final class AttemptScheduler {
   private void speculateOnStragglers(long nowMillis) {
     if (publisher.getWaitMillis() < timelines.getStragglerTimeoutMillis()
         || nowMillis < nextSpeculationMillis
-        || workers.isOverloaded()
-        || !workers.hasSpareCpu()
+        || !workers.getBudget().allows(Work.SPECULATION)
         || !publisher.isLedgerCaughtUp()) {
       return;
     }

@@ -6,7 +6,12 @@ import io.tallystream.protocol.proto.MetadataEntry;
 
 /** Decides when to cut a batch, and commits the cut. It never waits long for a worker. */
 final class BatchCutter {
+  /** Enough to keep every stage busy. Further batches would only repeat a batch's fixed costs. */
+  private static final int LATE_WINDOW_BATCHES = 3;
+
   private final LeaderContext context;
+  private final WorkerRegistry workers;
+  private final AdmissionController admission;
   private final WorkerPoller poller;
   private final Publisher publisher;
   private final CutBuilder cutBuilder;
@@ -19,6 +24,8 @@ final class BatchCutter {
 
   BatchCutter(
       LeaderContext context,
+      WorkerRegistry workers,
+      AdmissionController admission,
       WorkerPoller poller,
       Publisher publisher,
       CutBuilder cutBuilder,
@@ -27,6 +34,8 @@ final class BatchCutter {
       Timelines timelines,
       TimePlanner timePlanner) {
     this.context = context;
+    this.workers = workers;
+    this.admission = admission;
     this.poller = poller;
     this.publisher = publisher;
     this.cutBuilder = cutBuilder;
@@ -77,12 +86,16 @@ final class BatchCutter {
     long plannedBatch = context.metadata.getPlannedBatch();
     return plannedBatch - publishedBatch
             >= context.getSetting(CoordinatorSettings.MAX_UNPUBLISHED_BATCHES)
+        || (admission.isBehind() && plannedBatch - publishedBatch >= LATE_WINDOW_BATCHES)
         || context.metadata.countRecords(publishedBatch, plannedBatch)
-            >= 2 * context.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS);
+            >= BatchLimits.computeLimits(context, workers).windowRecordCount();
   }
 
   private void commitCut(long startMillis, Runnable onFinished) {
-    CutBuilder.Selection selection = cutBuilder.selectBlocks();
+    BatchLimits limits = BatchLimits.computeLimits(context, workers);
+    CutBuilder.Selection selection =
+        cutBuilder.selectBlocks(
+            Math.min(limits.recordCount(), admission.getMaxBatchRecords()), limits.byteCount());
     VerdictQueue.Selection verdicts = verifier.selectVerdicts();
     BatchCut cut =
         timePlanner

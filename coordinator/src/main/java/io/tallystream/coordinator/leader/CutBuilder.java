@@ -54,18 +54,18 @@ final class CutBuilder {
     this.runs = runs;
   }
 
-  Selection selectBlocks() {
+  Selection selectBlocks(long maxRecordCount, long maxByteCount) {
     List<Candidates> segments =
         directory.getSegments().stream()
             .map(this::findCandidates)
             .filter(candidates -> !candidates.blocks.isEmpty())
             .toList();
-    long recordBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS);
+    long recordBudget = maxRecordCount;
     long runBudget =
         Math.min(
             context.getSetting(CoordinatorSettings.MAX_BATCH_RUNS),
             context.metadata.getExcludedRecords().getFreeRangeCount());
-    long byteBudget = context.getSetting(CoordinatorSettings.MAX_BATCH_BYTES);
+    long byteBudget = maxByteCount;
     long intervalBudget = MAX_INDEX_INTERVALS;
     ToLongFunction<RunList> workEstimator =
         context.metadata.getSequenceIndex().createWorkEstimator();

@@ -40,6 +40,7 @@ public final class Leader {
   private final ReplanProposer replans;
   private final TimePlanner timePlanner;
   private final ResendVerifier verifier;
+  private final AdmissionController admission;
   private final BatchCutter cutter;
   private final AttemptTable attempts;
   private final AttemptScheduler attemptScheduler;
@@ -70,9 +71,12 @@ public final class Leader {
     replans = new ReplanProposer(context, publisher, commands);
     timePlanner = new TimePlanner(context, workers, blocks, nodeName, steadyTime);
     verifier = new ResendVerifier(context, workers, blocks);
+    admission = new AdmissionController(context, workers, publisher, runs);
     cutter =
         new BatchCutter(
             context,
+            workers,
+            admission,
             poller,
             publisher,
             new CutBuilder(context, blocks, runs),
@@ -124,6 +128,7 @@ public final class Leader {
     context.stop();
     commands.failAll();
     verifier.stop();
+    admission.stop();
   }
 
   public PendingRecords getPendingRecords() {
@@ -233,6 +238,7 @@ public final class Leader {
     inventory.getRunPagesList().forEach(runs::addPage);
     if (previous.getReportNumber() == 0 || previous.getIncarnation() != report.getIncarnation()) {
       attempts.adoptAttempts(worker);
+      admission.handleFirstReport(report);
       repairer.invalidate();
     } else {
       attempts.updateProgress(worker);
@@ -274,7 +280,8 @@ public final class Leader {
   private void runTick() {
     // A tick counts as its nominal length, so a pause of this node does not make workers look
     // silent.
-    workers.detectFailures(TICK_MILLIS);
+    workers.detectFailures(TICK_MILLIS, admission.getUtilization(), admission.getLineageMillis());
+    admission.updateLimits();
     context.forks.reportFork();
     health.evaluateIfDue();
     shards.fenceIfDue();

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.BackgroundBudget.Work;
 import io.tallystream.coordinator.leader.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.BatchPlan;
@@ -28,6 +29,9 @@ final class MapScheduler {
 
   /** A mapper that reports queued tasks is slow rather than lost, so it gets this many timeouts. */
   private static final int BUSY_MAPPER_TIMEOUT_FACTOR = 3;
+
+  /** Without spare capacity, a second task would only delay the first. */
+  private static final int LOADED_MAPPER_TIMEOUT_FACTOR = 10;
 
   /** The latest launch of one batch. */
   private static final class Launch {
@@ -89,6 +93,9 @@ final class MapScheduler {
       timelines.recordStage(leastAppliedBatch, Timelines.Stage.REDUCED);
     }
     launches.headMap(leastAppliedBatch, true).clear();
+    for (WorkerView worker : workers.getWorkers()) {
+      worker.leastAppliedBatch = leastAppliedBatch;
+    }
     launches.forEach((batch, launch) -> retryMaps(batch, launch, attempts));
     launchNextBatches(attempts);
   }
@@ -210,9 +217,11 @@ final class MapScheduler {
         missingRanges.stream()
             .mapToObj(rangeIndex -> launch.mappers[rangeIndex])
             .anyMatch(mapper -> mapper != null && mapper.report.getPendingMapCount() > 0);
-    if (!anyMapperBusy
-        || relayFailed
-        || elapsedMillis >= BUSY_MAPPER_TIMEOUT_FACTOR * timeoutMillis) {
+    int busyFactor =
+        workers.getBudget().allows(Work.SPECULATION)
+            ? BUSY_MAPPER_TIMEOUT_FACTOR
+            : LOADED_MAPPER_TIMEOUT_FACTOR;
+    if (!anyMapperBusy || relayFailed || elapsedMillis >= busyFactor * timeoutMillis) {
       launch.retryCount++;
       launch.relayed = false;
       launchRanges(plan, launch, missingRanges, waiting, true);

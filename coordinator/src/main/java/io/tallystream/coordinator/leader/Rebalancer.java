@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.leader.BackgroundBudget.Work;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 final class Rebalancer {
   private static final long INTERVAL_MILLIS = 500;
   private static final long MOVE_TIMEOUT_MILLIS = 10_000;
+  private static final long GROUP_TIMEOUT_MILLIS = 5_000;
   private static final int MAX_SOURCE_COUNT = 16;
   private static final long SETTLE_MILLIS = 2_000;
 
@@ -58,6 +60,14 @@ final class Rebalancer {
       return;
     }
     lastRunMillis = nowMillis;
+    // Attempts that start together share one scan of the batches since their checkpoints.
+    if (movesByPartition.entrySet().stream()
+        .anyMatch(
+            entry ->
+                nowMillis - entry.getValue().startMillis() < GROUP_TIMEOUT_MILLIS
+                    && !hasCheckpoint(entry.getKey(), entry.getValue()))) {
+      return;
+    }
     movesByPartition
         .entrySet()
         .removeIf(entry -> finishMove(entry.getKey(), entry.getValue(), nowMillis));
@@ -70,20 +80,22 @@ final class Rebalancer {
    * Starts the target's attempt if its checkpoint has arrived. Returns whether the move has ended.
    */
   private boolean finishMove(int partition, Move move, long nowMillis) {
-    boolean hasCheckpoint =
-        move.minCheckpointBatch() == 0
-            || checkpoints.getCopies(partition).stream()
-                .anyMatch(
-                    copy ->
-                        copy.holder() == move.target()
-                            && copy.getBatch() >= move.minCheckpointBatch());
-    if (hasCheckpoint && placer.startAttempt(partition, worker -> worker == move.target(), true)) {
+    if (hasCheckpoint(partition, move)
+        && placer.startAttempt(partition, worker -> worker == move.target(), true)) {
       context
           .getMetric("partition_moves_total", "Partitions moved to balance or drain workers.")
           .increment();
       return true;
     }
     return !move.target().isEligible() || nowMillis - move.startMillis() > MOVE_TIMEOUT_MILLIS;
+  }
+
+  private boolean hasCheckpoint(int partition, Move move) {
+    return move.minCheckpointBatch() == 0
+        || checkpoints.getCopies(partition).stream()
+            .anyMatch(
+                copy ->
+                    copy.holder() == move.target() && copy.getBatch() >= move.minCheckpointBatch());
   }
 
   private void planMoves(long nowMillis) {
@@ -131,7 +143,8 @@ final class Rebalancer {
           source.isEligible()
               ? loads.getOrDefault(source, 0.0) - loads.getOrDefault(target, 0.0)
               : Double.POSITIVE_INFINITY;
-      if (gap <= toleratedGap || (source.isEligible() && workers.isOverloaded())) {
+      if (gap <= toleratedGap
+          || (source.isEligible() && !workers.getBudget().allows(Work.PARTITION_MOVE))) {
         return;
       }
       Attempt moved =

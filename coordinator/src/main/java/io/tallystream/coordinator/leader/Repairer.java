@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.BackgroundBudget.Work;
 import io.tallystream.coordinator.leader.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.CheckpointDirectory.Copy;
@@ -89,7 +90,9 @@ final class Repairer {
     long nowMillis = context.getMonotonicMillis();
     // Under overload, copies that are merely late would otherwise be made twice.
     long lagMillis =
-        workers.isOverloaded() ? workers.getTimeoutMillis() : 2 * workers.getPollIntervalMillis();
+        workers.getBudget().allows(Work.PROMPT_REPAIR)
+            ? 2 * workers.getPollIntervalMillis()
+            : workers.getTimeoutMillis();
     if (nowMillis - lastRunMillis < Math.max(MIN_INTERVAL_MILLIS, lagMillis)) {
       return;
     }

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.BackgroundBudget.Work;
 import io.tallystream.protocol.proto.SiteTransfer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,7 +26,6 @@ final class SiteBalancer {
   private final WorkerRegistry workers;
   private Map<WorkerView, Long> previousCounts = Map.of();
   private long previousMillis;
-  private long lastOverloadMillis = Long.MIN_VALUE;
 
   SiteBalancer(LeaderContext context, WorkerRegistry workers) {
     this.context = context;
@@ -35,10 +35,6 @@ final class SiteBalancer {
 
   void balanceIfDue() {
     long nowMillis = context.getMonotonicMillis();
-    // Under overload, rates show what receivers manage rather than what sites send.
-    if (workers.isOverloaded()) {
-      lastOverloadMillis = nowMillis;
-    }
     long elapsedMillis = nowMillis - previousMillis;
     long intervalMillis = context.getSetting(CoordinatorSettings.SITE_BALANCE_INTERVAL);
     if (elapsedMillis < intervalMillis) {
@@ -58,7 +54,7 @@ final class SiteBalancer {
     }
     // After a failure, sites return to their own receivers by themselves.
     boolean stable =
-        lastOverloadMillis < previousMillis
+        workers.getBudget().hasAllowedSince(Work.SITE_MOVE, previousMillis)
             && workers.getLastChangeMillis() < previousMillis
             && workers.getLastFailureMillis() < nowMillis - 4 * intervalMillis;
     // A machine with more input than it can take keeps the cluster from becoming stable.

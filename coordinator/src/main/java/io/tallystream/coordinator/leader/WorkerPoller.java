@@ -147,6 +147,8 @@ final class WorkerPoller {
     }
     return poll.setEpoch(context.epoch)
         .setPollNumber(pollNumber)
+        .setLeastAppliedBatch(worker.leastAppliedBatch)
+        .setInputRateLimit(worker.inputRateLimit)
         .setHistory(context.forks.createUpdate(worker))
         .setReplanCount(context.metadata.getReplanCount())
         .setPublishedBatch(publisher.getPublishedBatch());

@@ -1,7 +1,6 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.CoordinatorSettings;
-import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
@@ -24,33 +23,25 @@ import org.slf4j.LoggerFactory;
 final class WorkerRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistry.class);
 
-  private static final int DELAY_MULTIPLE = 5;
   private static final long DELAY_DECAY_MILLIS = 2_000;
 
   /** Keeps one long pause from counting for more than a slow answer. */
   private static final long MAX_DELAY_MILLIS = 500;
 
-  /** About the CPU time that a record costs the whole cluster at a high rate. */
-  private static final double MILLIS_PER_RECORD = 0.0004;
-
-  private static final long MAX_SHARE_TIMEOUT_MILLIS = 1_500;
-  private static final long OVERLOAD_RECORDS_PER_WORKER = 3_000_000;
-
-  private static final double MAX_SPARE_UTILIZATION = 0.75;
   private static final long UTILIZATION_DECAY_MILLIS = 20_000;
-  private static final double MAX_BUSY_TIMEOUT_MILLIS = 2_000;
 
   private final LeaderContext context;
   private final Map<String, WorkerView> workersByName = new LinkedHashMap<>();
+  private final BackgroundBudget budget = new BackgroundBudget();
   private long membershipVersion = -1;
-  private long typicalDelayMillis;
-  private double meanUtilization;
+  private long timeoutMillis;
   private long lastChangeMillis;
   private long lastFailureMillis = Long.MIN_VALUE;
 
   WorkerRegistry(LeaderContext context) {
     this.context = context;
     applyMembership();
+    timeoutMillis = getMinTimeoutMillis();
   }
 
   /** Follows the committed membership, and returns the workers that have left. */
@@ -124,47 +115,13 @@ final class WorkerRegistry {
         context.getSetting(CoordinatorSettings.POLL_INTERVAL), workersByName.size() / 2);
   }
 
-  /**
-   * Returns the silence after which a worker is suspected. It grows while most workers answer
-   * slowly, because recovering their partitions would add to the load that delays them; see
-   * journal/failure-detection.md. It also grows with a worker's share of a batch, as its collection
-   * pauses and the cost of a needless recovery do; see journal/overload.md.
-   */
+  /** Returns the silence after which a worker of average utilization is suspected. */
   long getTimeoutMillis() {
-    long timeoutMillis = Math.max(getMinTimeoutMillis(), DELAY_MULTIPLE * typicalDelayMillis);
-    long shareMillis =
-        (long) (MILLIS_PER_RECORD * countLatestRecords() / Math.max(1, workersByName.size()));
-    return Math.max(timeoutMillis, Math.min(MAX_SHARE_TIMEOUT_MILLIS, shareMillis));
+    return timeoutMillis;
   }
 
-  /** Returns whether most workers have recently answered slowly, or large batches queue. */
-  boolean isOverloaded() {
-    Metadata metadata = context.metadata;
-    return DELAY_MULTIPLE * typicalDelayMillis > getMinTimeoutMillis()
-        || metadata.countRecords(metadata.getIntentBatch(), metadata.getPlannedBatch())
-            > OVERLOAD_RECORDS_PER_WORKER * workersByName.size();
-  }
-
-  /**
-   * Returns the timeout that CPU utilization requires. Both the queueing delay on a machine and the
-   * time for which a recovery delays the cluster are inversely proportional to the idle time. This
-   * equals the least timeout when half of the CPU is idle; see journal/load-shares.md.
-   */
-  private long getBusyTimeoutMillis(WorkerView worker) {
-    return (long)
-        Math.min(
-            MAX_BUSY_TIMEOUT_MILLIS,
-            getMinTimeoutMillis() * 0.5 / (1 - Math.max(worker.peakUtilization, meanUtilization)));
-  }
-
-  /** Returns whether the machines have the idle CPU time to replay lineage beside their load. */
-  boolean hasSpareCpu() {
-    return meanUtilization < MAX_SPARE_UTILIZATION;
-  }
-
-  private long countLatestRecords() {
-    long batch = context.metadata.getPlannedBatch();
-    return context.metadata.countRecords(Math.max(0, batch - 1), batch);
+  BackgroundBudget getBudget() {
+    return budget;
   }
 
   private long getMinTimeoutMillis() {
@@ -210,7 +167,7 @@ final class WorkerRegistry {
               worker.peakDelayMillis,
               (double)
                   Math.min(
-                      Math.max(MAX_DELAY_MILLIS, 3 * getPollIntervalMillis()),
+                      getMaxDelayMillis(),
                       context.getMonotonicMillis() - worker.awaitedSinceMillis));
     }
     worker.awaitedSinceMillis = context.getMonotonicMillis();
@@ -225,24 +182,49 @@ final class WorkerRegistry {
 
   /**
    * Adds {@code elapsedMillis} to the silence of workers that owe an answer, and suspects the late.
+   *
+   * @param backlogUtilization the backlog, relative to that of a saturated cluster
+   * @param lineageMillis the time in which the cluster could publish the unreleased records
    */
-  void detectFailures(long elapsedMillis) {
+  void detectFailures(long elapsedMillis, double backlogUtilization, long lineageMillis) {
     double[] delays =
-        getWorkers().stream().mapToDouble(worker -> worker.peakDelayMillis).sorted().toArray();
-    typicalDelayMillis = (long) delays[(delays.length - 1) / 2];
-    meanUtilization =
-        getWorkers().stream().mapToDouble(worker -> worker.peakUtilization).average().orElse(0);
-    long timeoutMillis = getTimeoutMillis();
+        getWorkers().stream().mapToDouble(this::getRecentDelayMillis).sorted().toArray();
+    long typicalDelayMillis = (long) delays[(delays.length - 1) / 2];
+    double utilization =
+        Math.max(
+            backlogUtilization,
+            getWorkers().stream()
+                .mapToDouble(worker -> worker.peakUtilization)
+                .average()
+                .orElse(0));
+    FailureDetector detector = new FailureDetector(getMinTimeoutMillis());
+    timeoutMillis = detector.computeTimeoutMillis(typicalDelayMillis, utilization, lineageMillis);
+    budget.recordLoad(
+        detector.isSlow(typicalDelayMillis) ? BackgroundBudget.OVERLOAD : utilization,
+        context.getMonotonicMillis());
     for (WorkerView worker : getWorkers()) {
       worker.peakDelayMillis *= 1 - (double) elapsedMillis / DELAY_DECAY_MILLIS;
       if (worker.sentPollNumber > worker.answeredPollNumber) {
         worker.silenceMillis += elapsedMillis;
       }
       worker.peakUtilization *= 1 - (double) elapsedMillis / UTILIZATION_DECAY_MILLIS;
-      if (worker.silenceMillis >= Math.max(timeoutMillis, getBusyTimeoutMillis(worker))) {
+      if (worker.silenceMillis
+          >= detector.computeTimeoutMillis(
+              typicalDelayMillis, Math.max(utilization, worker.peakUtilization), lineageMillis)) {
         setLive(worker, false);
       }
     }
+  }
+
+  /** Counts an answer that is still awaited too, since all workers may become slow at once. */
+  private double getRecentDelayMillis(WorkerView worker) {
+    boolean lost = worker.disconnected || (!worker.live && worker.silenceMillis > timeoutMillis);
+    long awaitedMillis = lost ? 0 : worker.silenceMillis;
+    return Math.max(worker.peakDelayMillis, (double) Math.min(getMaxDelayMillis(), awaitedMillis));
+  }
+
+  private long getMaxDelayMillis() {
+    return Math.max(MAX_DELAY_MILLIS, 3 * getPollIntervalMillis());
   }
 
   /**

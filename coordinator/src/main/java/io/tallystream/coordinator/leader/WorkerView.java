@@ -48,6 +48,17 @@ final class WorkerView implements Comparable<WorkerView> {
   /** The share that this leader has set, or 0. */
   int loadSharePercent;
 
+  /** The records per second that it may admit, or 0 for no limit. */
+  long inputRateLimit;
+
+  /** The records that it admitted recently, decaying with time, up to {@link #admittedCount}. */
+  double recentInput;
+
+  long admittedCount;
+
+  /** The batch up to which no live attempt needs its map tasks. */
+  long leastAppliedBatch;
+
   /** Why its load is moved away although it may answer polls; see {@link HealthTracker}. */
   @Nullable Degradation degradation;
 

@@ -10,6 +10,7 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
+import io.tallystream.protocol.site.SiteMessage.Busy;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Hello;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
@@ -39,6 +40,7 @@ public final class SiteCodec {
   private static final int REFUSAL = 6;
   private static final int WORKER_LIST = 7;
   private static final int SITE_LIMITED = 8;
+  private static final int BUSY = 9;
 
   /** "TLLY" in ASCII, read as a little-endian integer. */
   private static final int MAGIC = 0x594C4C54;
@@ -107,6 +109,9 @@ public final class SiteCodec {
       output.writeLong(limited.requestId());
       output.writeInt(limited.delayMillis());
       writeText(limited.reason(), output);
+    } else if (message instanceof Busy busy) {
+      output.writeByte(BUSY);
+      output.writeInt(busy.delayMillis());
     } else {
       throw new IllegalArgumentException("Cannot encode " + message);
     }
@@ -167,7 +172,8 @@ public final class SiteCodec {
       case REFUSAL -> new Refusal(input.readLong(), readRefusalCode(input), readText(input));
       case WORKER_LIST -> readWorkerList(input);
       case SITE_LIMITED -> new SiteLimited(input.readLong(), input.readInt(), readText(input));
-      default -> throw new MalformedDataException("message type=%d must be 1 to 8".formatted(type));
+      case BUSY -> new Busy(input.readInt());
+      default -> throw new MalformedDataException("message type=%d must be 1 to 9".formatted(type));
     };
   }
 

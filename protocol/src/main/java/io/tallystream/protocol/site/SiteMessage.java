@@ -10,7 +10,7 @@ public sealed interface SiteMessage {
   /** The protocol version that every receiver speaks. */
   int VERSION = 1;
 
-  /** Adds {@link WorkerList} and {@link SiteLimited}. */
+  /** Adds {@link WorkerList}, {@link SiteLimited} and {@link Busy}. */
   int LATEST_VERSION = 2;
 
   /** The request id of an answer that concerns the connection, which the receiver then closes. */
@@ -75,6 +75,12 @@ public sealed interface SiteMessage {
    * not affected.
    */
   record SiteLimited(long requestId, int delayMillis, String reason) implements SiteMessage {}
+
+  /**
+   * The receiver works, and the connection's input waits for its turn. The site should not time out
+   * within {@code delayMillis}.
+   */
+  record Busy(int delayMillis) implements SiteMessage {}
 
   /**
    * Follows the welcome, and each change of the cluster's workers.

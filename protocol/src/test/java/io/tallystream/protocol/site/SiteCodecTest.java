@@ -47,6 +47,7 @@ class SiteCodecTest {
           new Hello(SiteMessage.VERSION),
           new Welcome(1, 2, 3, 4, SCHEMA),
           new Acknowledgement(-1),
+          new SiteMessage.Busy(4_000),
           new SiteMessage.SiteLimited(6, 36, "site_id=7"),
           new SiteMessage.WorkerList(new Endpoint("a", 1), List.of(new Endpoint("b", 7410))),
           new RetryLater(4, 250, true, "worker-1:7410", "débordé"),

@@ -13,6 +13,7 @@ import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.EventLoop.Timer;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Network;
+import io.tallystream.runtime.SiteReadQueue;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.ThrottledWarning;
 import io.tallystream.runtime.http.AdminSecret;

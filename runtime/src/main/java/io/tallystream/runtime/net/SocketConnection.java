@@ -163,7 +163,13 @@ final class SocketConnection implements Connection, RawSocket.Listener {
       network.getHandshakeScheduler().submitStep(this::processDeferredEvents, handshakeStarted);
       handshakeStarted = true;
     } else {
-      network.getSiteReads().submitRead(this::processDeferredEvents);
+      network.getSiteReads().submitRead(this::processDeferredEvents, this::reportReadDelay);
+    }
+  }
+
+  private void reportReadDelay() {
+    if (!closed) {
+      Objects.requireNonNull(handler).handleReadDelay();
     }
   }
 

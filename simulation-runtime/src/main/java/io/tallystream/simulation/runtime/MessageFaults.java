@@ -136,6 +136,11 @@ public final class MessageFaults {
     }
 
     @Override
+    public boolean hasCapacity(String peerName) {
+      return delegate.hasCapacity(peerName);
+    }
+
+    @Override
     public void setSendListener(SendListener listener) {
       delegate.setSendListener(listener);
     }

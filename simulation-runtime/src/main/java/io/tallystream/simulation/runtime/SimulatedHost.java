@@ -30,6 +30,7 @@ public final class SimulatedHost {
   private int slowdownFactor = 1;
   private boolean poweredOn = true;
   private int cpuUtilizationPercent;
+  private long cpuBusyUntilMicros;
   private MachineCpuTime cpuTime = MachineCpuTime.UNKNOWN;
 
   SimulatedHost(Simulator simulator, String name) {
@@ -179,6 +180,13 @@ public final class SimulatedHost {
 
   SimulatedProcess getProcess() {
     return Objects.requireNonNull(process, "startProcess was never called");
+  }
+
+  /** Blocks the calling thread until this host's one CPU has spent {@code cpuMicros} on it. */
+  public void chargeCpu(long cpuMicros) {
+    long startMicros = simulator.getActionMicros();
+    cpuBusyUntilMicros = Math.max(startMicros, cpuBusyUntilMicros) + cpuMicros;
+    simulator.blockedMicros += cpuBusyUntilMicros - startMicros;
   }
 
   @Nullable CpuMeter getCpuMeter() {

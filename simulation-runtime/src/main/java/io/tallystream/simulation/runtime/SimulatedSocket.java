@@ -199,7 +199,7 @@ final class SimulatedSocket implements Connection {
       }
     } else {
       awaitingRead = true;
-      receiver.process.getEventLoop().dispatchAction(() -> deliverPacket(receiver));
+      receiver.process.getEventLoop().dispatchAction(() -> requestRead(receiver));
     }
   }
 
@@ -237,6 +237,23 @@ final class SimulatedSocket implements Connection {
   }
 
   /** Runs on the receiver's main event loop. */
+  private void requestRead(SimulatedSocket receiver) {
+    if (audience == Audience.SITES) {
+      receiver
+          .process
+          .getNetwork()
+          .submitSiteRead(() -> deliverPacket(receiver), receiver::reportReadDelay);
+    } else {
+      deliverPacket(receiver);
+    }
+  }
+
+  private void reportReadDelay() {
+    if (!closed) {
+      Objects.requireNonNull(handler).handleReadDelay();
+    }
+  }
+
   private void deliverPacket(SimulatedSocket receiver) {
     if (!awaitingRead) {
       return;

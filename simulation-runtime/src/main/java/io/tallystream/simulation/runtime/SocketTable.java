@@ -4,12 +4,15 @@ import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Network;
+import io.tallystream.runtime.SiteReadQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One process's listeners and connections. */
 final class SocketTable implements Network {
@@ -18,6 +21,8 @@ final class SocketTable implements Network {
   private final Map<Integer, Function<Connection, ConnectionHandler>> acceptorsByPort =
       new HashMap<>();
   private final Set<SimulatedSocket> sockets = new LinkedHashSet<>();
+
+  private @Nullable SiteReadQueue siteReads;
 
   SocketTable(Simulator simulator, SimulatedProcess process) {
     this.simulator = simulator;
@@ -48,6 +53,21 @@ final class SocketTable implements Network {
         null,
         () -> completeHandshake(socket, target, endpoint.port(), audience));
     return socket;
+  }
+
+  @Override
+  public void limitSiteReads(BooleanSupplier hasCapacity) {
+    siteReads = new SiteReadQueue(process.getEventLoop(), process.getMetrics());
+    siteReads.setCondition(hasCapacity);
+  }
+
+  /** Runs {@code read} of a site connection now, or in its turn. */
+  void submitSiteRead(Runnable read, Runnable onDelay) {
+    if (siteReads == null || siteReads.canReadNow()) {
+      read.run();
+    } else {
+      siteReads.submitRead(read, onDelay);
+    }
   }
 
   Set<SimulatedSocket> getSockets() {

@@ -35,6 +35,7 @@ public final class SimulatedNode {
   private final Simulator simulator;
   private final NodeSpec spec;
   private final SimulatedHost host;
+  private final CpuCost cpuCost = new CpuCost(this::getHost);
   private @Nullable Coordinator coordinator;
   private HttpRoutes routes = new HttpRoutes();
   private @Nullable EventLoop httpLoop;
@@ -71,6 +72,10 @@ public final class SimulatedNode {
 
   public NodeSpec getSpec() {
     return spec;
+  }
+
+  public CpuCost getCpuCost() {
+    return cpuCost;
   }
 
   public SimulatedHost getHost() {
@@ -219,7 +224,8 @@ public final class SimulatedNode {
             .wrapMessenger(host, NetworkMessenger.start(environment, clusterSpec, name));
     switch (spec.role()) {
       case WORKER ->
-          Worker.start(environment, clusterSpec, name, messenger, cluster.compileJob())
+          Worker.start(
+                  environment, clusterSpec, name, messenger, cpuCost.wrapJob(cluster.compileJob()))
               .addRoutes(routes);
       case COORDINATOR -> {
         coordinator = Coordinator.start(environment, clusterSpec, name, messenger);

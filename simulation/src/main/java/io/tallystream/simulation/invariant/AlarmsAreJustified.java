@@ -1,6 +1,7 @@
 package io.tallystream.simulation.invariant;
 
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
@@ -71,6 +72,12 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     }
     if (alarm.contains(LedgerSettings.REJECT_BYTES.name())) {
       return cluster.getSpec().settings().containsKey(LedgerSettings.REJECT_BYTES.name());
+    }
+    if (alarm.contains("input has been limited")) {
+      return cluster
+          .getSpec()
+          .settings()
+          .containsKey(CoordinatorSettings.MIN_ADMISSION_RATE.name());
     }
     if (alarm.contains("sequence_conflict")) {
       return !records.getConflicts().isEmpty();

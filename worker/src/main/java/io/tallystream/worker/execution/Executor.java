@@ -176,6 +176,8 @@ public final class Executor {
     }
     roster.applyMembership(poll.getMembership());
     loadReporter.handlePoll(poll);
+    worker.inputLimiter().renewLimit(poll.getInputRateLimit());
+    mapRunner.handlePoll(poll);
     health.applyOrders(poll.getHealth());
     if (poll.hasRefusedSites()) {
       refusedSites.replaceSites(poll.getRefusedSites(), poll.getRefusedSitesHash());
@@ -204,6 +206,7 @@ public final class Executor {
     replanCount = newReplanCount;
     attempts.applyAssignment(Assignment.getDefaultInstance());
     inbox.clearHeaders();
+    mapRunner.cancelTasks(Long.MAX_VALUE);
     jobSampler.handleReplan();
     context.jobErrors().clear();
   }
@@ -224,6 +227,7 @@ public final class Executor {
   /** Continues with a new executor, because anything in memory may be of an abandoned history. */
   private void abandonState() {
     replaced = true;
+    mapRunner.cancelTasks(Long.MAX_VALUE);
     attempts.applyAssignment(Assignment.getDefaultInstance());
     start(worker, context.job(), context.storage(), steering, health);
   }
@@ -305,6 +309,9 @@ public final class Executor {
             .addAllStageTimes(stageTimer.listTimes())
             .setMembershipVersion(roster.getVersion())
             .setReceivedRecordCount(steering.getReceivedRecordCount())
+            .setAdmittedRecordCount(worker.inputLimiter().getAdmittedRecordCount())
+            .setInputLimited(worker.inputLimiter().isLimited())
+            .setMaxHeapBytes(context.environment().getMaxHeapBytes())
             .setPendingMapCount(mapRunner.getPendingCount());
     loadReporter.addToReport(report);
     report.setJobSamples(jobSampler.getStatus());

@@ -2,19 +2,15 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.protocol.proto.Routes;
-import io.tallystream.worker.execution.RetainedSlices.MapOutput;
+import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.worker.storage.WorkerStorage;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,27 +20,37 @@ import org.slf4j.LoggerFactory;
 final class MapRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(MapRunner.class);
   private static final int MAX_PENDING_COUNT = 16_384;
-  private static final long RETAINED_SLICE_AGE_MILLIS = 60_000;
 
-  private record MapResult(MapOutput output, List<Outgoing> messages) {}
+  /** How often the queues of full connections are checked again. */
+  private static final long RETRY_MILLIS = 5;
 
   private final ExecutorContext context;
-  private final RetainedSlices retainedSlices;
+  private final MapQueue<Runnable> queue = new MapQueue<>();
   private ShuffleRoutes routes = new ShuffleRoutes(Routes.getDefaultInstance());
   private long routesEpoch;
   private long routesVersion;
-  private int pendingCount;
+  private List<String> degradedWorkers = List.of();
+  private int runningCount;
+  private boolean retryScheduled;
 
   MapRunner(ExecutorContext context) {
     this.context = context;
-    retainedSlices =
-        new RetainedSlices(
-            context.cluster().getSetting(ExecutionSettings.RETAINED_SLICE_BYTES),
-            RETAINED_SLICE_AGE_MILLIS);
   }
 
   int getPendingCount() {
-    return pendingCount;
+    return runningCount + queue.getTaskCount();
+  }
+
+  void handlePoll(WorkerPoll poll) {
+    degradedWorkers = poll.getHealth().getDegradedWorkersList();
+    cancelTasks(poll.getLeastAppliedBatch());
+  }
+
+  /** Drops the tasks of the batches up to {@code lastBatch} that have not started. */
+  void cancelTasks(long lastBatch) {
+    context
+        .getMetric("map_tasks_canceled_total", "Queued map tasks that no attempt needed any more.")
+        .add(queue.cancelTasks(lastBatch));
   }
 
   void runMaps(BatchLaunch launch) {
@@ -55,13 +61,25 @@ final class MapRunner {
           new ShuffleRoutes(
               ByteStrings.parseMessage(Routes.parser(), ByteStrings.toSlice(launch.getRoutes())));
     }
-    if (launch.getEpoch() == routesEpoch && launch.getRoutesVersion() == routesVersion) {
-      launch.getRangesList().forEach(range -> runMap(launch, range, routes));
+    if (launch.getEpoch() == routesEpoch
+        && launch.getRoutesVersion() == routesVersion
+        && getPendingCount() < MAX_PENDING_COUNT) {
+      ShuffleRoutes targets = routes;
+      queue.addTasks(
+          launch.getHeader().getBatch(),
+          targets.listRecipients(launch),
+          launch.getRangesList().stream()
+              .<Runnable>map(range -> () -> runMap(launch, range, targets))
+              .toList());
+      startTasks();
     }
   }
 
   /** Sends the requester the records that its reducers rejected. */
   void answerLookup(RecordLookup lookup) {
+    if (runningCount >= MAX_PENDING_COUNT) {
+      return;
+    }
     WorkerStorage.Reader reader = context.storage().createBlockReader(lookup.getBlocks());
     submitTask(
         lookup.getBatch(),
@@ -85,74 +103,86 @@ final class MapRunner {
           return List.of(
               new Outgoing(
                   lookup.getRequester(), Envelope.newBuilder().setRecordLookupResult(answer)));
-        },
-        this::sendMessages);
-  }
-
-  private void runMap(BatchLaunch launch, PlanRange range, ShuffleRoutes targets) {
-    long batch = launch.getHeader().getBatch();
-    int rangeIndex = range.getRangeIndex();
-    BitSet partitions = targets.getPartitions();
-    Callable<ByteSlice[]> source = createSectionSource(launch.getHeader(), range, partitions);
-    submitTask(
-        batch,
-        () -> {
-          ByteSlice[] sections = source.call();
-          return new MapResult(
-              new MapOutput(partitions, Arrays.asList(sections)),
-              JobErrorTracker.callEngine(
-                  () -> targets.createMessages(launch, rangeIndex, sections)));
-        },
-        result -> {
-          sendMessages(result.messages());
-          retainedSlices.addOutput(
-              launch.getHeader().getPlanHash(),
-              rangeIndex,
-              result.output(),
-              context.getMonotonicMillis());
         });
   }
 
-  private Callable<ByteSlice[]> createSectionSource(
-      BatchHeader header, PlanRange range, BitSet partitions) {
-    MapOutput retained =
-        retainedSlices.findOutput(
-            header.getPlanHash(), range.getRangeIndex(), partitions, context.getMonotonicMillis());
-    if (retained != null) {
+  /**
+   * Starts at most two tasks per thread, so that reduce tasks need not wait behind a long replay,
+   * and only tasks whose output the connections can take.
+   */
+  private void startTasks() {
+    while (queue.getTaskCount() > 0
+        && runningCount < 2 * context.environment().getComputeExecutor().getParallelism()) {
+      Runnable task = queue.takeTask(this::hasCapacity);
+      if (task == null) {
+        scheduleRetry();
+        return;
+      }
+      task.run();
+    }
+  }
+
+  /** A degraded worker is being replaced, and must not hold up the output for the others. */
+  private boolean hasCapacity(String recipient) {
+    return degradedWorkers.contains(recipient) || context.messenger().hasCapacity(recipient);
+  }
+
+  private void scheduleRetry() {
+    if (!retryScheduled) {
+      retryScheduled = true;
       context
-          .getMetric("retained_slice_hits_total", "Map tasks that sent retained output again.")
+          .getMetric(
+              "map_backpressure_waits_total", "Times that map tasks waited for a full queue.")
           .increment();
-      return () -> retained.sections().toArray(ByteSlice[]::new);
+      context
+          .environment()
+          .getEventLoop()
+          .schedule(
+              RETRY_MILLIS,
+              () -> {
+                retryScheduled = false;
+                startTasks();
+              });
     }
+  }
+
+  private void runMap(BatchLaunch launch, PlanRange range, ShuffleRoutes targets) {
+    context
+        .getMetric("mapped_records_total", "Records in the map tasks that started.")
+        .add(range.getRecordCount());
     WorkerStorage.Reader reader = context.storage().createBlockReader(range.getBlocks());
-    return () -> {
-      List<ByteSlice> blocks = reader.readAll();
-      return JobErrorTracker.callEngine(
-          () -> context.job().mapRange(header, range, blocks, partitions));
-    };
+    submitTask(
+        launch.getHeader().getBatch(),
+        () -> {
+          List<ByteSlice> blocks = reader.readAll();
+          return JobErrorTracker.callEngine(
+              () ->
+                  targets.createMessages(
+                      launch,
+                      range.getRangeIndex(),
+                      context
+                          .job()
+                          .mapRange(launch.getHeader(), range, blocks, targets.getPartitions())));
+        });
   }
 
-  private void sendMessages(List<Outgoing> messages) {
-    messages.forEach(
-        message -> context.messenger().sendMessage(message.recipient(), message.envelope()));
-  }
-
-  private <T> void submitTask(long batch, Callable<T> task, Consumer<T> onSuccess) {
-    if (pendingCount >= MAX_PENDING_COUNT) {
-      return;
-    }
-    pendingCount++;
+  private void submitTask(long batch, Callable<List<Outgoing>> task) {
+    runningCount++;
     context
         .environment()
         .getComputeExecutor()
         .submitTask(
             task,
-            result -> {
-              pendingCount--;
-              onSuccess.accept(result);
+            messages -> {
+              runningCount--;
+              messages.forEach(
+                  message ->
+                      context.messenger().sendMessage(message.recipient(), message.envelope()));
+              startTasks();
             },
             failure -> {
-              pendingCount--;
+              runningCount--;
+              startTasks();
               context.jobErrors().recordFailure(failure);
               LOGGER.warn("Map task of batch={} failed: {}", batch, failure.toString());
               context

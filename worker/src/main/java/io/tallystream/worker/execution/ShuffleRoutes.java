@@ -55,6 +55,13 @@ final class ShuffleRoutes {
     return partitions;
   }
 
+  /** Returns the workers to which {@link #createMessages} sends. */
+  List<String> listRecipients(BatchLaunch launch) {
+    return launch.hasRelay()
+        ? List.of(launch.getRelay().getRelay())
+        : rowTargets.stream().map(target -> target.worker).toList();
+  }
+
   List<Outgoing> createMessages(BatchLaunch launch, int rangeIndex, ByteSlice[] sections) {
     return launch.hasRelay()
         ? List.of(createRelaySlice(launch, rangeIndex, sections))

@@ -1,5 +1,7 @@
 package io.tallystream.worker.ingest;
 
+import io.tallystream.worker.storage.InputRateLimiter;
+
 /**
  * Why a sender has to send again later.
  *
@@ -13,6 +15,11 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
       new Deferral(1_000, true, "the block log is full; see max_log_bytes and the free disk space");
   static final Deferral LOG_STALLED =
       new Deferral(250, true, "this worker's disk or its replicas do not respond");
+  static final Deferral OVERLOADED =
+      new Deferral(
+          InputRateLimiter.REQUEST_DELAY_MILLIS,
+          false,
+          "the cluster gets more input than it can publish");
   static final Deferral FORKED =
       new Deferral(1_000, false, "the cluster's history has forked; see tally cluster status");
   static final Deferral STATE_MEMORY_FULL =

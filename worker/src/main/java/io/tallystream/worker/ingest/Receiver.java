@@ -174,6 +174,7 @@ public final class Receiver {
       commitBlock();
     }
     builder.addFrame(frame);
+    context.inputLimiter().chargeRecords(frame.recordCount());
     openListeners.add(listener);
     openBytes += frame.getChargedBytes();
     pendingBytes += frame.getChargedBytes();

@@ -7,6 +7,7 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
+import io.tallystream.protocol.site.SiteMessage.Busy;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Hello;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
@@ -19,6 +20,7 @@ import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.runtime.Network;
 import io.tallystream.runtime.Network.Audience;
 import io.tallystream.worker.storage.WorkerContext;
 import java.util.LinkedHashSet;
@@ -37,6 +39,9 @@ public final class SiteServer {
 
   /** A site with more unread answers than this is disconnected. */
   private static final long MAX_QUEUED_ANSWER_BYTES = 4 << 20;
+
+  /** Covers the time to the next notice, and a short pause of this worker. */
+  private static final Busy BUSY = new Busy(5_000);
 
   /** A connection is synchronous once this many of its frames in a row closely follow an answer. */
   private static final int SYNCHRONOUS_FRAME_COUNT = 3;
@@ -62,6 +67,7 @@ public final class SiteServer {
   private ByteSlice encodedWorkerList;
   private int connectionCount;
   private int busyConnectionCount;
+  private long lastAcknowledgementMillis = Long.MIN_VALUE / 2;
 
   /** Excludes HTTP input, which could otherwise keep the read window closed. */
   private long unansweredBytes;
@@ -91,7 +97,12 @@ public final class SiteServer {
       WorkerContext context, Receiver receiver, SiteSteering steering, Schema schema) {
     SiteServer server = new SiteServer(context, receiver, steering, schema);
     long windowBytes = receiver.getReadWindowBytes();
-    context.environment().getNetwork().limitSiteReads(() -> server.unansweredBytes < windowBytes);
+    context
+        .environment()
+        .getNetwork()
+        .limitSiteReads(
+            () ->
+                server.unansweredBytes < windowBytes && context.inputLimiter().allowsSocketRead());
     context
         .environment()
         .getNetwork()
@@ -105,8 +116,7 @@ public final class SiteServer {
       session.deferRequest(SiteMessage.CONNECTION_REQUEST_ID, TOO_MANY_CONNECTIONS);
       session.dropConnection();
     } else {
-      session.helloTimer =
-          context.getEventLoop().schedule(HELLO_TIMEOUT_MILLIS, session::dropConnection);
+      session.startHelloTimer();
     }
     return session;
   }
@@ -121,6 +131,13 @@ public final class SiteServer {
   private void announceWorkers() {
     encodedWorkerList = encodeWorkerList();
     version2Sessions.forEach(session -> session.connection.sendMessage(encodedWorkerList));
+  }
+
+  /** Returns whether input waits because of load. The sites of a stalled worker should leave. */
+  private boolean isProgressing() {
+    return context.inputLimiter().isLimited()
+        || context.getMonotonicMillis() - lastAcknowledgementMillis
+            < Network.READ_DELAY_REPEAT_MILLIS / 2;
   }
 
   private long getMemoryShareBytes() {
@@ -185,6 +202,17 @@ public final class SiteServer {
       cancelHelloTimer();
       version2Sessions.remove(this);
       connectionGauge.set(--connectionCount);
+    }
+
+    /** A site that timed out would add a connection and a resend to the load. */
+    @Override
+    public void handleReadDelay() {
+      if (helloTimer != null) {
+        cancelHelloTimer();
+        startHelloTimer();
+      } else if (version2Sessions.contains(this) && isProgressing()) {
+        sendAnswer(BUSY);
+      }
     }
 
     private void handleHello(Hello hello) {
@@ -303,6 +331,7 @@ public final class SiteServer {
       unansweredBytes -= chargedBytes;
       busyConnectionCount -= pendingBytes == 0 ? 1 : 0;
       if (durable) {
+        lastAcknowledgementMillis = context.getMonotonicMillis();
         sendAnswer(new Acknowledgement(requestId));
       } else {
         deferRequest(requestId, Deferral.TIMED_OUT);
@@ -348,6 +377,10 @@ public final class SiteServer {
       droppedConnectionCount.increment();
       closed = true;
       connection.close();
+    }
+
+    private void startHelloTimer() {
+      helloTimer = context.getEventLoop().schedule(HELLO_TIMEOUT_MILLIS, this::dropConnection);
     }
 
     private void cancelHelloTimer() {

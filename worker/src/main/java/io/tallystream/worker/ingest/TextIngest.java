@@ -61,6 +61,10 @@ public final class TextIngest {
       request.deferRequest(Deferral.OUT_OF_MEMORY);
       return;
     }
+    if (!context.inputLimiter().allowsRequest()) {
+      request.deferRequest(Deferral.OVERLOADED);
+      return;
+    }
     parsers.submitTask(
         chargedBytes,
         () -> parseFrames(format, text),
@@ -124,6 +128,7 @@ public final class TextIngest {
         return;
       }
       remainingFrameCount = frames.size();
+      context.inputLimiter().chargeRequest(recordCount);
       Deferral deferral = receiver.submitFrames(frames, this);
       if (deferral != null) {
         deferRequest(deferral);

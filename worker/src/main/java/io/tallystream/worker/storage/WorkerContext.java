@@ -25,6 +25,7 @@ public record WorkerContext(
     Roster roster,
     HistoryWitness history,
     RefusedSiteSet refusedSites,
+    InputRateLimiter inputLimiter,
     AdmissionState admission,
     int hostWorkerCount) {
   /** The number of workers per host for which the default memory and file sizes are chosen. */
@@ -54,6 +55,7 @@ public record WorkerContext(
         new Roster(cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger)),
         new HistoryWitness(environment, (int) hostWorkerCount),
         new RefusedSiteSet(),
+        new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
         new AdmissionState(),
         (int) hostWorkerCount);
   }

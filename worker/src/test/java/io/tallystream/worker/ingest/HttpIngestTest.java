@@ -51,6 +51,17 @@ class HttpIngestTest {
   }
 
   @Test
+  void defersRequestBeyondInputLimit() {
+    String csv = HEADER + "1,1,0,01,0,5\n1,1,1,01,0,6\n1,1,2,01,0,6\n";
+    cluster.getWorker(0).inputLimiter.renewLimit(1);
+    assertThat(getText(postRecords("text/csv", csv, Principal.LOCAL))).startsWith("200");
+    assertThat(getText(postRecords("text/csv", csv, Principal.LOCAL))).startsWith("200");
+    assertThat(getText(postRecords("text/csv", csv, Principal.LOCAL)))
+        .startsWith("503")
+        .contains("more input than it can publish");
+  }
+
+  @Test
   void keepsNothingOfRefusedRequest() {
     String csv = HEADER + "1,1,0,01,0,5\n2,1,1,01,0,6\n";
     assertThat(getText(postRecords("text/csv", csv + "1,1,2,01,0,lots\n", Principal.LOCAL)))

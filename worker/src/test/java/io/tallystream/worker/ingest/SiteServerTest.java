@@ -51,6 +51,33 @@ class SiteServerTest {
   }
 
   @Test
+  void keepsWaitingConnectionsOpenUnderInputLimitAndNotifiesVersion2() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    TestSite version1 = cluster.connectSite(0);
+    TestSite version2 = cluster.openConnection(0);
+    version2.sendMessage(new Hello(2));
+    cluster.simulator.runFor(100);
+    cluster.getWorker(0).inputLimiter.renewLimit(10);
+    version1.sendAcknowledgedFrames(1, 150);
+    long version1Request = version1.sendNextFrame(1);
+    long version2Request = version2.sendNextFrame(1);
+    TestSite newcomer = cluster.openConnection(0);
+    newcomer.sendMessage(new Hello(1));
+    for (int second = 0; second < 14; second++) {
+      cluster.getWorker(0).inputLimiter.renewLimit(10);
+      cluster.simulator.runFor(1_000);
+    }
+    assertThat(version1.answers).hasSize(2);
+    assertThat(version2.answers).filteredOn(SiteMessage.Busy.class::isInstance).hasSize(7);
+    assertThat(newcomer.answers).isEmpty();
+
+    cluster.simulator.runFor(2_000);
+    assertThat(version1.hasAnswer(version1Request)).isTrue();
+    assertThat(version2.hasAnswer(version2Request)).isTrue();
+    assertThat(newcomer.answers).singleElement().isInstanceOf(Welcome.class);
+  }
+
+  @Test
   void closesConnectionThatBreaksProtocol() {
     TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
     TestSite withoutHello = cluster.openConnection(0);

@@ -1,0 +1,226 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.proto.WorkerReport;
+import java.util.List;
+
+/**
+ * Limits the workers' input to what the cluster publishes, while batches are late. If publication
+ * waits for the ledger or for an operator instead, a limit would gain nothing, and there is none.
+ */
+final class AdmissionController {
+  private static final AlarmType INPUT_THROTTLED =
+      new AlarmType(
+          "input_throttled", "Add workers or ledger nodes; see \"Overload\" in the runbook.");
+
+  /** How long the limit outlasts the last late batch. */
+  private static final long HOLD_MILLIS = 10_000;
+
+  /** Without running tasks or progress for this long, publication is blocked and not slow. */
+  private static final long BLOCKED_MILLIS = 8_000;
+
+  private static final int EARLIER_BATCH_COUNT = 5;
+  private static final long ALARM_DELAY_MILLIS = 60_000;
+  private static final double INPUT_DECAY_MILLIS = 2_000;
+
+  /** The fraction of the target delay that a saturated cluster has even without a queue. */
+  private static final double SATURATED_DELAY_FRACTION = 0.7;
+
+  private final LeaderContext context;
+  private final Metadata metadata;
+  private final WorkerRegistry workers;
+  private final Publisher publisher;
+  private final RunCollector runs;
+  private final PublicationMeter meter;
+  private final AdmissionPolicy policy;
+  private long lastRunMillis;
+  private long lastLateMillis = Long.MIN_VALUE / 2;
+  private long lastActivityMillis;
+  private long lastUnsaturatedMillis;
+  private long appliedBatchSum;
+  private boolean limiting;
+
+  AdmissionController(
+      LeaderContext context, WorkerRegistry workers, Publisher publisher, RunCollector runs) {
+    this.context = context;
+    this.workers = workers;
+    this.publisher = publisher;
+    this.runs = runs;
+    metadata = context.metadata;
+    meter = new PublicationMeter(publisher.getPublishedBatch(), computeEarlierRate());
+    policy =
+        new AdmissionPolicy(
+            context.cluster.batchIntervalMillis()
+                + context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS));
+    lastRunMillis = context.getMonotonicMillis();
+    lastActivityMillis = lastRunMillis;
+    lastUnsaturatedMillis = lastRunMillis;
+  }
+
+  /** Returns whether the oldest unpublished batch is late because of the cluster's load. */
+  boolean isBehind() {
+    return limiting && isLate();
+  }
+
+  /** Returns the most records for the next batch, so that a backlog appears in regular steps. */
+  long getMaxBatchRecords() {
+    return limiting
+        ? (long) Math.ceil(getCapacityPerSecond() * policy.targetDelayMillis() / 1_000)
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns the recent backlog relative to that of a saturated cluster; it may exceed 1. */
+  double getUtilization() {
+    return meter.getMeanDelayMillis() / (SATURATED_DELAY_FRACTION * policy.targetDelayMillis());
+  }
+
+  /** Returns the time in which the cluster could publish all unreleased records. */
+  long getLineageMillis() {
+    return (long)
+        (1_000 * metadata.countRecords(0, metadata.getPlannedBatch()) / getCapacityPerSecond());
+  }
+
+  /** Returns the records per second that the cluster can publish, which is positive. */
+  private double getCapacityPerSecond() {
+    return Math.max(meter.getRecordsPerSecond(), getMinRate());
+  }
+
+  /** Takes over a limit of the previous leader, so that a failover starts no needless recovery. */
+  void handleFirstReport(WorkerReport report) {
+    if (report.getInputLimited() && !limiting) {
+      lastLateMillis = context.getMonotonicMillis();
+      meter.setMeanDelayMillis((double) policy.targetDelayMillis());
+    }
+  }
+
+  /** Sets the input limit that the workers' next polls carry. */
+  void updateLimits() {
+    long nowMillis = context.getMonotonicMillis();
+    long elapsedMillis = nowMillis - lastRunMillis;
+    lastRunMillis = nowMillis;
+    while (meter.getLastBatch() < metadata.getPlannedBatch()) {
+      meter.addNextBatch(metadata.countRecords(meter.getLastBatch(), meter.getLastBatch() + 1));
+    }
+    boolean blocked = detectBlock(nowMillis);
+    long activeMillis = blocked ? 0 : elapsedMillis;
+    meter.recordProgress(activeMillis, publisher.getPublishedBatch());
+    long backlogCount =
+        runs.getPendingRecordCount()
+            + metadata.countRecords(publisher.getPublishedBatch(), metadata.getPlannedBatch());
+    double delayMillis = 1_000 * backlogCount / getCapacityPerSecond();
+    // Without the bound, one long stall would count as overload for a long time after it.
+    meter.recordDelay(activeMillis, Math.min(delayMillis, 2.0 * policy.targetDelayMillis()));
+    if (!blocked && isLate()) {
+      lastLateMillis = nowMillis;
+    }
+    limiting = !blocked && nowMillis - lastLateMillis < HOLD_MILLIS;
+    double rate =
+        limiting
+            ? Math.max(
+                getMinRate(),
+                policy.computeRate(getCapacityPerSecond(), delayMillis, nowMillis - lastLateMillis))
+            : 0;
+    assignLimits(rate, elapsedMillis);
+    setGauges((long) rate, (long) delayMillis);
+    raiseAlarmIfSaturated(nowMillis);
+  }
+
+  void stop() {
+    setGauges(0, 0);
+  }
+
+  private void setGauges(long rate, long delayMillis) {
+    context
+        .getMetric("admission_records_per_second", "The cluster's input limit; 0 if it has none.")
+        .set(rate);
+    context
+        .getMetric("unpublished_delay_millis", "Estimated time to publish the acknowledged input.")
+        .set(delayMillis);
+  }
+
+  /** Returns the records per second of the last batches that earlier leaders published. */
+  private double computeEarlierRate() {
+    long lastBatch = metadata.getIntentBatch();
+    long firstBatch = Math.max(metadata.getReleasedBatch(), lastBatch - EARLIER_BATCH_COUNT);
+    if (!metadata.hasPlan(firstBatch) || !metadata.hasPlan(lastBatch)) {
+      return 0;
+    }
+    long durationMillis = getCutTimeMillis(lastBatch) - getCutTimeMillis(firstBatch);
+    return durationMillis > 0
+        ? 1_000.0 * metadata.countRecords(firstBatch, lastBatch) / durationMillis
+        : 0;
+  }
+
+  private long getCutTimeMillis(long batch) {
+    return metadata.getPlan(batch).getManifest().getHeader().getCutTimeMillis();
+  }
+
+  private boolean isLate() {
+    return meter.getOldestWaitMillis() > context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
+  }
+
+  private double getMinRate() {
+    return (double) context.getSetting(CoordinatorSettings.MIN_ADMISSION_RATE)
+        * Math.max(1, workers.getWorkers().size());
+  }
+
+  /** Returns whether publication waits for something other than the cluster's work. */
+  private boolean detectBlock(long nowMillis) {
+    long previousSum = appliedBatchSum;
+    appliedBatchSum = publisher.getPublishedBatch();
+    boolean mapping = false;
+    for (WorkerView worker : workers.getWorkers()) {
+      mapping |= worker.live && worker.report.getPendingMapCount() > 0;
+      for (Attempt attempt : worker.attempts.values()) {
+        appliedBatchSum += attempt.getAppliedBatch();
+      }
+    }
+    if (mapping
+        || appliedBatchSum != previousSum
+        || publisher.getPublishedBatch() == metadata.getPlannedBatch()) {
+      lastActivityMillis = nowMillis;
+    }
+    return !publisher.hasFencedAll()
+        || !publisher.isLedgerCaughtUp()
+        || context.alarms.findJobAlarm().isPresent()
+        || nowMillis - lastActivityMillis > BLOCKED_MILLIS;
+  }
+
+  private void assignLimits(double rate, long elapsedMillis) {
+    double decay = Math.exp(-elapsedMillis / INPUT_DECAY_MILLIS);
+    for (WorkerView worker : workers.getWorkers()) {
+      long admittedCount = worker.report.getAdmittedRecordCount();
+      // The first report of a start only sets the origin of its counter.
+      long addedCount = worker.admittedCount == 0 ? 0 : admittedCount - worker.admittedCount;
+      worker.recentInput = worker.recentInput * decay + (double) Math.max(0, addedCount);
+      worker.admittedCount = admittedCount;
+      worker.inputRateLimit = 0;
+    }
+    if (rate > 0) {
+      List<WorkerView> live = workers.getWorkers().stream().filter(worker -> worker.live).toList();
+      double[] fractions =
+          AdmissionPolicy.divideRate(
+              live.stream().mapToDouble(worker -> worker.recentInput).toArray(),
+              live.stream().mapToDouble(WorkerView::getLoadShare).toArray());
+      for (int index = 0; index < fractions.length; index++) {
+        live.get(index).inputRateLimit = (long) Math.ceil(rate * fractions[index]);
+      }
+    }
+  }
+
+  private void raiseAlarmIfSaturated(long nowMillis) {
+    if (!limiting || getUtilization() < 1) {
+      lastUnsaturatedMillis = nowMillis;
+      context.alarms.clearAlarm(INPUT_THROTTLED, "");
+    } else if (nowMillis - lastUnsaturatedMillis > ALARM_DELAY_MILLIS) {
+      context.alarms.raiseAlarm(
+          INPUT_THROTTLED,
+          "",
+          "For %d s, input has been limited to what the cluster publishes, about %d records/s. The senders keep the rest."
+              .formatted(
+                  (nowMillis - lastUnsaturatedMillis) / 1_000, (long) getCapacityPerSecond()));
+    }
+  }
+}
