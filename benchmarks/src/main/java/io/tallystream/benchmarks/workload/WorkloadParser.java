@@ -36,6 +36,7 @@ public final class WorkloadParser {
           "whole_run_visible_p99_ms",
           "max_stall_ms",
           "max_ack_gap_ms",
+          "ack_to_visible_max_ms",
           "backlog_clear_s",
           "cpu_cores",
           "peak_rss_bytes",
