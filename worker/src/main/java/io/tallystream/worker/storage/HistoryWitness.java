@@ -7,7 +7,7 @@ import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
-import io.tallystream.runtime.log.AtomicFiles;
+import io.tallystream.runtime.log.TwoSlotFile;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,12 +22,13 @@ public final class HistoryWitness {
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryWitness.class);
   private static final String FILE_NAME = "history";
 
-  /** Each write takes two syncs, so the workers of one host make at most this many per second. */
+  /** Each write takes a sync, so the workers of one host make at most this many per second. */
   private static final int MAX_HOST_WRITES_PER_SECOND = 100;
 
   private static final long MIN_WRITE_INTERVAL_MILLIS = 500;
 
   private final NodeEnvironment environment;
+  private final TwoSlotFile file;
   private final TaskExecutor writeExecutor;
   private final long writeIntervalMillis;
 
@@ -41,6 +42,7 @@ public final class HistoryWitness {
     writeIntervalMillis =
         Math.max(MIN_WRITE_INTERVAL_MILLIS, 1_000L * hostWorkerCount / MAX_HOST_WRITES_PER_SECOND);
     writeExecutor = environment.createSerialExecutor("history");
+    file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
     stored = readFile();
     current = stored;
   }
@@ -102,8 +104,7 @@ public final class HistoryWitness {
     HistoryUpdate state = current;
     writeExecutor.submitTask(
         () -> {
-          AtomicFiles.writeFile(
-              environment.getDisk(), FILE_NAME, ByteSlice.wrap(state.toByteArray()));
+          file.writeValue(ByteSlice.wrap(state.toByteArray()));
           return state;
         },
         written -> {
@@ -121,7 +122,7 @@ public final class HistoryWitness {
 
   private HistoryUpdate readFile() {
     try {
-      return AtomicFiles.readFile(environment.getDisk(), FILE_NAME)
+      return file.recoverValue()
           .map(content -> ByteStrings.parseMessage(HistoryUpdate.parser(), content))
           .orElse(HistoryUpdate.getDefaultInstance());
     } catch (CorruptDataException damage) {
