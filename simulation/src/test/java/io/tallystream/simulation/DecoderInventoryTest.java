@@ -70,6 +70,9 @@ class DecoderInventoryTest {
           entry("Sections", "SectionsTest.decodesOrRefusesMutatedBytes"),
           entry("SiteCodec", "SiteCodecTest.throwsOnlyMalformedDataForMutationsWithValidChecksum"),
           entry("SpoolCodec", "SpoolTest.reportsDamageAndDeliversTheOtherFrames"),
+          entry(
+              "TwoSlotFile",
+              "TwoSlotFileTest.recoversThePreviousValueAfterAnyDamageToTheLaterSlot"),
           entry("StateImages", "DecoderFuzzTest.fuzzesCheckpoints"));
 
   @Test

@@ -30,7 +30,8 @@ class TwoSlotFileTest {
             .hasValue(length);
 
         // The first 24 offsets cover the header.
-        damageByte(length % 2 * SLOT_BYTES + (length < 25 ? length - 1 : random.nextInt(SLOT_BYTES)));
+        damageByte(
+            length % 2 * SLOT_BYTES + (length < 25 ? length - 1 : random.nextInt(SLOT_BYTES)));
         file = new TwoSlotFile(disk, "value");
         assertThat(file.recoverValue().map(ByteSlice::length)).hasValue(length - 1);
         file.writeValue(ByteSlice.wrap(new byte[length]));
