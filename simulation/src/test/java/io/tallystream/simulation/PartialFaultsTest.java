@@ -169,8 +169,20 @@ class PartialFaultsTest extends ScenarioTestBase {
     startCluster(seed);
     ActiveFault fault = faults.separateHosts(listWorkerHosts(0, 1), listWorkerHosts(1, 6));
     simulator.runFor(SETTLING_MILLIS);
+    LongAdder healthyReportCount = new LongAdder();
+    cluster
+        .getMessageFaults()
+        .addSendListener(
+            message -> {
+              if (message.sender().equals("worker-0")
+                  && message.envelope().hasWorkerReport()
+                  && !message.envelope().getWorkerReport().getHealth().hasDegradation()) {
+                healthyReportCount.increment();
+              }
+            });
     faults.killNodes(List.of(getLeader())).endFault();
     checkProgress();
+    assertThat(healthyReportCount.sum()).isZero();
     assertThat(getCount("partition_moves_total")).isZero();
     checkAlarmsAndReturn(fault, "slow_link worker-0");
   }

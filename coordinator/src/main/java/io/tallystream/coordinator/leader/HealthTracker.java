@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -311,13 +312,11 @@ final class HealthTracker {
         .forEach(worker -> common.addDegradedWorkers(worker.name));
     HealthOrders commonOrders = common.build();
     for (WorkerView worker : workers.getWorkers()) {
-      worker.healthOrders = commonOrders;
-      if (worker.degradation != null) {
-        worker.healthOrders = commonOrders.toBuilder().setDegradation(worker.degradation).build();
-      }
-      LoadTest loadTest = getNode(worker.name).loadTest;
-      if (loadTest != null) {
-        worker.healthOrders = worker.healthOrders.toBuilder().setLoadTest(loadTest).build();
+      if (worker.answeredPollNumber > 0) {
+        HealthOrders.Builder orders = commonOrders.toBuilder();
+        Optional.ofNullable(worker.degradation).ifPresent(orders::setDegradation);
+        Optional.ofNullable(getNode(worker.name).loadTest).ifPresent(orders::setLoadTest);
+        worker.healthOrders = orders.build();
       }
     }
   }

@@ -142,7 +142,7 @@ final class WorkerPoller {
     worker.sentPollNumber = ++pollNumber;
     WorkerPoll.Builder poll = worker.nextPoll;
     worker.nextPoll = WorkerPoll.newBuilder();
-    if (worker.healthOrders.getSerializedSize() > 0) {
+    if (worker.healthOrders != null) {
       poll.setHealth(worker.healthOrders);
     }
     return poll.setEpoch(context.epoch)

@@ -66,7 +66,9 @@ final class WorkerView implements Comparable<WorkerView> {
   long healthChangeMillis = Long.MIN_VALUE;
 
   long diskWaitMillis;
-  HealthOrders healthOrders = HealthOrders.getDefaultInstance();
+
+  /** Null until this leader has judged the worker, which keeps its earlier orders meanwhile. */
+  @Nullable HealthOrders healthOrders;
 
   long sentPollNumber;
 

@@ -178,7 +178,7 @@ public final class Executor {
     loadReporter.handlePoll(poll);
     worker.inputLimiter().renewLimit(poll.getInputRateLimit());
     mapRunner.handlePoll(poll);
-    health.applyOrders(poll.getHealth());
+    health.handlePoll(poll);
     if (poll.hasRefusedSites()) {
       refusedSites.replaceSites(poll.getRefusedSites(), poll.getRefusedSitesHash());
     }

@@ -8,6 +8,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.HealthOrders;
 import io.tallystream.protocol.proto.HealthReport;
 import io.tallystream.protocol.proto.LoadTest;
+import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.DiskFile;
 import io.tallystream.runtime.TaskExecutor;
@@ -64,9 +65,12 @@ public final class WorkerHealth {
     return orders.hasDegradation();
   }
 
-  /** Applies the orders of a poll, which are empty while no worker is degraded. */
-  public void applyOrders(HealthOrders newOrders) {
+  public void handlePoll(WorkerPoll poll) {
     ordersMillis = context.getMonotonicMillis();
+    if (!poll.hasHealth()) {
+      return;
+    }
+    HealthOrders newOrders = poll.getHealth();
     replaceOrders(newOrders);
     if (newOrders.hasLoadTest() && newOrders.getLoadTest().getId() != loadTestId) {
       startLoadTest(newOrders.getLoadTest());
