@@ -49,7 +49,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     if (alarm.startsWith("The configuration file of")) {
       return cluster.hasHadFileError();
     }
-    if (alarm.contains("PlantedError")) {
+    if (alarm.contains("PlantedError")
+        || alarm.startsWith("The job fails in batch")
+        || alarm.contains("over 1% of its")) {
       return cluster.canJobFail();
     }
     if (alarm.startsWith("The disk of")) {
