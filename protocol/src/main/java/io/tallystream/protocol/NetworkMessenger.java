@@ -180,9 +180,9 @@ public final class NetworkMessenger implements Messenger {
   }
 
   private void queueEnvelope(PeerLink link, Envelope envelope) {
-    ByteSlice message = MessengerCodec.encodeMessage(envelope);
-    sentBytes.add(message.length());
-    link.sendMessage(message);
+    List<ByteSlice> parts = MessengerCodec.encodeMessage(envelope);
+    sentBytes.add(Connection.sumLengths(parts));
+    link.sendMessage(parts);
   }
 
   @Override
@@ -393,7 +393,7 @@ public final class NetworkMessenger implements Messenger {
                   handshake
                       .setDefinitionHash(definitionHash)
                       .setNodeAddress(node.getNodeEndpoint().toString()));
-      getConnection().sendMessage(MessengerCodec.encodeMessage(handshake.build()));
+      getConnection().sendParts(MessengerCodec.encodeMessage(handshake.build()));
     }
 
     private void refuseConnection(String reason) {
