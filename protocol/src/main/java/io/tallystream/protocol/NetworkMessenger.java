@@ -180,9 +180,9 @@ public final class NetworkMessenger implements Messenger {
   }
 
   private void queueEnvelope(PeerLink link, Envelope envelope) {
-    List<ByteSlice> parts = MessengerCodec.encodeMessage(envelope);
-    sentBytes.add(Connection.sumLengths(parts));
-    link.sendMessage(parts);
+    ByteSlice message = MessengerCodec.encodeMessage(envelope);
+    sentBytes.add(message.length());
+    link.sendMessage(message);
   }
 
   @Override
@@ -393,7 +393,7 @@ public final class NetworkMessenger implements Messenger {
                   handshake
                       .setDefinitionHash(definitionHash)
                       .setNodeAddress(node.getNodeEndpoint().toString()));
-      getConnection().sendParts(MessengerCodec.encodeMessage(handshake.build()));
+      getConnection().sendMessage(MessengerCodec.encodeMessage(handshake.build()));
     }
 
     private void refuseConnection(String reason) {

@@ -21,7 +21,7 @@ final class PeerLink {
   /** Opens a connection, or returns null if the peer has no known address. */
   private final Function<PeerLink, @Nullable Connection> connector;
 
-  private final List<List<ByteSlice>> delayedMessages = new ArrayList<>();
+  private final List<ByteSlice> delayedMessages = new ArrayList<>();
   private long delayedBytes;
   private @Nullable Connection inbound;
   private @Nullable Connection outbound;
@@ -43,13 +43,13 @@ final class PeerLink {
     return current == null ? delayedBytes : current.getQueuedBytes();
   }
 
-  void sendMessage(List<ByteSlice> parts) {
+  void sendMessage(ByteSlice message) {
     if (current != null) {
-      current.sendParts(parts);
+      current.sendMessage(message);
       return;
     }
-    delayedMessages.add(parts);
-    delayedBytes += Connection.sumLengths(parts);
+    delayedMessages.add(message);
+    delayedBytes += message.length();
     long nowMillis = eventLoop.getMonotonicMillis();
     if (nowMillis >= nextAttemptMillis) {
       openConnection();
@@ -110,7 +110,7 @@ final class PeerLink {
   private void switchTo(@Nullable Connection connection) {
     current = connection;
     if (connection != null) {
-      delayedMessages.forEach(connection::sendParts);
+      delayedMessages.forEach(connection::sendMessage);
     }
     delayedMessages.clear();
     delayedBytes = 0;

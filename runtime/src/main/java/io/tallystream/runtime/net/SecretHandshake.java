@@ -99,15 +99,6 @@ final class SecretHandshake implements Connection, ConnectionHandler {
   }
 
   @Override
-  public void sendParts(List<ByteSlice> parts) {
-    if (proved) {
-      getSocket().sendParts(parts);
-    } else {
-      Connection.super.sendParts(parts);
-    }
-  }
-
-  @Override
   public long getQueuedBytes() {
     return delayedBytes + getSocket().getQueuedBytes();
   }

@@ -11,7 +11,6 @@ import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import javax.net.ssl.SSLException;
@@ -92,26 +91,14 @@ final class SocketConnection implements Connection, RawSocket.Listener {
 
   @Override
   public void sendMessage(ByteSlice message) {
-    checkLength(message.length());
+    if (message.length() > audience.getMaxMessageBytes()) {
+      throw new IllegalArgumentException(
+          "message length=%d must be at most %d"
+              .formatted(message.length(), audience.getMaxMessageBytes()));
+    }
     if (!closed) {
       outgoing.addMessage(message);
       requestFlush();
-    }
-  }
-
-  @Override
-  public void sendParts(List<ByteSlice> parts) {
-    checkLength(Connection.sumLengths(parts));
-    if (!closed) {
-      outgoing.addMessage(parts);
-      requestFlush();
-    }
-  }
-
-  private void checkLength(int length) {
-    if (length > audience.getMaxMessageBytes()) {
-      throw new IllegalArgumentException(
-          "message length=%d must be at most %d".formatted(length, audience.getMaxMessageBytes()));
     }
   }
 

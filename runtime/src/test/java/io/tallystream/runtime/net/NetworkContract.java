@@ -64,31 +64,6 @@ abstract class NetworkContract {
   }
 
   @Test
-  void deliversPartsAsOneMessage() {
-    listen(endpoint, Audience.NODES, RecordingHandler::createEchoHandler);
-    byte[] message = new byte[1 << 20];
-    new Random(1).nextBytes(message);
-    int[] boundaries = {0, 0, 4, (128 << 10) - 4, (128 << 10) - 4, 900_000, message.length};
-    List<ByteSlice> parts = new ArrayList<>();
-    for (int index = 1; index < boundaries.length; index++) {
-      int start = boundaries[index - 1];
-      parts.add(new ByteSlice(message, start, boundaries[index] - start));
-    }
-
-    Connection connection = sendMessages(Audience.NODES, List.of(), clientHandler);
-    client.callOnEventLoop(
-        () -> {
-          connection.sendParts(parts);
-          connection.sendParts(parts);
-          return true;
-        });
-
-    await().until(() -> clientHandler.messages.size() == 2);
-    assertThat(clientHandler.messages).containsExactly(message, message);
-    assertThat(client.callOnEventLoop(connection::getQueuedBytes)).isZero();
-  }
-
-  @Test
   void servesManySiteConnections() {
     listen(endpoint, Audience.SITES, RecordingHandler::createEchoHandler);
     for (int index = 0; index < 400; index++) {
