@@ -39,12 +39,27 @@ final class OpeningLimiter {
     }
   }
 
+  /**
+   * A connection's latest stream, which spares its next frame a lookup. A connection's state
+   * extends this class, because a separate object would be another cache miss.
+   */
+  static class StreamCache {
+    private @Nullable HighestInterval highest;
+  }
+
   /** A stream's highest interval, which nearly every frame extends. */
   private static final class HighestInterval {
+    final long siteId;
+    final long streamId;
     long start;
     long end;
 
-    HighestInterval(Interval interval) {
+    /** Whether it has left the map, so that a {@link StreamCache} must not use it. */
+    boolean removed;
+
+    HighestInterval(StreamKey key, Interval interval) {
+      siteId = key.siteId();
+      streamId = key.streamId();
       start = interval.start();
       end = interval.end();
     }
@@ -87,8 +102,15 @@ final class OpeningLimiter {
   }
 
   /** Admits {@code frame} and returns null, or says when its site may open a stream or gap. */
-  @Nullable Deferral admitFrame(ValidFrame frame, long nowMillis) {
-    HighestInterval highest = highestIntervals.get(new StreamKey(frame.siteId(), frame.streamId()));
+  @Nullable Deferral admitFrame(ValidFrame frame, StreamCache cache, long nowMillis) {
+    HighestInterval highest = cache.highest;
+    if (highest == null
+        || highest.removed
+        || highest.siteId != frame.siteId()
+        || highest.streamId != frame.streamId()) {
+      highest = highestIntervals.get(new StreamKey(frame.siteId(), frame.streamId()));
+      cache.highest = highest;
+    }
     return highest != null
             && highest.extendIfTouching(frame.firstSequence() - 1, frame.getLastSequence())
         ? null
@@ -173,12 +195,20 @@ final class OpeningLimiter {
   private void addInterval(StreamKey key, Interval interval) {
     HighestInterval highest = highestIntervals.get(key);
     if (highest == null) {
-      putBounded(highestIntervals, key, new HighestInterval(interval));
+      putHighestInterval(key, interval);
     } else if (interval.start() > highest.end) {
       addLowerInterval(key, highest.start, highest.end);
-      putBounded(highestIntervals, key, new HighestInterval(interval));
+      putHighestInterval(key, interval);
     } else if (!highest.extendIfTouching(interval.start(), interval.end())) {
       addLowerInterval(key, interval.start(), interval.end());
+    }
+  }
+
+  private void putHighestInterval(StreamKey key, Interval interval) {
+    HighestInterval previous =
+        putBounded(highestIntervals, key, new HighestInterval(key, interval));
+    if (previous != null) {
+      previous.removed = true;
     }
   }
 
@@ -192,11 +222,10 @@ final class OpeningLimiter {
     lowerIntervals.computeIfAbsent(key, absent -> new IntervalSet()).addInterval(start, end);
   }
 
-  private static <K, V> void putBounded(Map<K, V> map, K key, V value) {
-    map.remove(key);
+  /** Returns the value that {@code value} replaces or evicts, if any. */
+  private static <K, V> @Nullable V putBounded(Map<K, V> map, K key, V value) {
+    V replaced = map.remove(key);
     map.put(key, value);
-    if (map.size() > MAX_TRACKED_ENTRIES) {
-      map.remove(map.keySet().iterator().next());
-    }
+    return map.size() > MAX_TRACKED_ENTRIES ? map.remove(map.keySet().iterator().next()) : replaced;
   }
 }

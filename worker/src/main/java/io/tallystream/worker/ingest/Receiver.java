@@ -117,13 +117,15 @@ public final class Receiver {
   }
 
   /** Returns null and later calls {@code listener}, or keeps nothing and returns the reason. */
-  @Nullable Deferral submitFrame(ValidFrame frame, AppendListener listener) {
+  @Nullable Deferral submitFrame(
+      ValidFrame frame, OpeningLimiter.StreamCache cache, AppendListener listener) {
     Deferral deferral = checkAvailability();
     if (deferral == null) {
       deferral = checkRejectBudget(frame);
     }
     if (deferral == null) {
-      deferral = countDeferral(openingLimiter.admitFrame(frame, context.getMonotonicMillis()));
+      deferral =
+          countDeferral(openingLimiter.admitFrame(frame, cache, context.getMonotonicMillis()));
     }
     if (deferral == null) {
       addFrame(frame, listener);

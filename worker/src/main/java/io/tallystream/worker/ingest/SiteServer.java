@@ -147,7 +147,7 @@ public final class SiteServer {
   }
 
   /** One site's connection. */
-  private final class Session implements ConnectionHandler {
+  private final class Session extends OpeningLimiter.StreamCache implements ConnectionHandler {
     private final Connection connection;
     private final long connectedMillis = context.getMonotonicMillis();
 
@@ -293,7 +293,8 @@ public final class SiteServer {
     private void submitFrame(long requestId, ValidFrame frame) {
       int chargedBytes = frame.getChargedBytes();
       Deferral deferral =
-          receiver.submitFrame(frame, durable -> answerFrame(requestId, chargedBytes, durable));
+          receiver.submitFrame(
+              frame, this, durable -> answerFrame(requestId, chargedBytes, durable));
       if (deferral != null) {
         deferRequest(requestId, deferral);
         return;

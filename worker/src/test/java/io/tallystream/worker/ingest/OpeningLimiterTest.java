@@ -16,6 +16,7 @@ class OpeningLimiterTest {
 
   private final AdmissionState admission = new AdmissionState();
   private final OpeningLimiter limiter = new OpeningLimiter(1_000, admission);
+  private final OpeningLimiter.StreamCache cache = new OpeningLimiter.StreamCache();
 
   @Test
   void chargesRandomSequencesAndNamesOnlyTheirSite() {
@@ -51,9 +52,21 @@ class OpeningLimiterTest {
     assertThat(countAdmitted(7, LongStream.of(2_000), 60_000)).isOne();
   }
 
+  @Test
+  void doesNotExtendCachedIntervalThatWasReplaced() {
+    assertThat(countAdmitted(7, LongStream.of(0, 1, 5_000), 0)).isEqualTo(3);
+    assertThat(countAdmitted(7, LongStream.range(2, 1_000), 0)).isEqualTo(998);
+    assertThat(countAdmitted(7, LongStream.range(0, 999).map(index -> 10_000 + 2 * index), 0))
+        .isEqualTo(998);
+    // The bucket is empty, so only a frame that touches a tracked interval is admitted.
+    assertThat(countAdmitted(7, LongStream.of(1_000), 0)).isOne();
+    assertThat(countAdmitted(7, LongStream.of(1_002), 0)).isZero();
+  }
+
   private long countAdmitted(long siteId, LongStream sequences, long nowMillis) {
     return sequences
-        .filter(sequence -> limiter.admitFrame(createFrame(siteId, sequence), nowMillis) == null)
+        .filter(
+            sequence -> limiter.admitFrame(createFrame(siteId, sequence), cache, nowMillis) == null)
         .count();
   }
 
