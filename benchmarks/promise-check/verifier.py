@@ -65,11 +65,6 @@ def check_used_ids(history: History) -> Iterator[str]:
         outcome_counts[record] += 1
         if reason == CONFLICT_REASON and record not in history.conflicting_records:
             yield f"conflict: the resend {record} was reported as a conflict"
-        if reason == UNVERIFIED_REASON:
-            send_time = history.first_send_times.get(record.get_id(), float("inf"))
-            damage_count = sum(time > send_time for time in history.damage_times.values())
-            if damage_count < RETAINED_COPY_COUNT:
-                yield f"unverified: {record} was not compared, with damage_count={damage_count}"
     for record in history.conflicting_records:
         minimum = max(1, history.acknowledged_counts[record])
         if not minimum <= outcome_counts[record] <= history.attempt_counts[record]:
@@ -82,6 +77,22 @@ def check_used_ids(history: History) -> Iterator[str]:
     actual += sum(outcome_counts[r] for r in outcome_counts.keys() - history.conflicting_records)
     if not minimum <= actual <= maximum:
         yield f"duplicate: {actual} resends have an outcome, expected {minimum} to {maximum}"
+
+
+def check_unverified_resends(history: History) -> Iterator[str]:
+    """A comparison may be skipped only if every retained copy may have been lost by then."""
+    for batch, versions in history.rejects.items():
+        records = [record for record, reason in versions[0] if reason == UNVERIFIED_REASON]
+        if not records:
+            continue
+        visible_time = min(r.end_time for r in history.visibility_reads if r.min_batch >= batch)
+        for record in records:
+            send_time = history.first_send_times.get(record.get_id(), visible_time)
+            names = {
+                name for name, time in history.worker_damages if send_time < time < visible_time
+            }
+            if len(names) < RETAINED_COPY_COUNT:
+                yield f"unverified: batch={batch} skipped {record}; damaged workers={sorted(names)}"
 
 
 def check_open_rejects(history: History) -> Iterator[str]:
@@ -196,5 +207,6 @@ def find_violations(history: History) -> list[str]:
         *check_immutable_batches(history),
         *LedgerModel(history).check_batches(),
         *check_used_ids(history),
+        *check_unverified_resends(history),
         *check_open_rejects(history),
     ]

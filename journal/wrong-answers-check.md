@@ -1,0 +1,67 @@
+# Checking the wrong-answer fixes from outside
+
+Someone who wrote none of the fixes repeated the cases that gave wrong bills in 0.1, with new inputs and the manual alone.
+
+## Method
+
+- Each case ran on a local cluster of real processes, mostly with 12 partitions, through `tally`, HTTP, SQL and a Kafka broker. It passed only
+  with the right total, a reject, or a refusal that names the cause. Clocks were shifted with `faketime`.
+- Release 0.1.0 wrote clusters with planned but unpublished batches, corrections, an expiring job and a PostgreSQL ledger, which the new build then opened.
+- 77 spellings of two sample files were checked and sent. A misread value would have become a conflict with the clean file's record, so a count of 0 rejects
+  proves equal values. 50 read like the clean file, a file with only a header sent nothing, and 26 were refused with their line. None was misread.
+- Every removed or changed line of a test, invariant, model and workload since 0.1.0 was read.
+- The [promise check](../benchmarks/promise-check/README.md) was extended, and run on new seeds.
+
+Most cases ran once or twice, on busy machines. No time was measured.
+
+## What the original cases missed
+
+The cases as first reported passed, except the block checksum. Variations of them found the rest.
+
+| Variation | Got | Outcome |
+|---|---|---|
+| Look for the block's end-to-end checksum | It had not been built. | Built. Damage in memory has unit tests only. |
+| Resolve a fork whose abandoned batches closed a period | The period was open again, with no message. | The command and the manual say so. |
+| `flatMap`, a join and a filter, on three shards | `audit record` said `billed` of a record in no total. | It says `billed_or_filtered`. **Open:** `audit reconcile` counts 4 of 6 such records as billed. |
+| A file of cycle days with an extra column | Refused, although 0.1 loaded it | In the changelog |
+| Change a listed subscriber's cycle day without a date | A late record is billed in a period that the subscriber never had. | **Open.** Such a row counts as a correction. |
+| Replace a table by as many other keys | Accepted without `--allow-shrink` | **Open** |
+| Three ordered streams of unequal speed over three days of event time | 113,288 of 180,000 records were `late`; over 10 minutes of event time, none. | **Open.** They are rejects, and `watermark_max_lag` avoids them. |
+| A file that 0.1 sent with `--assign-ids` grows | All of it is billed again: 122 instead of 111. | **Open**, and in the changelog |
+| 0.1 planned a late `flatMap` record | `audit reconcile` keeps its negative count after the upgrade. | **Open.** Totals are right. |
+| Send an export of conflicts back | Nothing is billed, but each is stored and counted again. | **Open.** The list shows each once. |
+
+## Replaced checks
+
+| Change | As strict? |
+|---|---|
+| The window model lost its lower bound on the watermark. | **No.** Random runs would pass a watermark that never advances; `ClockFaultsTest` bounds it in one scenario. |
+| `OnlySendersMakeRecordsLate` took streams' times from the plan. | It now compares them with the sites' records, in plans without exclusions. |
+| `AlarmsAreJustified` accepts new alarms after their kind of fault. | Yes for 0.1's alarms. Any clock error excuses any alarm about clocks, which is loose. |
+| The model derives outcomes from the blocks' content (`ExclusionModel`). | Stricter. An unverified duplicate is allowed whenever retention is limited or enough disks were lost. |
+| `RepairTest` no longer expects input after a power loss with no coordinator. | **No,** by design: a worker needs its membership confirmed. It still expects input without a leader. |
+| Two tests of the log's release set `retained_block_bytes` to 0. | Yes: two new tests bound the retained blocks. |
+| `AttemptsAgree` and `PlansAreCommittedAndDurable` compare by plan hash, and with the model at the intent. | Yes for every batch that becomes visible. |
+| Block fuzzers mutate version 1, which has no checksum. | Yes: they still reach the decoders. |
+| `AuditIT`, `IngestIT`, `RecordReaderTest`, `HttpIngestTest`, `SiteServerTest`, `PipelineTest`, `ExampleJobsIT` and the Kafka tests expect the new refusals and outcomes. | Yes, with exact values |
+| Event times of 1970 became plausible ones. The promise check's largest request shrank from 600,000 to 450,000 records to fit. | Yes. The removed times are now expected rejects. |
+
+More jobs and fault kinds share the simulator's seeds, so a seed means another run than in 0.1. No timeout or seed count was changed.
+
+## The promise check
+
+In 0.1 it reused ids only with a later event time, the one kind that 0.1 noticed. Now:
+
+| Addition | Why |
+|---|---|
+| Ids are reused just before and just after each fault, with one of five fields changed, between equal records. | A fault then interrupts a comparison, and one frame has both outcomes. |
+| The outcomes of resends lie between the acknowledged and the attempted copies. | A timed-out request may or may not be stored, so no exact count exists. |
+| `unverified_duplicate` is allowed only once three workers' disks were damaged between the original and the outcome. | Otherwise a cluster that never compares would pass. |
+| `/v1/rejects` equals the batches' rejects, and a record that may be billed keeps its id. | Sending the export must bill nothing twice. |
+| During a fork, every worker answers input with 503. | In 0.1 they kept acknowledging. |
+
+A wrong guess: the first version expected a manifest's `conflict_count` to leave out unverified duplicates, and failed two runs on that alone. The field counts both, which the
+manual now says. The same seeds then passed. That version also excused an unverified duplicate by damage that came after it.
+
+Retained originals are not repaired. A run that damages every worker's disk in turn therefore loses them, although each repair finishes: seeds 8101 and 8103 made 8,072 and 3,042
+resends unverified, beside a million records each. Totals were exact.
