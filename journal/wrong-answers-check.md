@@ -31,11 +31,14 @@ The cases as first reported passed, except the block checksum. Variations of the
 | 0.1 planned a late `flatMap` record | `audit reconcile` keeps its negative count after the upgrade. | **Open.** Totals are right. |
 | Send an export of conflicts back | Nothing is billed, but each is stored and counted again. | **Open.** The list shows each once. |
 
+One run on an overloaded machine restarted a key of a 15 s `restartAfter` job during a ledger outage. It did not record the time between the key's two records, which was at least 11 s.
+Seven runs that did, with 9 to 18 s, kept the total.
+
 ## Replaced checks
 
 | Change | As strict? |
 |---|---|
-| The window model lost its lower bound on the watermark. | **No.** Random runs would pass a watermark that never advances; `ClockFaultsTest` bounds it in one scenario. |
+| The window model lost its lower bound on the watermark. | It was not: random runs passed a watermark that never advances. `WatermarkFollowsSenders` now bounds it once a run, when no clock was wrong; 0.1 did so in every batch. |
 | `OnlySendersMakeRecordsLate` took streams' times from the plan. | It now compares them with the sites' records, in plans without exclusions. |
 | `AlarmsAreJustified` accepts new alarms after their kind of fault. | Yes for 0.1's alarms. Any clock error excuses any alarm about clocks, which is loose. |
 | The model derives outcomes from the blocks' content (`ExclusionModel`). | Stricter. An unverified duplicate is allowed whenever retention is limited or enough disks were lost. |
@@ -63,5 +66,7 @@ In 0.1 it reused ids only with a later event time, the one kind that 0.1 noticed
 A wrong guess: the first version expected a manifest's `conflict_count` to leave out unverified duplicates, and failed two runs on that alone. The field counts both, which the
 manual now says. The same seeds then passed. That version also excused an unverified duplicate by damage that came after it.
 
-Retained originals are not repaired. A run that damages every worker's disk in turn therefore loses them, although each repair finishes: seeds 8101 and 8103 made 8,072 and 3,042
-resends unverified, beside a million records each. Totals were exact.
+Retained originals are not repaired. A run that damages every worker's disk in turn therefore loses them, although each repair finishes: full runs made 3,000 to 60,000
+resends unverified, beside 1.1 to 1.7 million records. Totals were exact.
+
+Seeds 8101, 8103, 8106 (the relay grid) and 8107 passed the whole fault schedule, and 8105 the idle one. Only 8101 and 8106 ran with the final rule for unverified duplicates.

@@ -169,7 +169,7 @@ class Cluster:
         wait_until("fully_replicated", is_replicated)
 
     def wait_for_outcomes(self, timeout_s: float = RECOVERY_TIMEOUT_S) -> None:
-        """Waits until no record is pending. One with a used id gets its outcome in a later batch."""
+        """Waits until no record is pending. A resend gets its outcome in a later batch."""
 
         def has_nothing_pending() -> bool:
             result = run_tally("audit", "reconcile", "--json", "--directory", self.directory)
