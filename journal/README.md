@@ -67,3 +67,4 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Brief polls while nothing is wrong](worker-polls.md) | Failure detection needs ten answers a second, but the scheduler needs two full reports; the other polls now get an empty answer. |
 | [Tests that notice small bugs](surviving-mutants.md) | Fifteen one-line bugs, among them a missing `fdatasync`, passed every test; model tests and a trace of system calls now fail on each. |
 | [A history is a list of random branches](forks.md) | Every copy is compared by the random id of the leader that wrote it, so a partial restore stops the cluster instead of changing a bill. |
+| [Checking the wrong-answer fixes from outside](wrong-answers-check.md) | The reported cases passed on real processes; variations of them found the gaps, and one replaced check was weaker than before. |
