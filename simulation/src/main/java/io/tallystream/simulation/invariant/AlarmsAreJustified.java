@@ -2,6 +2,7 @@ package io.tallystream.simulation.invariant;
 
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.time.PlanClock;
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
@@ -11,6 +12,12 @@ import java.util.List;
 
 /** An alarm is raised only after the fault that it describes. */
 record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) implements Invariant {
+  private static final List<String> CLOCK_ALARM_PREFIXES =
+      List.of(
+          "The clock of",
+          "Plan time has reached",
+          "The coordinators' clocks jumped",
+          "No majority of the coordinators' clocks");
   private static final List<String> LINK_FAULTS =
       List.of(
           "link_block",
@@ -68,9 +75,11 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     if (alarm.startsWith("No batch has been released")) {
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS);
     }
-    if (alarm.contains("clock")) {
+    if (CLOCK_ALARM_PREFIXES.stream().anyMatch(alarm::startsWith)) {
+      // Two errors in opposite directions add up.
       return cluster.listNodes(Role.COORDINATOR).stream()
-          .anyMatch(node -> node.getHost().getMaxClockErrorMillis() > 0);
+          .anyMatch(
+              node -> node.getHost().getMaxClockErrorMillis() > PlanClock.TOLERANCE_MILLIS / 2);
     }
     if (alarm.contains(LedgerSettings.REJECT_BYTES.name())) {
       return cluster.getSpec().settings().containsKey(LedgerSettings.REJECT_BYTES.name());
