@@ -37,6 +37,9 @@ final class ClusterInitCommand implements Callable<Integer> {
   /** Five survive the loss of one host while another one restarts. */
   private static final int LARGE_COORDINATOR_COUNT = 5;
 
+  /** Every read asks all shards, and each shard stores every manifest. */
+  private static final int MAX_DEFAULT_SHARD_COUNT = 6;
+
   @Spec private CommandSpec command;
   @Mixin private DirectoryOption directoryOption;
   @Mixin private NewClusterOptions clusterOptions;
@@ -63,6 +66,11 @@ final class ClusterInitCommand implements Callable<Integer> {
       if (!given.hasMatchedOption("--coordinators")
           && Set.copyOf(hosts).size() >= LARGE_COORDINATOR_COUNT) {
         template.setCoordinatorCount(LARGE_COORDINATOR_COUNT);
+      }
+      if (!given.hasMatchedOption("--ledger-shards")) {
+        int maxShardCount = Math.min(MAX_DEFAULT_SHARD_COUNT, clusterOptions.getPartitionCount());
+        template.setLedgerShardCount(
+            Math.max(1, Math.min(Set.copyOf(hosts).size(), maxShardCount)));
       }
       ClusterConfig planned = template.createConfig(file);
       LocalCluster.checkNoOrphanedData(planned);

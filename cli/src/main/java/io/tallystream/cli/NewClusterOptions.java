@@ -34,7 +34,8 @@ final class NewClusterOptions {
   @Option(
       names = "--ledger-shards",
       paramLabel = "N",
-      description = "Ledger shard count." + DEFAULT)
+      description =
+          "Ledger node count; from 2 on, the ledger survives the loss of one. Default: one per host, up to 6.")
   private int ledgerShardCount = 1;
 
   @Option(names = "--partitions", paramLabel = "N", description = "Partition count." + DEFAULT)
@@ -78,6 +79,10 @@ final class NewClusterOptions {
   private boolean forTests;
 
   @Mixin private LedgerOptions ledgerOptions;
+
+  int getPartitionCount() {
+    return partitionCount;
+  }
 
   ClusterTemplate createTemplate() {
     if (!jobClasspath.isEmpty() && BuiltInJobs.NAMES.contains(jobName)) {

@@ -127,6 +127,10 @@ public final class Coordinator implements MetadataLog.StateMachine {
                 .getLeader()
                 .ifPresent(
                     leader -> leader.handleHistoryReport(sender, envelope.getHistoryReport())));
+    messenger.setHandler(
+        Envelope.BodyCase.LEDGER_VIEW,
+        new LedgerViewServer(messenger, log, () -> coordinator.metadata.getLedgerView())
+            ::handleRequest);
     log.start(coordinator);
     environment
         .getEventLoop()

@@ -155,8 +155,17 @@ public final class CoordinatorSettings {
           170,
           "Most partitions and input, relative to an even share, that a worker takes from busier machines; 100 keeps the shares even.");
 
+  public static final Setting LEDGER_FAILOVER_MILLIS =
+      new Setting(
+          "ledger_failover_millis",
+          600,
+          200,
+          30_000,
+          "Time for which a shard's holder may be silent, while its hot copy answers, before the copy takes over.");
+
   public static final List<Setting> ALL =
       List.of(
+          LEDGER_FAILOVER_MILLIS,
           POLL_INTERVAL,
           WORKER_TIMEOUT,
           REPAIR_DELAY,

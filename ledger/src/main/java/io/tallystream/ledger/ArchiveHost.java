@@ -6,7 +6,6 @@ import io.tallystream.ledger.audit.DamagedItemException;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ArchiveRequest;
 import io.tallystream.protocol.proto.ArchiveResponse;
@@ -17,9 +16,11 @@ import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,9 @@ public final class ArchiveHost {
 
   private static final class Archive {
     final int shardIndex;
-    boolean busy;
+
+    /** The ledger nodes with a running request. */
+    final Set<String> busySenders = new HashSet<>();
 
     /** Used on the executor only. Null before the first request and after a failure. */
     @Nullable AuditStore store;
@@ -51,7 +54,7 @@ public final class ArchiveHost {
   private final ClusterSpec cluster;
   private final Messenger messenger;
   private final TaskExecutor executor;
-  private final Map<String, Archive> archivesByShard = new TreeMap<>();
+  private final Map<Integer, Archive> archivesByShard = new TreeMap<>();
 
   private ArchiveHost(
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
@@ -60,8 +63,8 @@ public final class ArchiveHost {
     this.messenger = messenger;
     repairs = new RepairSender(cluster, nodeName, messenger);
     executor = environment.createSerialExecutor(nodeName + "-archive");
-    for (NodeSpec shard : cluster.getNodes(Role.LEDGER)) {
-      archivesByShard.put(shard.name(), new Archive(archivesByShard.size()));
+    for (int index = 0; index < cluster.getNodes(Role.LEDGER).size(); index++) {
+      archivesByShard.put(index, new Archive(index));
     }
   }
 
@@ -122,16 +125,18 @@ public final class ArchiveHost {
     if (message.hasAuditRepair()) {
       handleRepair(sender, message.getAuditRepair());
     }
-    Archive archive = archivesByShard.get(sender);
-    if (archive == null || archive.busy || !message.hasArchiveRequest()) {
+    Archive archive = archivesByShard.get(message.getArchiveRequest().getShardIndex());
+    if (archive == null
+        || !message.hasArchiveRequest()
+        || cluster.findNode(sender).filter(node -> node.role() == Role.LEDGER).isEmpty()
+        || !archive.busySenders.add(sender)) {
       return;
     }
-    archive.busy = true;
     StoreContext context = LedgerSettings.createStoreContext(environment, cluster);
     executor.submitTask(
         () -> executeRequest(archive, context, message.getArchiveRequest()),
         response -> {
-          archive.busy = false;
+          archive.busySenders.remove(sender);
           response.ifPresent(
               value ->
                   messenger.sendMessage(
@@ -166,6 +171,7 @@ public final class ArchiveHost {
       ArchiveResponse.Builder response =
           ArchiveResponse.newBuilder()
               .setRequestId(request.getRequestId())
+              .setShardIndex(archive.shardIndex)
               .setPosition(
                   request.hasPage() ? store.appendPage(request.getPage()) : store.getPosition());
       if (request.hasFetchPosition()) {

@@ -50,8 +50,18 @@ final class RejectMonitor {
   }
 
   private void updateReport(RejectReport newReport) {
+    clearReport();
     report = newReport;
-    openCount.set(newReport.openCount());
-    openBytes.set(newReport.openBytes());
+    openCount.add(newReport.openCount());
+    openBytes.add(newReport.openBytes());
+  }
+
+  /** Takes this shard out of the node's gauges, which are sums over the shards that it holds. */
+  void clearReport() {
+    if (report != null) {
+      openCount.add(-report.openCount());
+      openBytes.add(-report.openBytes());
+    }
+    report = null;
   }
 }

@@ -19,8 +19,8 @@ record RepairSender(ClusterSpec cluster, String nodeName, Messenger messenger) {
 
   void sendRequests(List<AuditRepair> requests) {
     for (AuditRepair request : requests) {
-      NodeSpec shard = cluster.getNodes(Role.LEDGER).get(request.getItem().getShardIndex());
-      Stream.concat(Stream.of(shard), cluster.getNodes(Role.COORDINATOR).stream())
+      Stream.concat(
+              cluster.getNodes(Role.LEDGER).stream(), cluster.getNodes(Role.COORDINATOR).stream())
           .map(NodeSpec::name)
           .filter(holder -> !holder.equals(nodeName))
           .forEach(holder -> sendRepair(holder, request));

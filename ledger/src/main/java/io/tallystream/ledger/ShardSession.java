@@ -9,15 +9,15 @@ import io.tallystream.ledger.audit.AuditTrail;
 import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.contract.WriteQueue;
+import io.tallystream.ledger.copy.CopyFollower;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.read.VersionFloor;
 import io.tallystream.ledger.store.StorageTasks;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ArchiveResponse;
 import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -25,25 +25,26 @@ import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * A shard from the opening of its storage until that fails. Each session has its own start nonce.
+ * A shard from the opening of its storage until that fails or is closed. Each session has its own
+ * start nonce.
  */
 final class ShardSession {
   private static final long TICK_MILLIS = 250;
 
   /** What outlives a session. */
   record Context(
-      NodeEnvironment environment,
-      ClusterSpec cluster,
+      NodeContext node,
       SinkSpec spec,
-      Messenger messenger,
       TaskExecutor writeExecutor,
       TaskExecutor auditExecutor,
       TaskExecutor compactionExecutor) {}
 
+  private final Context context;
   private final EventLoop eventLoop;
   private final Sink sink;
   private final AuditTrail auditTrail;
@@ -60,30 +61,32 @@ final class ShardSession {
   private final StorageTasks.Lane auditTasks;
   private final AuditScrubber scrubber;
   private final RepairSender repairs;
+  private final CopyFollower follower;
   private boolean compacting;
 
-  /** Calls {@code onFailed} once the storage has failed and no task uses it any more. */
+  /**
+   * Calls {@code onEnded}, with the failure if there was one, once the session has ended and no
+   * task uses the storage any more.
+   */
   ShardSession(
       Context context,
       ShardStorage storage,
       LongConsumer onPublished,
-      Consumer<IOException> onFailed) {
-    NodeEnvironment environment = context.environment();
-    ClusterSpec cluster = context.cluster();
+      Consumer<Optional<IOException>> onEnded) {
+    this.context = context;
+    NodeContext node = context.node();
+    NodeEnvironment environment = node.environment();
+    ClusterSpec cluster = node.cluster();
     eventLoop = environment.getEventLoop();
     sink = storage.sink();
     auditTrail = storage.auditTrail();
     this.onPublished = onPublished;
     historyBytes = cluster.getSetting(LedgerSettings.HISTORY_BYTES);
-    tasks = new StorageTasks(onFailed);
+    tasks = new StorageTasks(failure -> finishSession(() -> onEnded.accept(failure)));
     compactionTasks = tasks.createLane(context.compactionExecutor());
     auditTasks = tasks.createLane(context.auditExecutor());
     scrubber = storage.auditStore().getScrubber();
-    repairs =
-        new RepairSender(
-            cluster,
-            cluster.getNodes(Role.LEDGER).get(context.spec().shardIndex()).name(),
-            context.messenger());
+    repairs = new RepairSender(cluster, node.node().name(), node.messenger());
     auditRestorer = new SinkAuditRestorer(storage, auditTasks);
     rejects = new RejectMonitor(storage.auditTrail(), auditTasks, environment.getMetrics());
     floor = new VersionFloor(cluster.getSetting(LedgerSettings.READ_FLOOR_MILLIS));
@@ -93,9 +96,10 @@ final class ShardSession {
         new ArchiveReplicator(
             environment,
             cluster,
-            cluster.getNodes(Role.LEDGER).get(context.spec().shardIndex()),
-            context.messenger(),
+            node.node(),
+            node.messenger(),
             new ArchiveReplicator.LocalCopy(
+                context.spec().shardIndex(),
                 storage.auditTrail(),
                 storage.auditStore(),
                 auditTasks,
@@ -104,7 +108,7 @@ final class ShardSession {
         new WriteQueue(
             environment,
             cluster,
-            context.messenger(),
+            node.messenger(),
             new WriteQueue.Writer(
                 storage.enforcer(),
                 storage.initialView(),
@@ -122,20 +126,49 @@ final class ShardSession {
                 auditTasks),
             floor,
             ContractMetrics.registerMetrics(environment.getMetrics()));
+    follower = new CopyFollower(environment, writes, node.router(), archive::getLocalBatch);
     eventLoop.execute(this::runTick);
     eventLoop.execute(this::scrubAuditStore);
   }
 
-  boolean hasFailed() {
-    return tasks.hasFailed();
+  boolean hasEnded() {
+    return tasks.hasEnded();
   }
 
-  boolean isReadable() {
-    return writes.getView().readable();
+  void endSession() {
+    tasks.endTasks();
+  }
+
+  /** Returns whether this is a readable holder or a fenced copy. */
+  boolean isReady() {
+    return writes.getView().readable() || writes.getView().isFencedCopy();
+  }
+
+  /**
+   * Returns whether this session is fenced as a copy in the epoch of {@code fence}, which names it.
+   */
+  boolean isCopyOf(Fence fence) {
+    DurableShardState view = writes.getView();
+    return view.isFencedCopy()
+        && view.status().getStartNonce() == fence.getStartNonce()
+        && view.status().getEpoch() == fence.getEpoch();
+  }
+
+  void advanceCopy() {
+    follower.advanceCopy();
+  }
+
+  private void finishSession(Runnable onEnded) {
+    rejects.clearReport();
+    onEnded.run();
   }
 
   void submitWrite(String sender, Envelope envelope) {
     writes.submitRequest(sender, envelope);
+    Fence fence = envelope.getFence();
+    if (fence.getStartNonce() == writes.getView().status().getStartNonce() && !fence.getForked()) {
+      archive.confirmHistory();
+    }
     archive.truncateCopies(envelope.getFence().getAuditTruncationsList());
   }
 
@@ -171,33 +204,47 @@ final class ShardSession {
 
   private void completeStatus(ShardStatus.Builder status) {
     status
+        .setUptimeMillis(context.node().getUptimeMillis())
+        .setScanning(floor.hasLongScan(eventLoop.getMonotonicMillis()))
         .setArchivedBatch(archive.getArchivedBatch())
         .addAllAuditCopies(archive.listCopies())
         .setFullyArchivedBatch(archive.getFullyArchivedBatch());
     archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
+    if (status.getCopy()) {
+      status.setHolderSilenceMillis(follower.getSilenceMillis());
+    }
     rejects.addToStatus(status);
   }
 
   private void handlePublished() {
     floor.recordPublishedBatch(getPublishedBatch(), eventLoop.getMonotonicMillis());
-    onPublished.accept(getPublishedBatch());
+    if (!writes.getView().status().getCopy()) {
+      onPublished.accept(getPublishedBatch());
+    }
     advanceArchive();
   }
 
   private void advanceArchive() {
-    archive.setFenced(writes.getView().status().getFenced());
+    ShardStatus status = writes.getView().status();
+    archive.setRole(status.getFenced(), status.getCopy());
     archive.advanceCopies(getPublishedBatch());
   }
 
   private void runTick() {
-    if (!hasFailed()) {
+    if (!hasEnded()) {
       advanceArchive();
       writes.reportMissingLeader();
-      if (isReadable()) {
+      follower.pinSeed();
+      follower.advanceCopy();
+      if (writes.getView().readable()) {
         rejects.countRejects();
+      } else if (writes.getView().status().getCopy()) {
+        rejects.clearReport();
       }
       auditRestorer.startStepIfDue(writes.getView());
-      if (!compacting) {
+      // Until it is fenced, another node may hold the shard and compact a shared sink.
+      if (!compacting
+          && (writes.getView().status().getFenced() || context.spec().shardCount() == 1)) {
         compactSink();
       }
       eventLoop.schedule(TICK_MILLIS, this::runTick);

@@ -10,7 +10,6 @@ import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.Role;
 import java.io.IOException;
 
 /** The blocking parts of a shard, which are opened and closed together. */
@@ -23,8 +22,9 @@ record ShardStorage(
     Resources resources) {
   /** Recovers the storage. The context's random seed also serves as the start nonce. */
   static ShardStorage openStorage(
-      ClusterSpec cluster, SinkSpec spec, StoreContext context, Sink.Factory sinkFactory)
+      NodeContext node, SinkSpec spec, StoreContext context, Sink.Factory sinkFactory)
       throws IOException {
+    ClusterSpec cluster = node.cluster();
     return Resources.openWith(
         resources -> {
           Sink sink = resources.addResource(sinkFactory.openSink(spec));
@@ -38,7 +38,7 @@ record ShardStorage(
                   sink,
                   store,
                   new AuditTrail.Options(
-                      cluster.getNodes(Role.LEDGER).get(spec.shardIndex()).name(),
+                      node.node().name(),
                       cluster.getSetting(LedgerSettings.AUDIT_CHECKPOINT_BATCHES),
                       (int) cluster.getSetting(LedgerSettings.PAGE_BYTES),
                       cluster.getSetting(LedgerSettings.REJECT_BYTES)));

@@ -24,6 +24,7 @@ import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
 import io.tallystream.protocol.proto.SeedRequest;
+import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
@@ -60,7 +61,7 @@ final class LedgerFixture {
   long loggedBatch;
   private final Map<String, SimulatedHost> hosts = new TreeMap<>();
   private final Map<String, Messenger> messengers = new TreeMap<>();
-  private final Map<String, LedgerShard> shards = new TreeMap<>();
+  private final Map<String, LedgerNode> shards = new TreeMap<>();
   private final Map<String, ShardStatus> statuses = new TreeMap<>();
   private final List<CommitResult> results = new ArrayList<>();
   private long requestNumber;
@@ -286,6 +287,14 @@ final class LedgerFixture {
   }
 
   private void sendControl(int shard, Envelope.Builder envelope) {
+    if (envelope.hasFence()) {
+      envelope.setFence(
+          envelope.getFence().toBuilder().setHolder(ShardHolder.newBuilder().setShardIndex(shard)));
+    } else if (envelope.hasPublish()) {
+      envelope.setPublish(envelope.getPublish().toBuilder().setShardIndex(shard));
+    } else if (envelope.hasDiscard()) {
+      envelope.setDiscard(envelope.getDiscard().toBuilder().setShardIndex(shard));
+    }
     sendMessage(LEADER, shard, envelope);
   }
 
@@ -331,9 +340,12 @@ final class LedgerFixture {
           switch (node.role()) {
             case LEDGER ->
                 shards.put(
-                    name, LedgerShard.start(environment, spec, name, messenger, JobModel.SCHEMAS));
+                    name, LedgerNode.start(environment, spec, name, messenger, JobModel.SCHEMAS));
             case COORDINATOR -> {
               ArchiveHost.start(environment, spec, name, messenger);
+              messenger.setHandler(
+                  Envelope.BodyCase.LEDGER_VIEW,
+                  (sender, envelope) -> messenger.sendMessage(sender, envelope.toBuilder()));
               messenger.setHandler(
                   Envelope.BodyCase.SHARD_STATUS,
                   (sender, envelope) -> recordStatus(sender, envelope.getShardStatus()));

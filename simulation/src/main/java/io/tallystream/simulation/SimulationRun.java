@@ -35,6 +35,7 @@ public final class SimulationRun {
   private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
   private static final long WATERMARK_PAUSE_MILLIS = 1_500;
   private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final double LEDGER_LOSS_PROBABILITY = 0.3;
   private static final double FORK_PROBABILITY = 0.1;
 
   private final Simulator simulator;
@@ -98,6 +99,9 @@ public final class SimulationRun {
     waitUntil("the minimum number of batches", () -> getPublishedBatch() >= MIN_BATCH_COUNT);
     if (simulator.drawChance(FORK_PROBABILITY)) {
       new ForkPhase(this).runPhase();
+    }
+    if (simulator.drawChance(LEDGER_LOSS_PROBABILITY)) {
+      new LedgerLossPhase(this).runPhase();
     }
     stopInput();
     simulator.runFor(WATERMARK_PAUSE_MILLIS + 4 * cluster.getSpec().batchIntervalMillis());

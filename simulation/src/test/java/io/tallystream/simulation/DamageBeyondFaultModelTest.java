@@ -41,7 +41,7 @@ class DamageBeyondFaultModelTest extends ScenarioTestBase {
       recordDamage(coordinator);
       coordinator.getHost().getDisk().deleteFiles(name -> name.contains("audit-0"));
     }
-    wipeNodes(cluster.listNodes(Role.LEDGER).subList(0, 1));
+    wipeNodes(cluster.listNodes(Role.LEDGER));
     outage.endFault();
     assertThat(waitForAlarm("audit trail")).containsPattern("ledger-0 .* batches \\d+ to \\d+");
     assertNothingIsPublished();

@@ -276,7 +276,7 @@ class PublishedFailuresTest extends ScenarioTestBase {
       cluster.getMessageFaults().addInterceptor(holdFirst);
       if (type == BodyCase.DISCARD || type == BodyCase.SEED_REQUEST) {
         run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() > 0);
-        wipeNodes(cluster.listNodes(Role.LEDGER).subList(0, 1));
+        wipeNodes(cluster.listNodes(Role.LEDGER));
       }
       run.waitUntil("a held " + type, () -> !held.isEmpty());
       run.waitForBatches(3);

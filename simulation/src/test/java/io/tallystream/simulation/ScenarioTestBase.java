@@ -86,6 +86,17 @@ abstract class ScenarioTestBase {
     return listAlarms(text).get(0);
   }
 
+  /** Returns the longest wait for any of the next {@code batchCount} batches. */
+  long measureMaxStall(int batchCount) {
+    long maxStallMillis = 0;
+    for (int index = 0; index < batchCount; index++) {
+      long startMillis = simulator.getNowMillis();
+      run.waitForBatches(1);
+      maxStallMillis = Math.max(maxStallMillis, simulator.getNowMillis() - startMillis);
+    }
+    return maxStallMillis;
+  }
+
   /** Restarts {@code nodes} on empty disks. */
   void wipeNodes(List<SimulatedNode> nodes) {
     Faults.ActiveFault outage = faults.killNodes(nodes);

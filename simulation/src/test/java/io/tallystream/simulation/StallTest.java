@@ -46,14 +46,4 @@ class StallTest extends ScenarioTestBase {
     assertThat(measureMaxStall(30)).as("%s, return %d", node, kind).isLessThan(MAX_STALL_MILLIS);
     run.waitUntil("fully_replicated", cluster::isFullyReplicated);
   }
-
-  private long measureMaxStall(int batchCount) {
-    long maxStallMillis = 0;
-    for (int index = 0; index < batchCount; index++) {
-      long startMillis = simulator.getNowMillis();
-      run.waitForBatches(1);
-      maxStallMillis = Math.max(maxStallMillis, simulator.getNowMillis() - startMillis);
-    }
-    return maxStallMillis;
-  }
 }

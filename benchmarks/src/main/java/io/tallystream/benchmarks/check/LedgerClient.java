@@ -12,6 +12,8 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,11 @@ public final class LedgerClient {
   private static final int TOTALS_TIMEOUT_MILLIS = 120_000;
 
   private final List<Endpoint> shards;
+
+  /** The nodes whose last request got no response, each with its latest probe. */
+  private final Map<Endpoint, CompletableFuture<Void>> probesBySilentNode =
+      new ConcurrentHashMap<>();
+
   private final @Nullable SSLSocketFactory tls;
 
   public LedgerClient(List<Endpoint> shards, @Nullable SSLSocketFactory tls) {
@@ -74,7 +81,10 @@ public final class LedgerClient {
     return shards.size();
   }
 
-  /** Reads the status from shard {@code selector} modulo the shard count, as all methods do. */
+  /**
+   * Reads the status from node {@code selector} modulo the node count, or the next one that
+   * responds, as all methods do.
+   */
   public Status fetchStatus(long selector) throws IOException {
     return fetchStatus(selector, "", STATUS_TIMEOUT_MILLIS);
   }
@@ -88,7 +98,7 @@ public final class LedgerClient {
   /** Returns a visible batch's manifest, or nothing if the ledger no longer has it. */
   Optional<BatchManifest> fetchManifest(long selector, long batch) throws IOException {
     try (InputStream body =
-        openBody(tls, getShard(selector), "/v1/batches/" + batch, MANIFEST_TIMEOUT_MILLIS)) {
+        openSelected(selector, "/v1/batches/" + batch, MANIFEST_TIMEOUT_MILLIS)) {
       return Optional.of(MAPPER.readValue(body, BatchManifest.class));
     } catch (HttpStatusException exception) {
       if (exception.statusCode == HttpURLConnection.HTTP_GONE) {
@@ -100,17 +110,53 @@ public final class LedgerClient {
 
   /** Opens {@code GET /v1/totals} with {@code query}, which is empty or starts with "?". */
   InputStream openTotals(long selector, String query) throws IOException {
-    return openBody(tls, getShard(selector), "/v1/totals" + query, TOTALS_TIMEOUT_MILLIS);
+    return openSelected(selector, "/v1/totals" + query, TOTALS_TIMEOUT_MILLIS);
   }
 
   private Status fetchStatus(long selector, String query, int timeoutMillis) throws IOException {
-    try (InputStream body =
-        openBody(tls, getShard(selector), "/v1/status" + query, timeoutMillis)) {
+    try (InputStream body = openSelected(selector, "/v1/status" + query, timeoutMillis)) {
       return MAPPER.readValue(body, Status.class);
     }
   }
 
-  private Endpoint getShard(long selector) {
+  private InputStream openSelected(long selector, String path, int timeoutMillis)
+      throws IOException {
+    Endpoint node = selectNode(selector);
+    try {
+      return openBody(tls, node, path, timeoutMillis);
+    } catch (IOException failure) {
+      if (shards.size() > 1 && !(failure instanceof HttpStatusException)) {
+        probesBySilentNode.putIfAbsent(node, CompletableFuture.completedFuture(null));
+        startProbe(node);
+      }
+      throw failure;
+    }
+  }
+
+  /** Skips silent nodes, whose timeouts would count as stalls of the ledger. */
+  private Endpoint selectNode(long selector) {
+    for (int offset = 0; offset < shards.size(); offset++) {
+      Endpoint node = shards.get(Math.floorMod(selector + offset, shards.size()));
+      if (!probesBySilentNode.containsKey(node)) {
+        return node;
+      }
+      startProbe(node);
+    }
     return shards.get(Math.floorMod(selector, shards.size()));
+  }
+
+  private void startProbe(Endpoint node) {
+    probesBySilentNode.computeIfPresent(
+        node,
+        (key, probe) -> probe.isDone() ? CompletableFuture.runAsync(() -> probeNode(node)) : probe);
+  }
+
+  private void probeNode(Endpoint node) {
+    try {
+      openBody(tls, node, "/health", STATUS_TIMEOUT_MILLIS).close();
+      probesBySilentNode.remove(node);
+    } catch (IOException silent) {
+      // The next request that skips the node probes it again.
+    }
   }
 }

@@ -9,7 +9,7 @@ import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.ledger.ArchiveHost;
-import io.tallystream.ledger.LedgerShard;
+import io.tallystream.ledger.LedgerNode;
 import io.tallystream.ledger.http.LedgerHttpApi;
 import io.tallystream.postgresql.Database;
 import io.tallystream.postgresql.PostgresOptions;
@@ -81,10 +81,10 @@ final class RoleAssembly {
     new MembershipTracker(environment, spec, name, context.messenger()).start();
     JobSchemas schemas = JobLoader.loadJob(context.config().job()).getSchemas();
     Database database = context.config().ledgerDatabase();
-    LedgerShard shard =
+    LedgerNode shard =
         database == null
-            ? LedgerShard.start(environment, spec, name, context.messenger(), schemas)
-            : LedgerShard.start(
+            ? LedgerNode.start(environment, spec, name, context.messenger(), schemas)
+            : LedgerNode.start(
                 environment,
                 spec,
                 name,

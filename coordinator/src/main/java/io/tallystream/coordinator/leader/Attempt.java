@@ -9,7 +9,7 @@ import io.tallystream.protocol.proto.AttemptSpec;
  */
 final class Attempt {
   final WorkerView worker;
-  final AttemptSpec spec;
+  AttemptSpec spec;
   final int partition;
 
   /** The first version of the worker's assignment that lists this attempt. */

@@ -94,6 +94,7 @@ final class AttemptScheduler {
           && shards.canResume(partition)
           && (shard.status.getReseeding()
               || shard.status.getPublishedBatch() >= latestReleasedBatch)) {
+        attempts.redirectAttempts(partition, shard);
         attempts.removeAttempts(partition, attempt -> isUseless(attempt, shard.status));
         cancelNeedlessReplay(partition);
         removeSurplusAttempts(partition);
@@ -113,7 +114,8 @@ final class AttemptScheduler {
   /** Returns whether {@code attempt} can never supply the next commit that its shard needs. */
   private boolean isUseless(Attempt attempt, ShardStatus status) {
     boolean commitsLost =
-        status.getRequestNumber() > attempt.committedRequestNumber
+        attempt.progress.getViewNumber() == attempt.spec.getViewNumber()
+            && status.getRequestNumber() > attempt.committedRequestNumber
             && attempt.progress.getCommittedBatch() > shards.getCommittedBatch(attempt.partition);
     if (commitsLost) {
       context

@@ -49,17 +49,33 @@ final class AttemptTable {
         && context.getMonotonicMillis() - failureMillis[partition] < backoffMillis;
   }
 
-  /** Starts an attempt from {@code spec}, which lacks only its id. */
+  /** Starts an attempt from {@code spec}, which lacks only its id and its ledger node. */
   void startAttempt(WorkerView worker, AttemptSpec.Builder spec, boolean preferred) {
+    // The attempt also outputs the batches that a hot copy would lack after a failover.
+    shards
+        .getShard(spec.getPartition())
+        .addressAttempt(spec)
+        .setCommitAfterBatch(Math.min(spec.getCommitAfterBatch(), shards.getCopiedBatch()));
     long checkpointBatch = spec.getCheckpoint().getBatch();
     AttemptProgress progress =
         AttemptProgress.newBuilder()
             .setAppliedBatch(checkpointBatch)
             .setCommittedBatch(
                 spec.getSeed() ? -1 : Math.max(checkpointBatch, spec.getCommitAfterBatch()))
+            .setViewNumber(spec.getViewNumber())
             .setLoading(true)
             .build();
     addAttempt(worker, spec.setAttempt(++lastAttemptId).build(), progress, preferred);
+  }
+
+  /** Points the attempts of {@code partition} from earlier views at the fenced {@code holder}. */
+  void redirectAttempts(int partition, ShardView holder) {
+    for (Attempt attempt : getAttempts(partition)) {
+      if (attempt.spec.getViewNumber() < holder.viewNumber) {
+        attempt.spec = holder.addressAttempt(attempt.spec.toBuilder()).build();
+        attempt.worker.assignmentVersion++;
+      }
+    }
   }
 
   void removeAttempts(int partition, Predicate<Attempt> filter) {
@@ -90,6 +106,7 @@ final class AttemptTable {
               .setAttempt(progress.getAttempt())
               .setPartition(progress.getPartition())
               .setGeneration(progress.getGeneration())
+              .setViewNumber(progress.getViewNumber())
               .build();
       addAttempt(worker, spec, progress, false);
       adoptedAny = true;
@@ -105,7 +122,8 @@ final class AttemptTable {
     for (AttemptProgress progress : worker.report.getAttemptsList()) {
       Attempt attempt = worker.attempts.get(progress.getPartition());
       if (attempt != null && attempt.spec.getAttempt() == progress.getAttempt()) {
-        if (progress.getCommittedBatch() != attempt.progress.getCommittedBatch()) {
+        if (progress.getCommittedBatch() != attempt.progress.getCommittedBatch()
+            || progress.getViewNumber() != attempt.progress.getViewNumber()) {
           attempt.committedRequestNumber = shards.getRequestNumber();
         }
         attempt.progress = progress;

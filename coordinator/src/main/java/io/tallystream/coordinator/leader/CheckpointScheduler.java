@@ -227,7 +227,7 @@ final class CheckpointScheduler {
     lastReleaseMillis = nowMillis;
     long maxBatch =
         Math.min(
-            publisher.getPublishedBatch(),
+            Math.min(publisher.getPublishedBatch(), shards.getCopiedBatch()),
             shards.getShards().stream()
                 .mapToLong(shard -> shard.status.getArchivedBatch())
                 .min()

@@ -157,6 +157,13 @@ final class ForkDetector {
         && comparison.streamForeignCopies(status).findAny().isEmpty();
   }
 
+  /**
+   * Notes that the copy of a shard that {@link #checkShard} knows as {@code name} does not exist.
+   */
+  void forgetCopy(String name) {
+    disagreementsByNode.remove(name);
+  }
+
   HistoryUpdate.Builder createUpdate(WorkerView worker) {
     HistoryUpdate.Builder update =
         HistoryUpdate.newBuilder()

@@ -57,7 +57,7 @@ record ForkResolver(LeaderContext context, ShardRegistry shards) {
       maxNumber = Math.max(maxNumber, report.getHistoryMark().getHistoryNumber());
       maxEpoch = Math.max(maxEpoch, report.getEpoch());
     }
-    for (ShardView shard : shards.getShards()) {
+    for (ShardView shard : shards.listReplicas()) {
       maxEpoch = Math.max(maxEpoch, shard.status.getEpoch());
       for (AuditCopy copy : shard.status.getAuditCopiesList()) {
         maxNumber = Math.max(maxNumber, copy.getLastMark().getHistoryNumber());

@@ -51,7 +51,7 @@ final class HealthTracker {
     /** When the node last started or resumed. No earlier wait for it is its links' fault. */
     long resumedMillis = context.getMonotonicMillis();
 
-    long startNonce;
+    final Map<Integer, Long> startNoncesByShard = new TreeMap<>();
     @Nullable LoadTest loadTest;
 
     void recordContact(long contactMillis) {
@@ -114,12 +114,13 @@ final class HealthTracker {
       return;
     }
     lastRunMillis = nowMillis;
-    List<String> ledgerNodes = shards.getShards().stream().map(shard -> shard.name).toList();
+    List<String> ledgerNodes =
+        context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
     nodesByName.keySet().removeIf(this::forgetIfRemoved);
-    shards.getShards().forEach(this::recordShardStatus);
+    shards.listReplicas().forEach(this::recordShardStatus);
     Map<String, Degradation> findings = findSlowNodes(ledgerNodes, nowMillis);
-    for (ShardView shard : shards.getShards()) {
-      advanceOtherNode(shard.name, findings.get(shard.name), nowMillis);
+    for (String name : ledgerNodes) {
+      advanceOtherNode(name, findings.get(name), nowMillis);
     }
     silenceReports.values().removeIf(reportMillis -> nowMillis - reportMillis > slowMillis);
     for (NodeSpec coordinator : context.cluster.getNodes(Role.COORDINATOR)) {
@@ -136,8 +137,8 @@ final class HealthTracker {
   private void recordShardStatus(ShardView shard) {
     Node node = getNode(shard.name);
     node.recordContact(shard.statusMillis);
-    if (node.startNonce != shard.status.getStartNonce()) {
-      node.startNonce = shard.status.getStartNonce();
+    Long startNonce = shard.status.getStartNonce();
+    if (!startNonce.equals(node.startNoncesByShard.put(shard.index, startNonce))) {
       node.resumedMillis = node.heardMillis;
     }
   }

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.proto.AuditCopy;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Fence;
@@ -48,7 +49,10 @@ record HistoryComparison(HistoryView history, long epoch) {
     long committedBatch =
         status.getCommittedBatchesList().stream().mapToLong(Long::longValue).max().orElse(0);
     if (!precedesResolution(status)
-        && (status.getEpoch() > epoch
+        && (status.getEpoch()
+                > epoch
+                    + LedgerViews.getViewNumber(
+                        history.metadata().getLedgerView(), status.getShardIndex())
             || !containsTotals(status)
             || committedBatch > history.metadata().getPlannedBatch())) {
       return Optional.of(

@@ -10,9 +10,11 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobSampleStatus;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.OutputDigests;
 import io.tallystream.protocol.proto.Publish;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -26,6 +28,9 @@ final class Publisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Publisher.class);
   private static final long REQUEST_TIMEOUT_MILLIS = 500;
   private static final long DISCARD_DELAY_MILLIS = 5_000;
+
+  /** A copy that lags by more published batches takes over through a replay of lineage. */
+  private static final long MAX_KEPT_BATCHES = 8;
 
   /** Two discards have not helped by then. */
   private static final long JOB_STALL_MILLIS = 2 * DISCARD_DELAY_MILLIS;
@@ -67,6 +72,14 @@ final class Publisher {
   /** Returns the latest batch that every shard has published, even if one has lost it since. */
   long getPublishedBatch() {
     return publishedBatch;
+  }
+
+  /** Returns the batch after which workers keep their outputs, for a hot copy that takes over. */
+  OptionalLong findCopiedBatch() {
+    long copiedBatch = shards.getCopiedBatch();
+    return copiedBatch == Long.MAX_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(copiedBatch, publishedBatch - MAX_KEPT_BATCHES));
   }
 
   /** Returns how long the next batch has been both planned and next. */
@@ -112,6 +125,10 @@ final class Publisher {
   boolean needsReseed(ShardView shard) {
     if (!shard.status.getReseeding()) {
       return shard.status.getPublishedBatch() < metadata.getLatestReleasedCheckpointBatch();
+    }
+    // A promoted copy can hold seeds that are later than the batch at which the reseed ends.
+    if (shard.status.getLatestSeedBatch() > metadata.getLatestReleasedCheckpointBatch()) {
+      return true;
     }
     // An old disk can hold the seeds of an earlier reseed, whose lineage has been released.
     return IntStream.range(0, context.cluster.partitionCount())
@@ -228,7 +245,9 @@ final class Publisher {
         progressMillis = context.getMonotonicMillis();
       }
     } else if (batch <= metadata.getIntentBatch()) {
-      pending.forEach(shard -> sendPublish(shard, batch, totals));
+      pending.stream()
+          .filter(shard -> checkDigest(shard, batch))
+          .forEach(shard -> sendPublish(shard, batch, totals));
     } else if (!loggingIntent
         && sampleGate.admitBatch(
             metadata.getPlan(batch).getManifest(), listSampleStatuses(), getWaitMillis())) {
@@ -236,6 +255,7 @@ final class Publisher {
       context.appendEntry(
           MetadataEntry.newBuilder()
               .setPublishIntent(batch)
+              .setOutputDigests(collectDigests(batch))
               .setIntentPlanHash(metadata.getHeader(batch).getPlanHash()),
           () -> {
             loggingIntent = false;
@@ -249,6 +269,33 @@ final class Publisher {
         .filter(worker -> worker.live)
         .map(worker -> worker.report.getJobSamples())
         .toList();
+  }
+
+  private OutputDigests.Builder collectDigests(long batch) {
+    OutputDigests.Builder digests = OutputDigests.newBuilder().setBatch(batch);
+    shards.getShards().forEach(shard -> digests.addDigests(shard.status.getNextDigest()));
+    return digests;
+  }
+
+  /**
+   * Returns whether {@code shard} has the outputs that were checked for the intent of {@code
+   * batch}.
+   */
+  private boolean checkDigest(ShardView shard, long batch) {
+    long digest = shard.status.getNextDigest();
+    if (metadata.findOutputDigest(batch, shard.index).orElse(digest) == digest) {
+      return true;
+    }
+    context.alarms.raiseAlarm(
+        Alarms.CHECKSUM_CONFLICT,
+        shard.name,
+        "The output of batch %d on %s differs from the output that was published, so the job is not deterministic or a worker's memory is faulty."
+            .formatted(batch, shard.name));
+    if (getWaitMillis() > DISCARD_DELAY_MILLIS) {
+      discardCommits(shard, false);
+      progressMillis = context.getMonotonicMillis();
+    }
+    return false;
   }
 
   private boolean checkTotals(Manifest manifest, List<ControlTotals> totals) {
@@ -283,16 +330,15 @@ final class Publisher {
 
   private void sendPublish(ShardView shard, long batch, List<ControlTotals> totals) {
     if (startRequest(shard, batch)) {
-      context.sendMessage(
-          shard.name,
-          Envelope.newBuilder()
-              .setPublish(
-                  Publish.newBuilder()
-                      .setEpoch(context.epoch)
-                      .setGeneration(shard.status.getGeneration())
-                      .setManifest(
-                          batch == 0 ? EMPTY_MANIFEST : metadata.getPlan(batch).getManifest())
-                      .addAllShardTotals(totals)));
+      Publish.Builder publish =
+          Publish.newBuilder()
+              .setShardIndex(shard.index)
+              .setEpoch(shards.getEpoch(shard))
+              .setGeneration(shard.status.getGeneration())
+              .setManifest(batch == 0 ? EMPTY_MANIFEST : metadata.getPlan(batch).getManifest())
+              .addAllShardTotals(totals);
+      metadata.findOutputDigest(batch, shard.index).ifPresent(publish::setOutputDigest);
+      context.sendMessage(shard.name, Envelope.newBuilder().setPublish(publish));
     }
   }
 
@@ -316,7 +362,8 @@ final class Publisher {
           Envelope.newBuilder()
               .setDiscard(
                   Discard.newBuilder()
-                      .setEpoch(context.epoch)
+                      .setShardIndex(shard.index)
+                      .setEpoch(shards.getEpoch(shard))
                       .setGeneration(shard.status.getGeneration())
                       .setReseed(reseed)));
     }

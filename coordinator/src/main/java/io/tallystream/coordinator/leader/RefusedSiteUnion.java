@@ -14,7 +14,7 @@ import java.util.TreeMap;
  */
 final class RefusedSiteUnion {
   private final int shardCount;
-  private final Map<String, RefusedSites> sitesByShard = new TreeMap<>();
+  private final Map<Integer, RefusedSites> sitesByShard = new TreeMap<>();
   private RefusedSites union = RefusedSites.getDefaultInstance();
 
   /** 0 if {@link #union} is empty, as on a worker that has just started. */
@@ -24,9 +24,9 @@ final class RefusedSiteUnion {
     this.shardCount = shardCount;
   }
 
-  void applyStatus(String shardName, ShardStatus status) {
+  void applyStatus(int shardIndex, ShardStatus status) {
     RefusedSites sites = status.getRefusedSites();
-    if (status.hasRefusedSites() && !sites.equals(sitesByShard.put(shardName, sites))) {
+    if (status.hasRefusedSites() && !sites.equals(sitesByShard.put(shardIndex, sites))) {
       union =
           RefusedSites.newBuilder()
               .addAllSiteIds(

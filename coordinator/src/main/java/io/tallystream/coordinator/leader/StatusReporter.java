@@ -47,6 +47,7 @@ record StatusReporter(
             && publisher.isLedgerCaughtUp()
             && publisher.isFullyArchived()
             && !checkpoints.isReleaseOverdue()
+            && shards.hasAllCopies()
             && context.getLogStatus().laggingMembers().isEmpty()
             && hasAllPartitions()
             && !context.forks.isForked();

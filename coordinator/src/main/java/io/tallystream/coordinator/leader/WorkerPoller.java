@@ -145,6 +145,7 @@ final class WorkerPoller {
     if (worker.healthOrders != null) {
       poll.setHealth(worker.healthOrders);
     }
+    publisher.findCopiedBatch().ifPresent(poll::setCopiedBatch);
     return poll.setEpoch(context.epoch)
         .setPollNumber(pollNumber)
         .setLeastAppliedBatch(worker.leastAppliedBatch)

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A replicated log of opaque entries. All calls and callbacks happen on the main event loop. */
 public interface MetadataLog {
@@ -52,6 +53,13 @@ public interface MetadataLog {
 
   /** Passes true if a quorum confirmed, after this call, that this node leads its current epoch. */
   void confirmLeadership(Consumer<Boolean> onResult);
+
+  /**
+   * Passes true if this member has caught up since its start, and has applied every entry that
+   * {@code filter} accepts and that it stored before this call, committed or not. It needs no
+   * leader. The filter runs on another thread.
+   */
+  void confirmApplied(Predicate<ByteSlice> filter, Consumer<Boolean> onResult);
 
   /** Makes a follower that knows a leader depose it. Any member may win the election. */
   void startElection();

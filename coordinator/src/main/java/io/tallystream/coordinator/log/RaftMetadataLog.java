@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,6 +115,15 @@ public final class RaftMetadataLog implements MetadataLog {
       return;
     }
     replica.confirmLeadership(getDriver().getLeadingEpoch(), getDriver().registerRequest(onResult));
+  }
+
+  @Override
+  public void confirmApplied(Predicate<ByteSlice> filter, Consumer<Boolean> onResult) {
+    if (replica == null || !gate.isCaughtUp()) {
+      loop.execute(() -> onResult.accept(false));
+    } else {
+      replica.confirmApplied(filter, onResult);
+    }
   }
 
   @Override

@@ -18,6 +18,8 @@ import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.RaftMessage;
 import io.tallystream.protocol.proto.RaftPosition;
@@ -35,6 +37,8 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,6 +225,21 @@ final class RaftReplica {
                       NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
                   .whenComplete(
                       (result, failure) -> effects.add(() -> onResult.accept(failure == null)));
+        });
+  }
+
+  /** The result is an effect, so it follows the application of every entry before the tail. */
+  void confirmApplied(Predicate<ByteSlice> filter, Consumer<Boolean> onResult) {
+    submitStep(
+        () -> {
+          RaftLog log = state.log();
+          boolean applied =
+              LongStream.rangeClosed(state.lastApplied() + 1, log.lastLogOrSnapshotIndex())
+                  .noneMatch(
+                      index ->
+                          log.getLogEntry(index).getOperation() instanceof ByteString payload
+                              && filter.test(ByteStrings.toSlice(payload)));
+          effects.add(() -> onResult.accept(applied));
         });
   }
 

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.proto.BatchCut;
@@ -11,10 +12,12 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.proto.OutputDigests;
 import io.tallystream.protocol.proto.Release;
 import io.tallystream.protocol.proto.Replan;
 import io.tallystream.protocol.time.StreamTimes;
@@ -36,6 +39,7 @@ import java.util.TreeMap;
 public final class Metadata {
   private static final int FORMAT_VERSION = 2;
   private static final int SNAPSHOT_RUNS_PER_CHUNK = 1 << 16;
+  private static final int MAX_HOLDER_CHANGE_BYTES = 4096;
   private static final int REMEMBERED_COMMAND_COUNT = 4096;
 
   /** A plan, its encoding, and the records of all retained plans up to and including it. */
@@ -55,6 +59,8 @@ public final class Metadata {
 
   private Release release = Release.getDefaultInstance();
   private Membership membership = Membership.getDefaultInstance();
+  private final TreeMap<Long, OutputDigests> digestsByBatch = new TreeMap<>();
+  private LedgerView ledgerView = LedgerView.getDefaultInstance();
   private long releasedBatch;
   private long intentBatch;
   private int replanCount;
@@ -64,6 +70,12 @@ public final class Metadata {
 
   public static ByteSlice encodeEntry(MetadataEntry.Builder entry) {
     return ByteSlice.wrap(entry.setFormatVersion(FORMAT_VERSION).build().toByteArray());
+  }
+
+  /** Returns whether {@code encoded} changes a shard's holder. It parses no large entry. */
+  public static boolean isHolderChange(ByteSlice encoded) {
+    return encoded.length() <= MAX_HOLDER_CHANGE_BYTES
+        && ByteStrings.parseMessage(MetadataEntry.parser(), encoded).hasShardHolder();
   }
 
   public void applyEntry(ByteSlice encoded) {
@@ -81,9 +93,9 @@ public final class Metadata {
           membership = Members.replaceMembers(membership, List.of(entry.getWorkerChange()));
       case MEMBERSHIP -> applyMembership(entry.getMembership());
       case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
+      case SHARD_HOLDER -> ledgerView = LedgerViews.mergeHolder(ledgerView, entry.getShardHolder());
       case FORK_RESOLUTION -> history.applyResolution(entry.getForkResolution());
-      case SHARD_HOLDER, BODY_NOT_SET ->
-          throw new MalformedDataException("metadata entry has no known body");
+      case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
   }
 
@@ -100,6 +112,16 @@ public final class Metadata {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  public LedgerView getLedgerView() {
+    return ledgerView;
+  }
+
+  /** Returns the digest of a shard's outputs that the intent of an unreleased batch names. */
+  public OptionalLong findOutputDigest(long batch, int shardIndex) {
+    OutputDigests digests = digestsByBatch.get(batch);
+    return digests == null ? OptionalLong.empty() : OptionalLong.of(digests.getDigests(shardIndex));
   }
 
   public long getIntentBatch() {
@@ -198,6 +220,8 @@ public final class Metadata {
             .setRelease(release)
             .setHistory(history.toProto())
             .setMembership(membership)
+            .setLedgerView(ledgerView)
+            .addAllOutputDigests(digestsByBatch.values())
             .addAllPlannedBlocks(plannedBlocks.listBlocks())
             .addAllReleasedBlocks(releasedBlocks.listBlocks())
             .setJobRegistry(jobRegistry.writeSnapshot())
@@ -237,6 +261,10 @@ public final class Metadata {
             : OptionalLong.empty();
     metadata.streamTimes.readSnapshot(snapshot.getStreamTimes());
     metadata.release = snapshot.getRelease();
+    snapshot
+        .getOutputDigestsList()
+        .forEach(digests -> metadata.digestsByBatch.put(digests.getBatch(), digests));
+    metadata.ledgerView = snapshot.getLedgerView();
     metadata.membership = snapshot.getMembership();
     metadata.releasedBatch = getLeastBatch(snapshot.getRelease());
     snapshot.getPlannedBlocksList().forEach(metadata.plannedBlocks::addBlocks);
@@ -309,6 +337,9 @@ public final class Metadata {
     long batch = entry.getPublishIntent();
     if (!entry.hasIntentPlanHash()
         || (hasPlan(batch) && getHeader(batch).getPlanHash() == entry.getIntentPlanHash())) {
+      if (batch > intentBatch && entry.hasOutputDigests()) {
+        digestsByBatch.put(batch, entry.getOutputDigests());
+      }
       intentBatch = Math.max(intentBatch, batch);
     }
   }
@@ -391,6 +422,7 @@ public final class Metadata {
         listPlans(plans.tailMap(nextBatch, false)),
         releasedBlocks);
     plans.headMap(nextBatch).clear();
+    digestsByBatch.headMap(nextBatch, true).clear();
     jobRegistry.retainJars(
         plans.values().stream()
             .map(retained -> retained.plan().getManifest().getHeader().getJobVersion().getJarHash())

@@ -39,13 +39,21 @@ public final class ArchiveReplicator {
 
   /** The shard's own copy, and the thread that uses it. */
   public record LocalCopy(
-      AuditTrail trail, AuditStore store, StorageTasks.Lane tasks, long pageBytes) {}
+      int shardIndex,
+      AuditTrail trail,
+      AuditStore store,
+      StorageTasks.Lane tasks,
+      long pageBytes) {}
 
   private static final class Host {
     final NodeSpec node;
     AuditPosition position = AuditPosition.getDefaultInstance();
     boolean responsive;
     boolean waiting;
+
+    /** Whether it has lost batches since the last fence, so that its log may be restored too. */
+    boolean rolledBack;
+
     long requestId;
     long requestMillis = Long.MIN_VALUE / 2;
 
@@ -59,6 +67,10 @@ public final class ArchiveReplicator {
   private final Messenger messenger;
   private final String shardName;
   private final LocalCopy local;
+
+  /** Whether no other node can hold the shard, which is then known before a fence. */
+  private final boolean soleNode;
+
   private final List<Host> hosts;
   private final List<Host> otherDomainHosts;
   private final Metrics.Metric restoredPages;
@@ -67,6 +79,11 @@ public final class ArchiveReplicator {
   private long publishedBatch;
   private boolean recording;
   private boolean fenced;
+  private boolean hotCopy;
+
+  /** Until then, a promoted copy learns which batches the former holder has archived. */
+  private long firstRecordingMillis = Long.MIN_VALUE;
+
   private @Nullable Host fetchHost;
 
   public ArchiveReplicator(
@@ -79,6 +96,7 @@ public final class ArchiveReplicator {
     random = environment.getRandom();
     this.messenger = messenger;
     this.local = local;
+    soleNode = cluster.getNodes(Role.LEDGER).size() == 1;
     shardName = shard.name();
     hosts = cluster.getNodes(Role.COORDINATOR).stream().map(Host::new).toList();
     otherDomainHosts =
@@ -139,8 +157,25 @@ public final class ArchiveReplicator {
         .toList();
   }
 
-  /** Pages are exchanged only while a leader vouches for the shard's history. */
-  public void setFenced(boolean shardFenced) {
+  /** Notes that a leader has just compared the shard with its log. */
+  public void confirmHistory() {
+    hosts.forEach(host -> host.rolledBack = false);
+  }
+
+  /** Returns the last batch of this node's copy. */
+  public long getLocalBatch() {
+    return localPosition.getBatch();
+  }
+
+  /**
+   * Pages are exchanged only while a leader vouches for the shard's history. A hot copy only
+   * fetches them, so that a batch is recorded once.
+   */
+  public void setRole(boolean shardFenced, boolean shardIsCopy) {
+    if (hotCopy && !shardIsCopy) {
+      firstRecordingMillis = eventLoop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
+    }
+    hotCopy = shardIsCopy;
     fenced = shardFenced;
   }
 
@@ -187,7 +222,9 @@ public final class ArchiveReplicator {
     local.store().limitExpiry(getArchivedBatch());
     // Recording drops the pages of a partly fetched batch, and fails if the sink's copy is damaged.
     boolean fetching = hosts.stream().anyMatch(this::canFetchFrom);
-    if (!recording && !fetching && localPosition.getBatch() < publishedBatch) {
+    boolean mayRecord =
+        (fenced || soleNode) && !hotCopy && eventLoop.getMonotonicMillis() >= firstRecordingMillis;
+    if (mayRecord && !recording && !fetching && localPosition.getBatch() < publishedBatch) {
       recording = true;
       local
           .tasks()
@@ -215,6 +252,7 @@ public final class ArchiveReplicator {
       if (host.node.name().equals(sender)
           && host.waiting
           && host.requestId == response.getRequestId()) {
+        host.rolledBack |= response.getPosition().getBatch() < host.position.getBatch();
         host.position = response.getPosition();
         host.responsive = true;
         if (response.hasPage()) {
@@ -229,7 +267,11 @@ public final class ArchiveReplicator {
 
   private void contactHost(Host host, long nowMillis) {
     long hostBatch = host.position.getBatch();
-    if (fenced && host.responsive && hostBatch < localPosition.getBatch()) {
+    if (fenced
+        && !hotCopy
+        && !host.rolledBack
+        && host.responsive
+        && hostBatch < localPosition.getBatch()) {
       long requestId = startRequest(host, nowMillis);
       AuditPosition start = host.position;
       local
@@ -282,7 +324,8 @@ public final class ArchiveReplicator {
   }
 
   private void sendRequest(Host host, ArchiveRequest.Builder request) {
-    LedgerMessage.Builder message = LedgerMessage.newBuilder().setArchiveRequest(request);
+    LedgerMessage.Builder message =
+        LedgerMessage.newBuilder().setArchiveRequest(request.setShardIndex(local.shardIndex()));
     messenger.sendMessage(
         host.node.name(), Messenger.Lane.BULK, Envelope.newBuilder().setLedger(message).build());
   }

@@ -36,6 +36,7 @@ import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
 import io.tallystream.protocol.proto.SeedRequest;
+import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.protocol.proto.ShardStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -76,6 +77,11 @@ public final class ContractEnforcer {
   /** The leader that fenced this start of the shard; empty until one has, and at a fork. */
   private String leader = "";
 
+  /** The view of the last fence, and whether it made this node a hot copy. */
+  private ShardHolder holder = ShardHolder.getDefaultInstance();
+
+  private boolean copy;
+
   /** No reader has seen a later batch, so reads resume once it is published. */
   private long requiredBatch;
 
@@ -109,10 +115,31 @@ public final class ContractEnforcer {
       sink.raiseEpoch(fence.getEpoch());
       token = new WriteToken(fence.getEpoch(), token.generation());
     }
-    if (leader.isEmpty()) {
-      requiredBatch = Math.max(requiredBatch, fence.getLoggedBatch());
+    if (leader.isEmpty() || fence.getHolder().getViewNumber() != holder.getViewNumber()) {
+      enterView(fence);
     }
     leader = fence.getAuditTruncationsCount() == 0 ? sender : "";
+  }
+
+  /** Handles the first fence of a start or of a view, after the sink has stored its epoch. */
+  private void enterView(Fence fence) throws IOException {
+    requiredBatch = Math.max(requiredBatch, fence.getLoggedBatch());
+    holder = fence.getHolder();
+    copy = fence.getRole() != Fence.Role.HOLDER;
+    if (!copy && holder.getViewNumber() > 0) {
+      // The former holder could write to a shared sink until its epoch was raised.
+      flushCommits();
+      loadState();
+    }
+  }
+
+  void writeCopy(long epoch, WriteQueue.CopyWrite write) throws IOException {
+    if (copy && !leader.isEmpty() && epoch == token.epoch()) {
+      write.writeCopy(sink, token);
+      conflict = "";
+      seeds.clear();
+      loadState();
+    }
   }
 
   public CommitResponse handleCommits(CommitRequest request) {
@@ -141,6 +168,9 @@ public final class ContractEnforcer {
     if (checkToken(publish.getEpoch(), publish.getGeneration()) != COMMIT_STATUS_COMMITTED
         || !canPublish(batch)
         || !chains.stream().allMatch(chain -> chain.matchesPlan(header))
+        || (publish.hasOutputDigest()
+            && !reseeding
+            && publish.getOutputDigest() != computeNextDigest())
         || audit.hasOtherPlan(batch, header.getPlanHash())) {
       return;
     }
@@ -216,6 +246,8 @@ public final class ContractEnforcer {
     ShardStatus.Builder status =
         ShardStatus.newBuilder()
             .setStartNonce(startNonce)
+            .setShardIndex(spec.shardIndex())
+            .setCopy(copy)
             .setFenced(!leader.isEmpty())
             .setEpoch(token.epoch())
             .setGeneration(token.generation())
@@ -234,13 +266,19 @@ public final class ContractEnforcer {
                     .build())
         .distinct()
         .forEach(status::addCommittedPlans);
+    if (reseeding) {
+      status.setLatestSeedBatch(
+          chains.stream().mapToLong(PartitionChain::getBaseBatch).reduce(0, Math::max));
+    }
     if (!reseeding && canPublish(publishedBatch + 1)) {
-      status.setNextTotals(sumNextTotals());
+      status.setNextTotals(sumNextTotals()).setNextDigest(computeNextDigest());
     }
     return new DurableShardState(
         status.build(),
         leader,
-        status.getFenced() && !reseeding && publishedBatch >= requiredBatch);
+        status.getFenced() && !copy && !reseeding && publishedBatch >= requiredBatch,
+        holder,
+        chains.stream().map(PartitionChain::getBaseHash).toList());
   }
 
   static CommitResult createResult(PartitionCommit commit, CommitStatus status) {
@@ -276,7 +314,9 @@ public final class ContractEnforcer {
     state
         .unpublishedCommits()
         .forEach(commit -> getChain(commit.head().partition()).addCommit(commit));
-    metrics.publishedBatch().set(publishedBatch);
+    if (!copy) {
+      metrics.publishedBatch().set(publishedBatch);
+    }
   }
 
   private CommitStatus applyCommit(PartitionCommit request) {
@@ -380,6 +420,11 @@ public final class ContractEnforcer {
         .sum();
   }
 
+  private long computeNextDigest() {
+    return DurableShardState.computeDigest(
+        chains.stream().map(PartitionChain::getNextHash).toList());
+  }
+
   private ControlTotals sumNextTotals() {
     return ControlTotalsCheck.sumTotals(
         chains.stream().map(PartitionChain::getNextTotals).toList());
@@ -390,7 +435,7 @@ public final class ContractEnforcer {
     if (countIfStale(epoch)) {
       return COMMIT_STATUS_STALE_EPOCH;
     }
-    if (leader.isEmpty()) {
+    if (leader.isEmpty() || copy) {
       return COMMIT_STATUS_RETRY;
     }
     return token.equals(new WriteToken(epoch, generation))

@@ -35,9 +35,17 @@ final class PartitionChain {
     return baseBatch;
   }
 
+  long getBaseHash() {
+    return baseHash;
+  }
+
   /** Returns the last committed batch, or -1 before the seed. */
   long getLastBatch() {
     return baseBatch + links.size();
+  }
+
+  long getNextHash() {
+    return links.get(0).outputHash();
   }
 
   ControlTotals getNextTotals() {

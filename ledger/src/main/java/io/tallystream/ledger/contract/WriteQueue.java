@@ -1,5 +1,7 @@
 package io.tallystream.ledger.contract;
 
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.Messenger;
@@ -41,6 +43,13 @@ public final class WriteQueue {
   public record Writer(
       ContractEnforcer enforcer, DurableShardState initialView, StorageTasks.Lane tasks) {}
 
+  /** A write of a hot copy, which stores what its holder has checked. */
+  public interface CopyWrite {
+    void writeCopy(Sink sink, WriteToken token) throws IOException;
+  }
+
+  private record CopyRequest(long epoch, CopyWrite write, Runnable onFinished) {}
+
   private record Request(String sender, Envelope envelope, long byteCount) {}
 
   private record Reply(String recipient, CommitResponse response) {}
@@ -59,6 +68,7 @@ public final class WriteQueue {
   private final long groupIntervalMillis;
   private final Metrics.Metric refusedRequests;
   private final Deque<Request> dataRequests = new ArrayDeque<>();
+  private final Deque<CopyRequest> copyRequests = new ArrayDeque<>();
   private final List<Request> controlRequests = new ArrayList<>();
   private final Map<String, Long> requestNumbersBySender = new HashMap<>();
   private final Set<String> refusedSenders = new TreeSet<>();
@@ -142,8 +152,32 @@ public final class WriteQueue {
     startGroup();
   }
 
+  /** Runs {@code write} if the shard is still fenced as a copy in {@code epoch}. */
+  public void submitCopyWrite(long epoch, CopyWrite write, Runnable onFinished) {
+    copyRequests.add(new CopyRequest(epoch, write, onFinished));
+    startGroup();
+  }
+
+  private void startCopyWrite(CopyRequest request) {
+    writing = true;
+    writer
+        .tasks()
+        .submitTask(
+            () -> {
+              writer.enforcer().writeCopy(request.epoch(), request.write());
+              return writeGroup(List.of());
+            },
+            result -> {
+              finishGroup(List.of(), result);
+              request.onFinished().run();
+            });
+  }
+
   /** Control requests overtake queued commits, and are not delayed by the commits' sync. */
   private void startGroup() {
+    if (!writing && controlRequests.isEmpty() && !copyRequests.isEmpty()) {
+      startCopyWrite(copyRequests.removeFirst());
+    }
     if (writing || (controlRequests.isEmpty() && !isDataGroupDue())) {
       return;
     }

@@ -42,8 +42,15 @@ import org.jspecify.annotations.Nullable;
  * again.
  */
 public final class FileSink implements Sink {
-  /** When a partition's deltas are merged into its snapshot. */
-  public record Options(long compactionRatioPercent, long compactionMinBytes) {}
+  /** Starts the file names of the shard whose index is that of its node. */
+  public static final String DEFAULT_PREFIX = "sink";
+
+  /** When a partition's deltas are merged into its snapshot, and how the file names start. */
+  public record Options(long compactionRatioPercent, long compactionMinBytes, String filePrefix) {
+    public Options(long compactionRatioPercent, long compactionMinBytes) {
+      this(compactionRatioPercent, compactionMinBytes, DEFAULT_PREFIX);
+    }
+  }
 
   private interface HistoryReader<T> {
     T readEntry(HistoryEntry entry) throws IOException;
@@ -61,7 +68,7 @@ public final class FileSink implements Sink {
       throws IOException {
     this.spec = spec;
     this.resources = resources;
-    files = new SinkFiles(spec, context, resources);
+    files = new SinkFiles(spec, context, options.filePrefix(), resources);
     index = files.index;
     commitLog = files.commitLog;
     compactor = new Compactor(spec, context, options, files);

@@ -60,13 +60,15 @@ final class SinkFiles {
   private @Nullable List<SinkChange> laterChanges;
 
   /** Recovers the files, or starts empty if any record that the totals need is damaged. */
-  SinkFiles(SinkSpec spec, StoreContext context, Resources resources) throws IOException {
+  SinkFiles(SinkSpec spec, StoreContext context, String prefix, Resources resources)
+      throws IOException {
     this.spec = spec;
     this.context = context;
-    indexLog = resources.addResource(new IndexLog(context, "sink-index"));
-    commitLog = resources.addResource(new DataLog(context, "sink-commits", RECYCLED_FILE_COUNT));
+    indexLog = resources.addResource(new IndexLog(context, prefix + "-index"));
+    commitLog =
+        resources.addResource(new DataLog(context, prefix + "-commits", RECYCLED_FILE_COUNT));
     snapshotLog =
-        resources.addResource(new DataLog(context, "sink-snapshots", RECYCLED_FILE_COUNT));
+        resources.addResource(new DataLog(context, prefix + "-snapshots", RECYCLED_FILE_COUNT));
     index = recoverIndex();
     indexLog.writeImage(index.captureImage().get());
   }

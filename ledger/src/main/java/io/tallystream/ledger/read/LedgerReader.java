@@ -7,16 +7,21 @@ import io.tallystream.ledger.audit.AuditSchemas;
 import io.tallystream.ledger.audit.RejectExport;
 import io.tallystream.ledger.contract.ControlTotalsCheck;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.ShardProgress;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,14 +30,20 @@ import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /**
- * Reads the whole ledger through one shard. Call it on the main event loop, where each read ends in
+ * Reads the whole ledger through one node. Call it on the main event loop, where each read ends in
  * exactly one of its two callbacks, possibly before the call returns.
  *
- * <p>Every read first asks all shards for their published batch. A shard answers only once it has
- * every batch that was ever visible, so the minimum never decreases, whichever shard is asked.
+ * <p>Every read first has the coordinators confirm the view, and then asks the holders of all
+ * shards for their published batch. A holder answers only once it has every batch that was ever
+ * visible, so the minimum never decreases, whichever node is asked.
  */
 public final class LedgerReader {
   private static final int MAX_SCAN_COUNT = 256;
+
+  /** With several nodes, a read waits this long for a new holder before it fails. */
+  private static final long FAILOVER_WAIT_MILLIS = 1_500;
+
+  private static final long RETRY_DELAY_MILLIS = 25;
 
   /** All rows of a query, as of {@code batch}. */
   public record Table(long batch, Columns rows) {}
@@ -61,19 +72,71 @@ public final class LedgerReader {
 
   /** With a single shard this only reads volatile state, so any thread may call it. */
   public void readStatus(Consumer<LedgerStatus> onSuccess, Consumer<ReadFailure> onFailure) {
-    queryAllShards(
-        shardIndex -> ShardQuery.getDefaultInstance(),
-        results -> {
-          List<ShardProgress> shards = results.stream().map(ShardResult::getProgress).toList();
-          onSuccess.accept(
-              new LedgerStatus(
-                  shards.stream().mapToLong(ShardProgress::getPublishedBatch).min().orElseThrow(),
-                  shards.stream().mapToLong(ShardProgress::getEpoch).max().orElseThrow(),
-                  shards.stream().mapToLong(ShardProgress::getDuplicateWrites).sum(),
-                  shards.stream().mapToLong(ShardProgress::getStaleEpochWrites).sum(),
-                  shards.stream().mapToLong(ShardProgress::getChecksumConflictWrites).sum()));
-        },
-        onFailure);
+    if (spec.shardCount() == 1) {
+      queryStatus(onSuccess, onFailure);
+    } else {
+      retryStatus(
+          environment.getEventLoop().getMonotonicMillis() + FAILOVER_WAIT_MILLIS,
+          onSuccess,
+          onFailure);
+    }
+  }
+
+  private void retryStatus(
+      long deadlineMillis, Consumer<LedgerStatus> onSuccess, Consumer<ReadFailure> onFailure) {
+    EventLoop eventLoop = environment.getEventLoop();
+    queryStatus(
+        onSuccess,
+        failure -> {
+          if (eventLoop.getMonotonicMillis() < deadlineMillis) {
+            eventLoop.schedule(
+                RETRY_DELAY_MILLIS, () -> retryStatus(deadlineMillis, onSuccess, onFailure));
+          } else {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  private void queryStatus(Consumer<LedgerStatus> onSuccess, Consumer<ReadFailure> onFailure) {
+    router.confirmView(
+        view -> {
+          if (view.isEmpty()) {
+            onFailure.accept(
+                new ReadFailure(
+                    ReadFailure.Kind.UNAVAILABLE,
+                    "no majority of the coordinators confirms which nodes hold the ledger"));
+            return;
+          }
+          queryAllShards(
+              shardIndex -> ShardQuery.getDefaultInstance(),
+              results -> mergeProgress(view.get(), results, onSuccess, onFailure),
+              onFailure);
+        });
+  }
+
+  private void mergeProgress(
+      LedgerView view,
+      List<ShardResult> results,
+      Consumer<LedgerStatus> onSuccess,
+      Consumer<ReadFailure> onFailure) {
+    List<ShardProgress> shards = results.stream().map(ShardResult::getProgress).toList();
+    // The counters are those of a node, which may hold several shards.
+    Map<String, ShardProgress> progressByNode = new TreeMap<>();
+    for (int index = 0; index < shards.size(); index++) {
+      if (shards.get(index).getViewNumber() < LedgerViews.getViewNumber(view, index)) {
+        onFailure.accept(ReadFailure.createForShard(index, 0, QueryExecutor.UNAVAILABLE));
+        return;
+      }
+      progressByNode.put(router.getHolderName(index), shards.get(index));
+    }
+    Collection<ShardProgress> nodes = progressByNode.values();
+    onSuccess.accept(
+        new LedgerStatus(
+            shards.stream().mapToLong(ShardProgress::getPublishedBatch).min().orElseThrow(),
+            shards.stream().mapToLong(ShardProgress::getEpoch).max().orElseThrow(),
+            nodes.stream().mapToLong(ShardProgress::getDuplicateWrites).sum(),
+            nodes.stream().mapToLong(ShardProgress::getStaleEpochWrites).sum(),
+            nodes.stream().mapToLong(ShardProgress::getChecksumConflictWrites).sum()));
   }
 
   /** Delivers the status once {@code batch} is visible or {@code timeoutMillis} has passed. */

@@ -8,13 +8,13 @@ import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.AuditTrail;
 import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
+import io.tallystream.ledger.copy.CopySource;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.proto.ShardProgress;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
-import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.runtime.EventLoop;
 import java.io.IOException;
 import java.util.List;
@@ -43,6 +43,7 @@ public final class QueryExecutor {
   private final Sources sources;
   private final VersionFloor floor;
   private final ContractMetrics metrics;
+  private final CopySource copySource;
   private int runningCount;
 
   public QueryExecutor(
@@ -56,11 +57,18 @@ public final class QueryExecutor {
     this.sources = sources;
     this.floor = floor;
     this.metrics = metrics;
+    copySource = new CopySource(spec, sources.sink());
   }
 
   public void executeQuery(
       DurableShardState view, ShardQuery query, Consumer<ShardResult> onResult) {
-    if (!view.readable() || query.getBatch() > view.status().getPublishedBatch()) {
+    if (!view.readable()
+        || (query.getEpoch() != 0 && query.getEpoch() != view.status().getEpoch())) {
+      onResult.accept(UNAVAILABLE);
+      return;
+    }
+    pinForCopy(view, query);
+    if (query.getBatch() > view.status().getPublishedBatch()) {
       onResult.accept(UNAVAILABLE);
       return;
     }
@@ -69,12 +77,35 @@ public final class QueryExecutor {
         if (query.getBatch() > 0) {
           floor.pinBatch(query.getBatch(), eventLoop.getMonotonicMillis());
         }
-        onResult.accept(createProgress(view.status()));
+        onResult.accept(createProgress(view));
       }
-      case TOTALS -> submitQuery(sources.sinkTasks(), () -> readTotals(query), onResult);
+      case COPY_HEAD ->
+          onResult.accept(createFound().setCopyPage(copySource.createHead(view)).build());
+      case COPY_COMMITS ->
+          submitQuery(
+              sources.sinkTasks(),
+              () ->
+                  copySource
+                      .readCommits(view, query)
+                      .map(result -> result.setOutcome(ShardResult.Outcome.FOUND).build())
+                      .orElse(GONE),
+              onResult);
+      case TOTALS, COPY_TOTALS ->
+          submitQuery(sources.sinkTasks(), () -> readTotals(query), onResult);
       case CHANGED_ROWS -> submitQuery(sources.sinkTasks(), () -> readChangedRows(query), onResult);
       default ->
           submitQuery(sources.auditTasks(), () -> sources.audit().executeQuery(query), onResult);
+    }
+  }
+
+  private void pinForCopy(DurableShardState view, ShardQuery query) {
+    long nowMillis = eventLoop.getMonotonicMillis();
+    if (query.getKind() == ShardQuery.Kind.COPY_COMMITS) {
+      floor.pinHistory(query.getBatch() - 1, nowMillis);
+    } else if (query.getKind() == ShardQuery.Kind.COPY_HEAD) {
+      long batch = query.getBatch() > 0 ? query.getBatch() : view.status().getPublishedBatch();
+      floor.pinBatch(batch, nowMillis);
+      floor.pinHistory(batch, nowMillis);
     }
   }
 
@@ -103,12 +134,14 @@ public final class QueryExecutor {
     }
   }
 
-  private ShardResult createProgress(ShardStatus status) {
+  private ShardResult createProgress(DurableShardState view) {
+    long viewNumber = view.holder().getViewNumber();
     return createFound()
         .setProgress(
             ShardProgress.newBuilder()
-                .setPublishedBatch(status.getPublishedBatch())
-                .setEpoch(status.getEpoch())
+                .setPublishedBatch(view.status().getPublishedBatch())
+                .setViewNumber(viewNumber)
+                .setEpoch(view.status().getEpoch() - viewNumber)
                 .setDuplicateWrites(metrics.duplicates().value().get())
                 .setStaleEpochWrites(metrics.staleEpochs().value().get())
                 .setChecksumConflictWrites(metrics.conflicts().value().get()))

@@ -3,12 +3,14 @@ package io.tallystream.ledger.read;
 import com.google.protobuf.ByteString;
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.QueryRequest;
 import io.tallystream.protocol.proto.QueryResponse;
 import io.tallystream.protocol.proto.ShardQuery;
@@ -19,12 +21,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Sends queries to any shard, and serves those of the others. A large result travels in parts. */
+/**
+ * Sends queries to the holder of any shard, and serves those of the other ledger nodes. A large
+ * result travels in parts.
+ */
 public final class QueryRouter {
   private static final long RESEND_INTERVAL_MILLIS = 200;
   private static final long PROGRESS_TIMEOUT_MILLIS = 1000;
@@ -32,7 +38,11 @@ public final class QueryRouter {
   private static final int MAX_QUERY_COUNT = 4096;
 
   private static final class OutgoingQuery {
-    final String shard;
+    final String node;
+
+    /** Whether the query is for whichever node holds its shard. */
+    final boolean followsView;
+
     final ShardQuery query;
     final Consumer<ShardResult> onResult;
     ByteString received = ByteString.EMPTY;
@@ -40,8 +50,10 @@ public final class QueryRouter {
     long advancedMillis;
     long sentMillis;
 
-    OutgoingQuery(String shard, ShardQuery query, Consumer<ShardResult> onResult) {
-      this.shard = shard;
+    OutgoingQuery(
+        String node, boolean followsView, ShardQuery query, Consumer<ShardResult> onResult) {
+      this.node = node;
+      this.followsView = followsView;
       this.query = query;
       this.onResult = onResult;
     }
@@ -61,7 +73,9 @@ public final class QueryRouter {
   private final RandomGenerator random;
   private final Messenger messenger;
   private final String nodeName;
-  private final List<String> shardNames;
+  private final ClusterSpec cluster;
+  private final ViewConfirmer views;
+  private final List<String> nodeNames;
   private final int partBytes;
   private final BiConsumer<ShardQuery, Consumer<ShardResult>> localExecutor;
   private final Map<Long, OutgoingQuery> outgoingById = new LinkedHashMap<>();
@@ -78,22 +92,24 @@ public final class QueryRouter {
     this.messenger = messenger;
     this.nodeName = nodeName;
     this.localExecutor = localExecutor;
-    shardNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+    this.cluster = cluster;
+    views = new ViewConfirmer(environment, cluster, messenger, this::redirectQueries);
+    nodeNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
     partBytes = (int) cluster.getSetting(LedgerSettings.PAGE_BYTES);
-    if (shardNames.size() > 1) {
+    if (nodeNames.size() > 1) {
       eventLoop.scheduleRepeating(RESEND_INTERVAL_MILLIS / 2, this::checkTimeouts);
     }
   }
 
   /**
-   * Tells the other shards, whose long polls may be waiting for it, that {@code batch} is published
-   * here.
+   * Tells the other nodes, whose long polls and copies may be waiting for it, that {@code batch} is
+   * published here.
    */
   public void announceBatch(long batch) {
-    for (String shard : shardNames) {
-      if (!shard.equals(nodeName)) {
+    for (String name : nodeNames) {
+      if (!name.equals(nodeName)) {
         sendMessage(
-            shard, Messenger.Lane.DEFAULT, LedgerMessage.newBuilder().setPublishedBatch(batch));
+            name, Messenger.Lane.DEFAULT, LedgerMessage.newBuilder().setPublishedBatch(batch));
       }
     }
   }
@@ -102,7 +118,7 @@ public final class QueryRouter {
     Execution running = executionsByQueryId.get(request.getQueryId());
     if (running != null) {
       sendPart(sender, request, running);
-    } else if (shardNames.contains(sender) && executionsByQueryId.size() < MAX_QUERY_COUNT) {
+    } else if (nodeNames.contains(sender) && executionsByQueryId.size() < MAX_QUERY_COUNT) {
       Execution execution = new Execution(random.nextLong());
       executionsByQueryId.put(request.getQueryId(), execution);
       localExecutor.accept(
@@ -139,21 +155,56 @@ public final class QueryRouter {
   }
 
   int getShardCount() {
-    return shardNames.size();
+    return nodeNames.size();
   }
 
-  int getLocalShardIndex() {
-    return shardNames.indexOf(nodeName);
+  /** See {@link ViewConfirmer#confirmView}. A single ledger node needs no confirmation. */
+  void confirmView(Consumer<Optional<LedgerView>> onResult) {
+    if (nodeNames.size() == 1) {
+      onResult.accept(Optional.of(LedgerView.getDefaultInstance()));
+    } else {
+      views.confirmView(onResult);
+    }
+  }
+
+  /** Returns the node that holds a shard in the last confirmed view. */
+  String getHolderName(int shardIndex) {
+    return nodeNames.size() == 1
+        ? nodeName
+        : LedgerViews.getHolder(views.getLastView(), cluster, shardIndex).getNode();
+  }
+
+  /** As {@link #sendQuery}, but to the node {@code recipient}. */
+  public void sendQueryTo(String recipient, ShardQuery query, Consumer<ShardResult> onResult) {
+    startQuery(new OutgoingQuery(recipient, false, query, onResult));
   }
 
   /** Calls {@code onResult} exactly once, possibly before returning. */
   void sendQuery(int shardIndex, ShardQuery query, Consumer<ShardResult> onResult) {
-    if (shardIndex == getLocalShardIndex()) {
-      localExecutor.accept(query, onResult);
+    ShardQuery addressed =
+        query.getShardIndex() == shardIndex
+            ? query
+            : query.toBuilder().setShardIndex(shardIndex).build();
+    startQuery(new OutgoingQuery(getHolderName(shardIndex), true, addressed, onResult));
+  }
+
+  private void redirectQueries() {
+    for (long queryId : List.copyOf(outgoingById.keySet())) {
+      OutgoingQuery outgoing = Objects.requireNonNull(outgoingById.get(queryId));
+      int shardIndex = outgoing.query.getShardIndex();
+      if (outgoing.followsView && !outgoing.node.equals(getHolderName(shardIndex))) {
+        outgoingById.remove(queryId);
+        sendQuery(shardIndex, outgoing.query, outgoing.onResult);
+      }
+    }
+  }
+
+  private void startQuery(OutgoingQuery outgoing) {
+    if (outgoing.node.equals(nodeName)) {
+      localExecutor.accept(outgoing.query, outgoing.onResult);
     } else if (outgoingById.size() >= MAX_QUERY_COUNT) {
-      onResult.accept(QueryExecutor.UNAVAILABLE);
+      outgoing.onResult.accept(QueryExecutor.UNAVAILABLE);
     } else {
-      OutgoingQuery outgoing = new OutgoingQuery(shardNames.get(shardIndex), query, onResult);
       outgoing.advancedMillis = eventLoop.getMonotonicMillis();
       long queryId = random.nextLong();
       outgoingById.put(queryId, outgoing);
@@ -170,9 +221,7 @@ public final class QueryRouter {
             .setOffset(outgoing.received.size())
             .setExecutionId(outgoing.executionId);
     sendMessage(
-        outgoing.shard,
-        Messenger.Lane.DEFAULT,
-        LedgerMessage.newBuilder().setQueryRequest(request));
+        outgoing.node, Messenger.Lane.DEFAULT, LedgerMessage.newBuilder().setQueryRequest(request));
   }
 
   private void sendPart(String recipient, QueryRequest request, Execution execution) {
@@ -201,6 +250,10 @@ public final class QueryRouter {
   }
 
   private void checkTimeouts() {
+    views.checkTimeout();
+    if (outgoingById.values().stream().anyMatch(this::mayHaveMoved)) {
+      views.confirmView(view -> {});
+    }
     long nowMillis = eventLoop.getMonotonicMillis();
     executionsByQueryId
         .values()
@@ -220,6 +273,11 @@ public final class QueryRouter {
         sendRequest(queryId, outgoing);
       }
     }
+  }
+
+  private boolean mayHaveMoved(OutgoingQuery outgoing) {
+    return outgoing.followsView
+        && eventLoop.getMonotonicMillis() - outgoing.advancedMillis >= RESEND_INTERVAL_MILLIS;
   }
 
   private void sendMessage(String recipient, Messenger.Lane lane, LedgerMessage.Builder message) {

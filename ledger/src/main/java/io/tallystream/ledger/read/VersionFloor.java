@@ -15,8 +15,10 @@ public final class VersionFloor {
   private final long floorMillis;
   private final Deque<Publication> recentPublications = new ArrayDeque<>();
   private final NavigableMap<Long, Long> expiryMillisByPinnedBatch = new TreeMap<>();
+  private final NavigableMap<Long, Long> expiryMillisByCopiedBatch = new TreeMap<>();
   private long lastBatch;
   private long settledBatch;
+  private long longScanExpiryMillis = Long.MIN_VALUE;
 
   public VersionFloor(long floorMillis) {
     this.floorMillis = floorMillis;
@@ -41,11 +43,29 @@ public final class VersionFloor {
     long floorBatch = Math.max(0, settledBatch - 1);
     long pinnedBatch =
         expiryMillisByPinnedBatch.isEmpty() ? floorBatch : expiryMillisByPinnedBatch.firstKey();
+    expiryMillisByCopiedBatch.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
+    long deletableBatch =
+        expiryMillisByCopiedBatch.isEmpty()
+            ? archivedBatch
+            : Math.min(archivedBatch, Math.max(0, expiryMillisByCopiedBatch.firstKey() - 1));
     return new Retention(
-        floorBatch, Math.min(floorBatch, pinnedBatch), archivedBatch, historyBytes);
+        floorBatch, Math.min(floorBatch, pinnedBatch), deletableBatch, historyBytes);
+  }
+
+  /** Returns whether a running scan reads a version that only its pin retains. */
+  public boolean hasLongScan(long nowMillis) {
+    return nowMillis < longScanExpiryMillis;
+  }
+
+  /** Keeps the history from {@code batch} on, for a copy that continues after that batch. */
+  void pinHistory(long batch, long nowMillis) {
+    expiryMillisByCopiedBatch.put(batch, nowMillis + PIN_MILLIS);
   }
 
   void pinBatch(long batch, long nowMillis) {
     expiryMillisByPinnedBatch.put(batch, nowMillis + PIN_MILLIS);
+    if (batch < settledBatch) {
+      longScanExpiryMillis = nowMillis + PIN_MILLIS / 3;
+    }
   }
 }

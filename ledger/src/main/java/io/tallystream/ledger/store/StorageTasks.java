@@ -2,6 +2,7 @@ package io.tallystream.ledger.store;
 
 import io.tallystream.runtime.TaskExecutor;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  * halts the node.
  */
 public final class StorageTasks {
-  private final Consumer<IOException> onDrained;
+  private final Consumer<Optional<IOException>> onDrained;
   private int runningCount;
-  private volatile @Nullable IOException failure;
+  private volatile boolean ended;
+  private @Nullable IOException failure;
 
-  public StorageTasks(Consumer<IOException> onDrained) {
+  public StorageTasks(Consumer<Optional<IOException>> onDrained) {
     this.onDrained = onDrained;
   }
 
@@ -35,7 +37,7 @@ public final class StorageTasks {
 
     /** Runs {@code onAborted} instead of {@code onSuccess} if the storage fails first. */
     public <T> void submitTask(Callable<T> task, Consumer<T> onSuccess, Runnable onAborted) {
-      if (hasFailed()) {
+      if (hasEnded()) {
         onAborted.run();
         return;
       }
@@ -43,7 +45,7 @@ public final class StorageTasks {
       executor.submitTask(
           task,
           result -> {
-            if (hasFailed()) {
+            if (hasEnded()) {
               onAborted.run();
             } else {
               onSuccess.accept(result);
@@ -54,7 +56,8 @@ public final class StorageTasks {
             if (!(cause instanceof IOException storageFailure)) {
               throw new IllegalStateException("A ledger task failed: " + cause, cause);
             }
-            failure = failure == null ? storageFailure : failure;
+            failure = ended ? failure : storageFailure;
+            ended = true;
             onAborted.run();
             finishTask();
           });
@@ -65,13 +68,23 @@ public final class StorageTasks {
     return new Lane(executor);
   }
 
-  public boolean hasFailed() {
-    return failure != null;
+  /** Returns whether the storage has failed or is being closed. */
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  /** Ends the use of the storage as a failure would. */
+  public void endTasks() {
+    if (!ended) {
+      ended = true;
+      runningCount++;
+      finishTask();
+    }
   }
 
   private void finishTask() {
-    if (--runningCount == 0 && failure != null) {
-      onDrained.accept(failure);
+    if (--runningCount == 0 && ended) {
+      onDrained.accept(Optional.ofNullable(failure));
     }
   }
 }

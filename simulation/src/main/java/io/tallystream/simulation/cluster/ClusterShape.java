@@ -49,6 +49,11 @@ public final class ClusterShape {
     return this;
   }
 
+  public ClusterShape setShardCount(int count) {
+    shardCount = count;
+    return this;
+  }
+
   public ClusterShape setDomainCount(int count) {
     domainCount = count;
     return this;

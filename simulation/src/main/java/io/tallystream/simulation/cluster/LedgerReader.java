@@ -36,7 +36,6 @@ public final class LedgerReader {
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
-  private final List<SimulatedNode> shards;
   private final Consumer<LedgerRead> listener;
   private final Set<Query> pendingFinalQueries = new LinkedHashSet<>();
   private long visibleBatch;
@@ -44,14 +43,15 @@ public final class LedgerReader {
   public LedgerReader(SimulatedCluster cluster, Consumer<LedgerRead> listener) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
-    this.shards = cluster.listNodes(Role.LEDGER);
     this.listener = listener;
     sendRandomQuery();
   }
 
   /** Repeats until they succeed: the totals through every shard, and the rejects of each batch. */
   public void startFinalReads(long finalBatch, LongPredicate hasRejects) {
-    shards.forEach(shard -> pendingFinalQueries.add(new Query(Kind.TOTALS, shard, finalBatch)));
+    cluster
+        .listNodes(Role.LEDGER)
+        .forEach(shard -> pendingFinalQueries.add(new Query(Kind.TOTALS, shard, finalBatch)));
     LongStream.rangeClosed(1, finalBatch)
         .filter(hasRejects)
         .forEach(batch -> pendingFinalQueries.add(new Query(Kind.REJECTS, drawShard(), batch)));
@@ -165,6 +165,7 @@ public final class LedgerReader {
   }
 
   private SimulatedNode drawShard() {
+    List<SimulatedNode> shards = cluster.listNodes(Role.LEDGER);
     return shards.get(simulator.getRandom().nextInt(shards.size()));
   }
 }

@@ -23,6 +23,7 @@ final class SettingRanges {
       List.of(
           new Range(CoordinatorSettings.POLL_INTERVAL, 0.3, 50, 400),
           new Range(CoordinatorSettings.WORKER_TIMEOUT, 0.3, 100, 2_000),
+          new Range(CoordinatorSettings.LEDGER_FAILOVER_MILLIS, 0.3, 200, 600),
           new Range(CoordinatorSettings.REPAIR_DELAY, 0.8, 10, 4_000),
           new Range(CoordinatorSettings.MAX_BACKLOG_MILLIS, 0.4, 100, 1_500),
           new Range(CoordinatorSettings.MIN_ADMISSION_RATE, 0.5, 10, 300),

@@ -2,7 +2,7 @@ package io.tallystream.simulation.cluster;
 
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.ledger.ArchiveHost;
-import io.tallystream.ledger.LedgerShard;
+import io.tallystream.ledger.LedgerNode;
 import io.tallystream.ledger.http.LedgerHttpApi;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.NetworkMessenger;
@@ -233,8 +233,8 @@ public final class SimulatedNode {
       }
       case LEDGER -> {
         new MembershipTracker(environment, clusterSpec, name, messenger).start();
-        LedgerShard shard =
-            LedgerShard.start(environment, clusterSpec, name, messenger, cluster.getSchemas());
+        LedgerNode shard =
+            LedgerNode.start(environment, clusterSpec, name, messenger, cluster.getSchemas());
         LedgerHttpApi.addRoutes(routes, environment, shard.getReader());
       }
     }

@@ -75,6 +75,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     if (alarm.startsWith("No batch has been released")) {
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS);
     }
+    if (alarm.contains("has no hot copy")) {
+      return cluster.getSpec().getNodes(Role.LEDGER).size() > 1;
+    }
     if (CLOCK_ALARM_PREFIXES.stream().anyMatch(alarm::startsWith)) {
       // Two errors in opposite directions add up.
       return cluster.listNodes(Role.COORDINATOR).stream()

@@ -16,11 +16,13 @@ import java.util.Map;
  */
 final class BatchesArePublishedInOrder implements Invariant {
   private final BatchHistory history;
-  private final Map<String, Long> publishedBatchByShard = new HashMap<>();
+  private final Map<Integer, Long> publishedBatchByShard = new HashMap<>();
 
   BatchesArePublishedInOrder(BatchHistory history, ClusterSpec spec) {
     this.history = history;
-    spec.getNodes(Role.LEDGER).forEach(shard -> publishedBatchByShard.put(shard.name(), 0L));
+    for (int index = 0; index < spec.getNodes(Role.LEDGER).size(); index++) {
+      publishedBatchByShard.put(index, 0L);
+    }
   }
 
   /** Returns the latest batch that every shard has published at some time. */
@@ -32,7 +34,9 @@ final class BatchesArePublishedInOrder implements Invariant {
   public void checkSentMessage(Message message) {
     if (message.envelope().hasShardStatus()) {
       publishedBatchByShard.merge(
-          message.sender(), message.envelope().getShardStatus().getPublishedBatch(), Math::max);
+          message.envelope().getShardStatus().getShardIndex(),
+          message.envelope().getShardStatus().getPublishedBatch(),
+          Math::max);
     } else if (message.envelope().hasPublish()) {
       Manifest manifest = message.envelope().getPublish().getManifest();
       long batch = manifest.getHeader().getBatch();

@@ -12,14 +12,15 @@ import java.util.Map;
 
 /**
  * Promise 2: one attempt wins each (batch, partition), and a reader of a batch sees all of its rows
- * exactly once. Only a discard or a damaged disk lets another attempt commit it again.
+ * exactly once. Only a discard, a failover or a damaged disk lets another attempt commit it again.
  */
 final class OutputsAreVisibleOnce implements Invariant {
-  private record CommitKey(long batch, int partition, long generation, int damageCount) {}
+  private record CommitKey(
+      long batch, int partition, String node, long generation, int damageCount) {}
 
   private final SimulatedCluster cluster;
   private final BatchHistory history;
-  private final Map<Long, Long> generationsByAttempt = new HashMap<>();
+  private final Map<String, Long> generationsByAttempt = new HashMap<>();
   private final Map<CommitKey, Long> winningAttempts = new HashMap<>();
 
   OutputsAreVisibleOnce(SimulatedCluster cluster, BatchHistory history) {
@@ -31,7 +32,8 @@ final class OutputsAreVisibleOnce implements Invariant {
   public void checkSentMessage(Message message) {
     for (PartitionCommit commit : message.envelope().getCommitRequest().getCommitsList()) {
       generationsByAttempt.put(
-          commit.getAttempt(), message.envelope().getCommitRequest().getGeneration());
+          commit.getAttempt() + "@" + message.recipient(),
+          message.envelope().getCommitRequest().getGeneration());
     }
     for (CommitResult result : message.envelope().getCommitResponse().getResultsList()) {
       if (result.getStatus() == CommitStatus.COMMIT_STATUS_COMMITTED && !result.getSeed()) {
@@ -39,7 +41,8 @@ final class OutputsAreVisibleOnce implements Invariant {
             new CommitKey(
                 result.getBatch(),
                 result.getPartition(),
-                generationsByAttempt.getOrDefault(result.getAttempt(), 0L),
+                message.sender(),
+                generationsByAttempt.getOrDefault(result.getAttempt() + "@" + message.sender(), 0L),
                 cluster.getNode(message.sender()).getDamageCount());
         Long winner = winningAttempts.putIfAbsent(key, result.getAttempt());
         if (winner != null && winner != result.getAttempt()) {

@@ -1,8 +1,11 @@
 package io.tallystream.simulation.invariant;
 
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.CommitResult;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.simulation.cluster.SimulatedCluster;
@@ -25,6 +28,10 @@ final class StaleEpochsAreRejected implements Invariant {
     int damageCount;
     long permittedBatch;
     long permittedGeneration;
+    boolean copying;
+    long copyEpoch;
+    boolean mayBeDeleted;
+    long startNonce;
   }
 
   private final SimulatedCluster cluster;
@@ -38,9 +45,10 @@ final class StaleEpochsAreRejected implements Invariant {
   public void checkDeliveredMessage(Message message) {
     Envelope envelope = message.envelope();
     if (envelope.hasCommitRequest()) {
-      Shard shard = getShard(message.recipient());
-      if (envelope.getCommitRequest().getEpoch() >= shard.fencedEpoch) {
-        for (PartitionCommit commit : envelope.getCommitRequest().getCommitsList()) {
+      for (PartitionCommit commit : envelope.getCommitRequest().getCommitsList()) {
+        Shard shard =
+            getShard(message.recipient(), getShardIndex(commit.getOutput().getPartition()));
+        if (envelope.getCommitRequest().getEpoch() >= shard.fencedEpoch) {
           shard.permittedCommits.add(
               new CommitKey(
                   commit.getOutput().getBatch(),
@@ -48,14 +56,24 @@ final class StaleEpochsAreRejected implements Invariant {
                   commit.getAttempt()));
         }
       }
+    } else if (envelope.hasFence()) {
+      Fence fence = envelope.getFence();
+      Shard shard = getShard(message.recipient(), fence.getHolder().getShardIndex());
+      if (fence.getRole() != Fence.Role.HOLDER && fence.getEpoch() >= shard.fencedEpoch) {
+        shard.copying = true;
+        shard.copyEpoch = Math.max(shard.copyEpoch, fence.getEpoch());
+      }
+      if (fence.getRole() == Fence.Role.DROPPED_COPY && fence.getEpoch() >= shard.fencedEpoch) {
+        shard.mayBeDeleted = true;
+      }
     } else if (envelope.hasPublish()) {
-      Shard shard = getShard(message.recipient());
+      Shard shard = getShard(message.recipient(), envelope.getPublish().getShardIndex());
       if (envelope.getPublish().getEpoch() >= shard.fencedEpoch) {
         long batch = envelope.getPublish().getManifest().getHeader().getBatch();
         shard.permittedBatch = Math.max(shard.permittedBatch, batch);
       }
     } else if (envelope.hasDiscard()) {
-      Shard shard = getShard(message.recipient());
+      Shard shard = getShard(message.recipient(), envelope.getDiscard().getShardIndex());
       if (envelope.getDiscard().getEpoch() >= shard.fencedEpoch) {
         long generation = envelope.getDiscard().getGeneration() + 1;
         shard.permittedGeneration = Math.max(shard.permittedGeneration, generation);
@@ -65,24 +83,40 @@ final class StaleEpochsAreRejected implements Invariant {
 
   @Override
   public void checkSentMessage(Message message) {
-    if (message.envelope().hasShardStatus()) {
+    if (message.envelope().hasShardStatus()
+        && !message.envelope().getShardStatus().hasHeartbeat()) {
       checkStatus(message.sender(), message.envelope().getShardStatus());
     }
     for (CommitResult result : message.envelope().getCommitResponse().getResultsList()) {
       CommitKey key = new CommitKey(result.getBatch(), result.getPartition(), result.getAttempt());
       if (result.getStatus() == CommitStatus.COMMIT_STATUS_COMMITTED
           && !result.getSeed()
-          && !getShard(message.sender()).permittedCommits.contains(key)) {
+          && !getShard(message.sender(), getShardIndex(result.getPartition()))
+              .permittedCommits
+              .contains(key)) {
         throw createViolation("%s applied the stale %s".formatted(message.sender(), key));
       }
     }
   }
 
   private void checkStatus(String name, ShardStatus status) {
-    Shard shard = getShard(name);
+    Shard shard = getShard(name, status.getShardIndex());
+    if (shard.startNonce != status.getStartNonce() && shard.mayBeDeleted) {
+      shard.mayBeDeleted = false;
+      shard.fencedEpoch = 0;
+      shard.copying = true;
+    }
+    shard.startNonce = status.getStartNonce();
     if (status.getFenced() && status.getEpoch() < shard.fencedEpoch) {
       throw createViolation(
           "%s went from epoch=%d to %d".formatted(name, shard.fencedEpoch, status.getEpoch()));
+    }
+    if (shard.copying) {
+      // A copy publishes and discards by itself, until it is fenced as the holder.
+      shard.permittedBatch = Math.max(shard.permittedBatch, status.getPublishedBatch());
+      shard.permittedGeneration = Math.max(shard.permittedGeneration, status.getGeneration());
+      shard.copying =
+          !status.getFenced() || status.getCopy() || status.getEpoch() <= shard.copyEpoch;
     }
     if (status.getPublishedBatch() > shard.permittedBatch
         || status.getGeneration() > shard.permittedGeneration) {
@@ -95,8 +129,12 @@ final class StaleEpochsAreRejected implements Invariant {
     }
   }
 
-  private Shard getShard(String name) {
-    Shard shard = shardsByName.computeIfAbsent(name, key -> new Shard());
+  private int getShardIndex(int partition) {
+    return ClusterSpec.getShardIndex(partition, cluster.getSpec().getNodes(Role.LEDGER).size());
+  }
+
+  private Shard getShard(String name, int shardIndex) {
+    Shard shard = shardsByName.computeIfAbsent(name + "/" + shardIndex, key -> new Shard());
     int damageCount = cluster.getNode(name).getDamageCount();
     if (shard.damageCount != damageCount) {
       shard.damageCount = damageCount;

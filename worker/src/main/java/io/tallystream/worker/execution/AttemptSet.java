@@ -52,6 +52,10 @@ final class AttemptSet {
         attemptsByPartition.put(spec.getPartition(), new PartitionAttempt(spec));
         highestAttemptId = Math.max(highestAttemptId, spec.getAttempt());
       }
+      PartitionAttempt attempt = findAttempt(spec.getPartition(), spec.getAttempt());
+      if (attempt != null && spec.getViewNumber() > attempt.target.getViewNumber()) {
+        attempt.redirectWrites(spec);
+      }
     }
   }
 

@@ -174,6 +174,7 @@ public final class Executor {
       attempts.applyAssignment(poll.getAssignment());
       ledgerWriter.setEpoch(epoch);
     }
+    ledgerWriter.setCopiedBatch(poll.hasCopiedBatch() ? poll.getCopiedBatch() : Long.MAX_VALUE);
     roster.applyMembership(poll.getMembership());
     loadReporter.handlePoll(poll);
     worker.inputLimiter().renewLimit(poll.getInputRateLimit());

@@ -3,8 +3,8 @@ package io.tallystream.worker.execution;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.CommitResponse;
 import io.tallystream.protocol.proto.CommitResult;
@@ -26,7 +26,7 @@ final class LedgerWriter {
   private static final int MAX_BACKOFF_EXPONENT = 2;
   private static final long MAX_REQUEST_BYTES = 4 << 20;
 
-  private record RequestKey(String shard, long generation) {}
+  private record RequestKey(int shardIndex, String node, long viewNumber, long generation) {}
 
   private record Write(
       PartitionAttempt attempt, UncommittedOutput pending, PartitionOutput output) {}
@@ -38,7 +38,7 @@ final class LedgerWriter {
 
   private final ExecutorContext context;
   private final AttemptSet attempts;
-  private final List<String> shardNames;
+  private final int shardCount;
 
   /**
    * Well below the queue bound at which the messenger would drop commits. It shrinks with the
@@ -48,12 +48,15 @@ final class LedgerWriter {
 
   private long epoch;
 
+  /** Confirmed outputs of later batches are kept for a failover of their shard. */
+  private long copiedBatch = Long.MAX_VALUE;
+
   LedgerWriter(ExecutorContext context, AttemptSet attempts, ClusterSpec cluster) {
     this.context = context;
     this.attempts = attempts;
-    shardNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+    shardCount = cluster.getNodes(Role.LEDGER).size();
     long queueBytes = cluster.getSetting(MessengerSettings.MAX_QUEUED_BYTES);
-    long shareBytes = 2 * queueBytes * shardNames.size() / cluster.getNodes(Role.WORKER).size();
+    long shareBytes = 2 * queueBytes * shardCount / cluster.getNodes(Role.WORKER).size();
     windowBytes = Math.max(1, Math.min(queueBytes / 4, shareBytes));
   }
 
@@ -65,9 +68,20 @@ final class LedgerWriter {
     }
   }
 
+  void setCopiedBatch(long batch) {
+    if (copiedBatch != batch) {
+      copiedBatch = batch;
+      attempts.getAttempts().forEach(this::dropCopiedOutputs);
+    }
+  }
+
+  private void dropCopiedOutputs(PartitionAttempt attempt) {
+    attempt.keptOutputs.removeIf(kept -> kept.batch <= copiedBatch);
+  }
+
   void handleDisconnect(String peer) {
     attempts.getAttempts().stream()
-        .filter(attempt -> getShardName(attempt).equals(peer))
+        .filter(attempt -> getHolderName(attempt).equals(peer))
         .forEach(attempt -> resendAfter(attempt, 2 * RETRY_DELAY_MILLIS));
   }
 
@@ -107,8 +121,13 @@ final class LedgerWriter {
     pending.dueMillis =
         nowMillis
             + (RESPONSE_TIMEOUT_MILLIS << Math.min(pending.sendCount++, MAX_BACKOFF_EXPONENT));
+    AttemptSpec target = write.attempt().target;
     RequestKey key =
-        new RequestKey(getShardName(write.attempt()), write.attempt().spec.getGeneration());
+        new RequestKey(
+            ClusterSpec.getShardIndex(write.attempt().partition, shardCount),
+            target.getLedgerNode(),
+            target.getViewNumber(),
+            target.getGeneration());
     Request request = requests.computeIfAbsent(key, unused -> new Request());
     request.builder.addCommits(
         PartitionCommit.newBuilder()
@@ -127,7 +146,7 @@ final class LedgerWriter {
     }
     for (CommitResult result : response.getResultsList()) {
       PartitionAttempt attempt = attempts.findAttempt(result.getPartition(), result.getAttempt());
-      if (attempt == null) {
+      if (attempt == null || !getHolderName(attempt).equals(shard)) {
         continue;
       }
       switch (result.getStatus()) {
@@ -146,20 +165,23 @@ final class LedgerWriter {
 
   private void resendRefusedWrites(String shard) {
     for (PartitionAttempt attempt : attempts.getAttempts()) {
-      if (attempt.commitRefused && getShardName(attempt).equals(shard)) {
+      if (attempt.commitRefused && getHolderName(attempt).equals(shard)) {
         attempt.commitRefused = false;
         resendAfter(attempt, 0);
       }
     }
   }
 
-  private static void confirmWrite(PartitionAttempt attempt, CommitResult result) {
+  private void confirmWrite(PartitionAttempt attempt, CommitResult result) {
     if (result.getSeed() && attempt.isSeeding()) {
       attempt.seedChunks = List.of();
       attempt.committedBatch = attempt.appliedBatch;
     } else if (!result.getSeed() && result.getBatch() > attempt.committedBatch) {
       // The hash chain makes the confirmation of a batch cover the earlier ones.
-      attempt.outputs.removeIf(pending -> pending.batch <= result.getBatch());
+      while (!attempt.outputs.isEmpty() && attempt.outputs.getFirst().batch <= result.getBatch()) {
+        attempt.keptOutputs.add(attempt.outputs.removeFirst());
+      }
+      dropCopiedOutputs(attempt);
       attempt.committedBatch = result.getBatch();
     }
   }
@@ -179,9 +201,14 @@ final class LedgerWriter {
         context
             .messenger()
             .sendMessage(
-                getShardName(attempt),
+                getHolderName(attempt),
                 Messenger.Lane.BULK,
-                Envelope.newBuilder().setSeedRequest(chunk.toBuilder().setEpoch(epoch)).build());
+                Envelope.newBuilder()
+                    .setSeedRequest(
+                        chunk.toBuilder()
+                            .setEpoch(epoch + attempt.target.getViewNumber())
+                            .setGeneration(attempt.target.getGeneration()))
+                    .build());
       }
     }
   }
@@ -190,12 +217,16 @@ final class LedgerWriter {
     context
         .messenger()
         .sendMessage(
-            key.shard(),
+            key.node(),
             Envelope.newBuilder()
-                .setCommitRequest(request.builder.setEpoch(epoch).setGeneration(key.generation())));
+                .setCommitRequest(
+                    request
+                        .builder
+                        .setEpoch(epoch + key.viewNumber())
+                        .setGeneration(key.generation())));
   }
 
-  private String getShardName(PartitionAttempt attempt) {
-    return shardNames.get(ClusterSpec.getShardIndex(attempt.partition, shardNames.size()));
+  private static String getHolderName(PartitionAttempt attempt) {
+    return attempt.target.getLedgerNode();
   }
 }

@@ -19,6 +19,12 @@ final class PartitionAttempt {
   /** Outputs that the ledger has not confirmed, in batch order. */
   final Deque<UncommittedOutput> outputs = new ArrayDeque<>();
 
+  /** Confirmed outputs that the shard's hot copy may lack, in batch order. */
+  final Deque<UncommittedOutput> keptOutputs = new ArrayDeque<>();
+
+  /** Supplies the ledger node, the view number and the generation of the attempt's writes. */
+  AttemptSpec target;
+
   /** Null while the checkpoint is loading; a task owns it while {@link #busy}. */
   @Nullable PartitionState state;
 
@@ -55,6 +61,7 @@ final class PartitionAttempt {
 
   PartitionAttempt(AttemptSpec spec) {
     this.spec = spec;
+    target = spec;
     partition = spec.getPartition();
     appliedBatch = spec.getCheckpoint().getBatch();
     branchId = HistoryMarks.getBranchId(spec.getCheckpoint());
@@ -66,6 +73,22 @@ final class PartitionAttempt {
     stateBytes = state == null ? 0 : state.getRetainedBytes();
   }
 
+  /** Writes to the holder of a later view from now on, beginning with the kept outputs. */
+  void redirectWrites(AttemptSpec newTarget) {
+    target = newTarget;
+    while (!keptOutputs.isEmpty()) {
+      outputs.addFirst(keptOutputs.removeLast());
+      committedBatch = outputs.getFirst().batch - 1;
+    }
+    seedDueMillis = Long.MIN_VALUE;
+    for (UncommittedOutput pending : outputs) {
+      if (pending.getOutput() != null) {
+        pending.dueMillis = Long.MIN_VALUE;
+        pending.sendCount = 0;
+      }
+    }
+  }
+
   boolean isSeeding() {
     return committedBatch < 0;
   }
@@ -74,7 +97,8 @@ final class PartitionAttempt {
     return AttemptProgress.newBuilder()
         .setAttempt(spec.getAttempt())
         .setPartition(partition)
-        .setGeneration(spec.getGeneration())
+        .setGeneration(target.getGeneration())
+        .setViewNumber(target.getViewNumber())
         .setAppliedBatch(appliedBatch)
         .setCommittedBatch(committedBatch)
         .setLoading(state == null || isSeeding())

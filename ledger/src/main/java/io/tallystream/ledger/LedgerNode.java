@@ -1,0 +1,173 @@
+package io.tallystream.ledger;
+
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.read.LedgerReader;
+import io.tallystream.ledger.read.QueryExecutor;
+import io.tallystream.ledger.read.QueryRouter;
+import io.tallystream.protocol.LinkMonitor;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ledger role. A node answers reads of the whole ledger, and hosts the shards that the leader
+ * gives it, each as its holder or as a hot copy. See journal/ledger-failover.md.
+ */
+public final class LedgerNode {
+  private final List<HostedShard> shards = new ArrayList<>();
+  private final QueryRouter router;
+  private final LedgerReader reader;
+  private boolean fenceReceived;
+
+  private LedgerNode(
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      String nodeName,
+      Messenger messenger,
+      JobSchemas schemas,
+      Sink.@Nullable Factory externalSinks) {
+    List<String> nodeNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+    List<SinkSpec> specs = new ArrayList<>();
+    for (int index = 0; index < nodeNames.size(); index++) {
+      specs.add(
+          new SinkSpec(
+              cluster.clusterId(), index, nodeNames.size(), cluster.partitionCount(), schemas));
+    }
+    router = new QueryRouter(environment, cluster, nodeName, messenger, this::executeQuery);
+    reader = new LedgerReader(environment, specs.get(nodeNames.indexOf(nodeName)), router);
+    NodeContext context =
+        new NodeContext(
+            environment,
+            cluster,
+            cluster.findNode(nodeName).orElseThrow(),
+            messenger,
+            router,
+            externalSinks,
+            environment.getEventLoop().getMonotonicMillis());
+    specs.forEach(spec -> shards.add(new HostedShard(context, spec, this::handlePublished)));
+    for (Envelope.BodyCase type :
+        List.of(
+            Envelope.BodyCase.FENCE,
+            Envelope.BodyCase.PUBLISH,
+            Envelope.BodyCase.DISCARD,
+            Envelope.BodyCase.COMMIT_REQUEST,
+            Envelope.BodyCase.SEED_REQUEST)) {
+      messenger.setHandler(type, this::handleWrite);
+    }
+    LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger);
+    messenger.setHandler(Envelope.BodyCase.LEDGER, this::handlePeerMessage);
+    shards.forEach(HostedShard::openIfStored);
+  }
+
+  /** Starts a node on the built-in file sink. Call it on the main event loop. */
+  public static LedgerNode start(
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      String nodeName,
+      Messenger messenger,
+      JobSchemas schemas) {
+    return new LedgerNode(environment, cluster, nodeName, messenger, schemas, null);
+  }
+
+  /**
+   * Starts a node on a sink that every ledger node reaches, so that a shard needs no copy. The
+   * audit trail stays in the node's data directory.
+   */
+  public static LedgerNode start(
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      String nodeName,
+      Messenger messenger,
+      JobSchemas schemas,
+      Sink.Factory sinkFactory) {
+    return new LedgerNode(environment, cluster, nodeName, messenger, schemas, sinkFactory);
+  }
+
+  public LedgerReader getReader() {
+    return reader;
+  }
+
+  /**
+   * Returns whether a leader has fenced the node's shards, and those that it holds have caught up.
+   * Call it on the main event loop.
+   */
+  public boolean isReadable() {
+    return fenceReceived && shards.stream().allMatch(HostedShard::isReady);
+  }
+
+  private void handleWrite(String sender, Envelope envelope) {
+    fenceReceived |= envelope.hasFence();
+    int shardIndex =
+        switch (envelope.getBodyCase()) {
+          case FENCE -> envelope.getFence().getHolder().getShardIndex();
+          case PUBLISH -> envelope.getPublish().getShardIndex();
+          case DISCARD -> envelope.getDiscard().getShardIndex();
+          case SEED_REQUEST -> getShardIndex(envelope.getSeedRequest().getPartition());
+          default ->
+              envelope.getCommitRequest().getCommitsCount() == 0
+                  ? -1
+                  : getShardIndex(
+                      envelope.getCommitRequest().getCommits(0).getOutput().getPartition());
+        };
+    findShard(shardIndex).ifPresent(shard -> shard.handleWrite(sender, envelope));
+  }
+
+  private int getShardIndex(int partition) {
+    return Math.floorMod(partition, shards.size());
+  }
+
+  private void handlePeerMessage(String sender, Envelope envelope) {
+    LedgerMessage message = envelope.getLedger();
+    switch (message.getBodyCase()) {
+      case QUERY_REQUEST -> router.handleRequest(sender, message.getQueryRequest());
+      case QUERY_RESPONSE -> router.handleResponse(message.getQueryResponse());
+      case PUBLISHED_BATCH -> {
+        reader.notifyPublished();
+        shards.forEach(shard -> shard.findSession().ifPresent(ShardSession::advanceCopy));
+      }
+      case AUDIT_REPAIR ->
+          findSession(message.getAuditRepair().getItem().getShardIndex())
+              .ifPresent(session -> session.handleRepair(sender, message.getAuditRepair()));
+      case ARCHIVE_RESPONSE ->
+          findSession(message.getArchiveResponse().getShardIndex())
+              .ifPresent(
+                  session -> session.handleArchiveResponse(sender, message.getArchiveResponse()));
+      case ARCHIVE_REQUEST, BODY_NOT_SET -> {}
+    }
+  }
+
+  private void executeQuery(ShardQuery query, Consumer<ShardResult> onResult) {
+    findSession(query.getShardIndex())
+        .ifPresentOrElse(
+            session -> session.executeQuery(query, onResult),
+            () -> onResult.accept(QueryExecutor.UNAVAILABLE));
+  }
+
+  private Optional<HostedShard> findShard(int shardIndex) {
+    return shardIndex >= 0 && shardIndex < shards.size()
+        ? Optional.of(shards.get(shardIndex))
+        : Optional.empty();
+  }
+
+  private Optional<ShardSession> findSession(int shardIndex) {
+    return findShard(shardIndex).flatMap(HostedShard::findSession);
+  }
+
+  private void handlePublished(long batch) {
+    router.announceBatch(batch);
+    reader.notifyPublished();
+  }
+}

@@ -1,0 +1,28 @@
+package io.tallystream.ledger;
+
+import io.tallystream.api.sink.Sink;
+import io.tallystream.ledger.read.QueryRouter;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.NodeEnvironment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the shards of one ledger node share.
+ *
+ * @param externalSinks null for the built-in file sink
+ * @param startMillis the monotonic time of the node's start
+ */
+record NodeContext(
+    NodeEnvironment environment,
+    ClusterSpec cluster,
+    NodeSpec node,
+    Messenger messenger,
+    QueryRouter router,
+    Sink.@Nullable Factory externalSinks,
+    long startMillis) {
+  long getUptimeMillis() {
+    return environment.getEventLoop().getMonotonicMillis() - startMillis;
+  }
+}

@@ -1,0 +1,245 @@
+package io.tallystream.ledger.copy;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.sink.Commit;
+import io.tallystream.api.sink.CommitSummary;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.api.sink.SinkManifest;
+import io.tallystream.ledger.contract.DurableShardState;
+import io.tallystream.ledger.contract.WriteQueue;
+import io.tallystream.ledger.read.QueryRouter;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.CopyPage;
+import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.Metrics;
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * While a shard is fenced as a copy, fetches the batches that its holder has published, one step at
+ * a time. A copy that cannot continue from the holder's history is seeded with one version of the
+ * totals. Runs on the main event loop.
+ */
+public final class CopyFollower {
+  private final EventLoop eventLoop;
+  private final WriteQueue writes;
+  private final QueryRouter router;
+  private final LongSupplier auditedBatch;
+  private final Metrics.Metric copiedBatches;
+  private final Metrics.Metric seeds;
+
+  /** The epoch in which the running step started. A step of another epoch is abandoned. */
+  private long epoch;
+
+  private long answerMillis;
+  private long stepNumber;
+  private boolean busy;
+
+  /** Whether {@link #advanceCopy} was called during the running step. */
+  private boolean advanceRequested;
+
+  /** The view whose holder supplied every unpublished commit and seed in the sink, or -1. */
+  private long sourceViewNumber = -1;
+
+  /** The version that is being seeded. */
+  private @Nullable CopyPage seedHead;
+
+  /** {@code auditedBatch} supplies the last batch of this node's copy of the audit trail. */
+  public CopyFollower(
+      NodeEnvironment environment,
+      WriteQueue writes,
+      QueryRouter router,
+      LongSupplier auditedBatch) {
+    eventLoop = environment.getEventLoop();
+    answerMillis = eventLoop.getMonotonicMillis();
+    Metrics metrics = environment.getMetrics();
+    this.writes = writes;
+    this.router = router;
+    this.auditedBatch = auditedBatch;
+    copiedBatches =
+        metrics.getMetric("ledger_copied_batches_total", "Batches that hot copies have stored.");
+    seeds =
+        metrics.getMetric(
+            "ledger_copy_seeds_total", "Hot copies that were seeded with their holder's totals.");
+  }
+
+  /** Returns the time since the last query ended. */
+  public long getSilenceMillis() {
+    return eventLoop.getMonotonicMillis() - answerMillis;
+  }
+
+  /** Keeps the holder from compacting the version that is being seeded. Call it regularly. */
+  public void pinSeed() {
+    if (seedHead != null && writes.getView().isFencedCopy()) {
+      sendQuery(createQuery(ShardQuery.Kind.COPY_HEAD, seedHead.getBatch()), result -> {});
+    }
+  }
+
+  /** Starts the next step if there is one. Call it regularly, and when the holder has published. */
+  public void advanceCopy() {
+    DurableShardState state = writes.getView();
+    ShardStatus status = state.status();
+    advanceRequested = busy && epoch == status.getEpoch();
+    if (advanceRequested || !state.isFencedCopy()) {
+      return;
+    }
+    busy = true;
+    epoch = status.getEpoch();
+    stepNumber++;
+    long baseBatch = status.getReseeding() ? -1 : status.getPublishedBatch();
+    int nextIndex = status.getCommittedBatchesList().indexOf(baseBatch);
+    if (status.getCommittedBatchesList().stream().allMatch(batch -> batch == baseBatch)
+        && status.getConflict().isEmpty()) {
+      if (sourceViewNumber != state.holder().getViewNumber() || !status.getReseeding()) {
+        seedHead = null;
+      }
+      sourceViewNumber = state.holder().getViewNumber();
+    }
+    if (sourceViewNumber != state.holder().getViewNumber()) {
+      discardCommits(status.getReseeding());
+    } else if (status.getReseeding()) {
+      advanceSeed(nextIndex);
+    } else {
+      fetchCommits(state, nextIndex);
+    }
+  }
+
+  private void fetchCommits(DurableShardState state, int nextIndex) {
+    ShardQuery.Builder query =
+        createQuery(ShardQuery.Kind.COPY_COMMITS, state.status().getPublishedBatch() + 1)
+            .setPosition(nextIndex)
+            .setPreviousDigest(DurableShardState.computeDigest(state.outputHashes()));
+    fetchResult(
+        query,
+        result ->
+            submitWrite(
+                (sink, token) -> {
+                  CopyPage page = result.getCopyPage();
+                  sink.commitPartitions(
+                      token,
+                      page.getCommitsList().stream()
+                          .map(commit -> toCommit(commit, page.getBatch()))
+                          .toList());
+                  if (result.getNextPosition() == 0) {
+                    sink.publishBatch(token, page.getBatch(), page.getPlanHash(), toManifest(page));
+                    copiedBatches.increment();
+                  }
+                }));
+  }
+
+  /** {@code nextIndex} is the local index of the first partition without a seed, or -1. */
+  private void advanceSeed(int nextIndex) {
+    CopyPage head = seedHead;
+    if (head == null) {
+      fetchResult(
+          createQuery(ShardQuery.Kind.COPY_HEAD, 0),
+          result -> {
+            seedHead = result.getCopyPage();
+            finishStep(true);
+          });
+    } else if (nextIndex >= 0) {
+      CopyPage.Commit commit = head.getCommits(nextIndex);
+      fetchResult(
+          createQuery(ShardQuery.Kind.COPY_TOTALS, head.getBatch())
+              .addPartitions(commit.getPartition()),
+          result -> {
+            List<PackedRows> chunks =
+                result.getRowsList().stream().map(EncodedRowsCodec::toPacked).toList();
+            submitWrite(
+                (sink, token) ->
+                    sink.seedPartition(token, toHead(commit, head.getBatch()), chunks));
+          });
+    } else if (auditedBatch.getAsLong() >= head.getBatch()) {
+      // A seeded sink lacks the batches from which a promoted copy would record this audit trail.
+      submitWrite(
+          (sink, token) -> {
+            sink.publishBatch(token, head.getBatch(), head.getPlanHash(), toManifest(head));
+            seeds.increment();
+          });
+    } else {
+      busy = false;
+    }
+  }
+
+  private void discardCommits(boolean reseed) {
+    sourceViewNumber = -1;
+    seedHead = null;
+    submitWrite((sink, token) -> sink.discardCommits(token, reseed));
+  }
+
+  private ShardQuery.Builder createQuery(ShardQuery.Kind kind, long batch) {
+    DurableShardState state = writes.getView();
+    return ShardQuery.newBuilder()
+        .setKind(kind)
+        .setBatch(batch)
+        .setShardIndex(state.holder().getShardIndex())
+        .setEpoch(state.status().getEpoch());
+  }
+
+  private void sendQuery(ShardQuery.Builder query, Consumer<ShardResult> onResult) {
+    router.sendQueryTo(writes.getView().holder().getNode(), query.build(), onResult);
+  }
+
+  private void fetchResult(ShardQuery.Builder query, Consumer<ShardResult> onFound) {
+    long number = stepNumber;
+    sendQuery(
+        query,
+        result -> {
+          if (number != stepNumber) {
+            return;
+          }
+          answerMillis = eventLoop.getMonotonicMillis();
+          switch (result.getOutcome()) {
+            case FOUND -> onFound.accept(result);
+            case GONE -> discardCommits(true);
+            case UNAVAILABLE, UNRECOGNIZED -> finishStep(advanceRequested);
+          }
+        });
+  }
+
+  private void submitWrite(WriteQueue.CopyWrite write) {
+    long number = stepNumber;
+    writes.submitCopyWrite(
+        epoch,
+        write,
+        () -> {
+          if (number == stepNumber) {
+            finishStep(true);
+          }
+        });
+  }
+
+  private void finishStep(boolean moreDue) {
+    busy = false;
+    if (moreDue) {
+      advanceCopy();
+    }
+  }
+
+  private static PartitionHead toHead(CopyPage.Commit commit, long batch) {
+    return new PartitionHead(commit.getPartition(), batch, commit.getOutputHash());
+  }
+
+  private static Commit toCommit(CopyPage.Commit commit, long batch) {
+    // A copy of the details, which the sink keeps in memory, does not retain the whole page.
+    return new Commit(
+        new CommitSummary(toHead(commit, batch), ByteSlice.wrap(commit.getDetails().toByteArray())),
+        EncodedRowsCodec.toPacked(commit.getRows()),
+        EncodedRowsCodec.toPacked(commit.getFinalRows()),
+        EncodedRowsCodec.toPacked(commit.getRejects()));
+  }
+
+  /** Only the file sink has copies, and it keeps only the encoded manifest. */
+  private static SinkManifest toManifest(CopyPage page) {
+    return new SinkManifest(
+        ByteStrings.toSlice(page.getManifest()), 0, PackedRows.EMPTY, 0, 0, 0, 0);
+  }
+}

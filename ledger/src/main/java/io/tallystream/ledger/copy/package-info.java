@@ -1,0 +1,5 @@
+/** The hot copy of a shard. */
+@NullMarked
+package io.tallystream.ledger.copy;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,208 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.protocol.LedgerViews;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.CommitRequest;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.PartitionCommit;
+import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.fault.Faults;
+import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The ledger survives the loss of any one node. The stall bounds are in simulated time. */
+class LedgerFailoverTest extends ScenarioTestBase {
+  private static final long MAX_STALL_MILLIS = 2_000;
+  private static final long MAX_RETURN_STALL_MILLIS = 1_000;
+  private static final long DISK_STALL_MILLIS = 8_000;
+
+  @SeededTest
+  void publishesWithoutOneNodeAndTakesItBack(long seed) {
+    startProtectedCluster(seed, 3);
+    for (int kind = 0; kind < 4; kind++) {
+      int index = (int) ((seed + kind) % 3);
+      SimulatedNode node = getLedgerNode(index);
+      List<SimulatedHost> side = List.of(node.getHost());
+      ActiveFault fault =
+          switch (kind) {
+            case 0 -> faults.cutPower(List.of(node));
+            case 1 -> faults.pauseNode(node);
+            case 2 -> faults.separateHosts(side, faults.listOtherHosts(side));
+            default -> {
+              node.getHost().getDisk().stallDisk(DISK_STALL_MILLIS);
+              yield () -> {};
+            }
+          };
+      assertThat(measureMaxStall(15)).as("fault %d", kind).isLessThan(MAX_STALL_MILLIS);
+      assertThat(getHolderName(index)).isNotEqualTo(node.toString());
+      fault.endFault();
+      for (int batchCount = 0; !getHolderName(index).equals(node.toString()); batchCount++) {
+        assertThat(batchCount).as("batches until the node holds its shard again").isLessThan(200);
+        assertThat(measureMaxStall(1)).as("return %d", kind).isLessThan(MAX_RETURN_STALL_MILLIS);
+      }
+      assertThat(measureMaxStall(5)).as("failback %d", kind).isLessThan(MAX_RETURN_STALL_MILLIS);
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    }
+    assertThat(getCount("attempts_redriven_total")).as("replays of lineage").isZero();
+    finishWithCompleteChanges();
+  }
+
+  @SeededTest
+  void publishesWithoutLeaderAndLedgerNode(long seed) {
+    startProtectedCluster(seed, 3);
+    ActiveFault outage = faults.cutPower(List.of(getLeader(), getLedgerNode(1), getWorker(0)));
+    assertThat(measureMaxStall(30)).isLessThan(MAX_STALL_MILLIS + 500);
+    outage.endFault();
+    finishWithCompleteChanges();
+  }
+
+  @SeededTest
+  void restoresCopiesAndSurvivesAnotherLoss(long seed) {
+    startProtectedCluster(seed, 4);
+    destroyNodeAndAwaitCopies();
+    destroyNodeAndAwaitCopies();
+    assertThat(getHolderName(0)).isEqualTo("ledger-2");
+    finishWithCompleteChanges();
+  }
+
+  @SeededTest
+  void seedsNewCopyWhenTheHistoryIsDeleted(long seed) {
+    shape.putSetting(LedgerSettings.HISTORY_BYTES, 0);
+    startProtectedCluster(seed, 4);
+    simulator.runFor(10_000);
+    destroyNodeAndAwaitCopies();
+    assertThat(getCount("ledger_copy_seeds_total")).isPositive();
+    destroyNodeAndAwaitCopies();
+    run.finishRun();
+    assertThat(getCount("ledger_reseeds_total")).isZero();
+  }
+
+  @SeededTest
+  void releasesAndRaisesAlarmWhileNoNodeCanKeepCopy(long seed) {
+    startProtectedCluster(seed, 2);
+    ActiveFault outage = faults.cutPower(List.of(getLedgerNode(0)));
+    assertThat(waitForAlarm("has no hot copy")).contains("ledger-1");
+    assertThat(cluster.isFullyReplicated()).isFalse();
+    long publishedBatch = run.getPublishedBatch();
+    run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() > publishedBatch);
+    outage.endFault();
+    finishWithCompleteChanges();
+  }
+
+  /** The reader keeps asking the deposed holder, which one coordinator still confirms. */
+  @SeededTest
+  void deposedHolderAnswersNoRead(long seed) {
+    startProtectedCluster(seed, 3);
+    SimulatedNode leader = getLeader();
+    SimulatedNode follower =
+        cluster.listNodes(Role.COORDINATOR).stream()
+            .filter(node -> node != leader)
+            .findFirst()
+            .orElseThrow();
+    List<SimulatedHost> side = Faults.listHosts(List.of(getLedgerNode(0), follower));
+    List<SimulatedHost> others = new ArrayList<>(faults.listHosts(Role.COORDINATOR));
+    others.removeAll(side);
+    ActiveFault partition = faults.separateHosts(side, others);
+    run.waitForBatches(60);
+    assertThat(getCount("ledger_read_status_503")).isPositive();
+    partition.endFault();
+    finishWithCompleteChanges();
+  }
+
+  @SeededTest
+  void releasesNothingThatTheCopyLacks(long seed) {
+    startProtectedCluster(seed, 3);
+    ActiveFault lag = faults.withholdMessages(LedgerFailoverTest::isCopyQuery);
+    simulator.runFor(6 * CHECKPOINT_INTERVAL_MILLIS);
+    getLedgerNode(0).retireNode();
+    lag.endFault();
+    run.waitForBatches(10);
+    finishWithCompleteChanges();
+  }
+
+  @SeededTest
+  void publishesOnlyTheOutputThatTheIntentNames(long seed) {
+    startProtectedCluster(seed, 3);
+    ActiveFault lag = faults.withholdMessages(LedgerFailoverTest::isCopyQuery);
+    run.waitForBatches(2);
+    long batch = run.getPublishedBatch();
+    getLedgerNode(0).retireNode();
+    cluster.getMessageFaults().addInterceptor(message -> alterResentCommit(message, batch));
+    lag.endFault();
+    waitForAlarm("differs from the output that was published");
+    run.waitForBatches(10);
+    run.finishRun();
+  }
+
+  private boolean alterResentCommit(Message message, long batch) {
+    CommitRequest request = message.envelope().getCommitRequest();
+    for (int index = 0; index < request.getCommitsCount(); index++) {
+      PartitionCommit commit = request.getCommits(index);
+      if (!cluster.hasAlteredOutput()
+          && message.recipient().equals("ledger-1")
+          && commit.getOutput().getPartition() == 0
+          && commit.getOutput().getBatch() == batch) {
+        cluster.recordAlteredOutput();
+        CommitRequest.Builder altered =
+            request.toBuilder()
+                .setCommits(
+                    index,
+                    commit.toBuilder()
+                        .setOutput(commit.getOutput().toBuilder().clearRows().setOutputHash(1)));
+        cluster
+            .getMessageFaults()
+            .deliverMessage(
+                new Message(
+                    message.sender(),
+                    message.recipient(),
+                    Envelope.newBuilder().setCommitRequest(altered).build()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isCopyQuery(Message message) {
+    return message.envelope().getLedger().getQueryRequest().getQuery().getKind()
+        == ShardQuery.Kind.COPY_COMMITS;
+  }
+
+  private void startProtectedCluster(long seed, int ledgerNodeCount) {
+    shape.setShardCount(ledgerNodeCount);
+    startCluster(seed);
+    simulator.runFor(5_000);
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+  }
+
+  private void destroyNodeAndAwaitCopies() {
+    getLedgerNode(0).retireNode();
+    assertThat(measureMaxStall(60)).isLessThan(MAX_STALL_MILLIS);
+    assertThat(cluster.isFullyReplicated()).isTrue();
+  }
+
+  private void finishWithCompleteChanges() {
+    run.finishRun();
+    assertThat(getCount("ledger_reseeds_total")).isZero();
+    assertThat(getCount("ledger_read_status_410")).isZero();
+  }
+
+  private SimulatedNode getLedgerNode(int index) {
+    return cluster.listNodes(Role.LEDGER).get(index);
+  }
+
+  private String getHolderName(int shardIndex) {
+    return getLeader()
+        .callCoordinator(
+            leader ->
+                LedgerViews.getHolder(
+                        leader.getMetadata().getLedgerView(), cluster.getSpec(), shardIndex)
+                    .getNode());
+  }
+}
