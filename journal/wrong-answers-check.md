@@ -40,7 +40,7 @@ Seven runs that did, with 9 to 18 s, kept the total.
 |---|---|
 | The window model lost its lower bound on the watermark. | It was not: random runs passed a watermark that never advances. `WatermarkFollowsSenders` now bounds it once a run, when no clock was wrong; 0.1 did so in every batch. |
 | `OnlySendersMakeRecordsLate` took streams' times from the plan. | It now compares them with the sites' records, in plans without exclusions. |
-| `AlarmsAreJustified` accepts new alarms after their kind of fault. | Yes for 0.1's alarms. Any clock error excuses any alarm about clocks, which is loose. |
+| `AlarmsAreJustified` accepts new alarms after their kind of fault. | Yes for 0.1's alarms. At first any clock error excused a clock alarm; it must now be near the tolerance. |
 | The model derives outcomes from the blocks' content (`ExclusionModel`). | Stricter. An unverified duplicate is allowed whenever retention is limited or enough disks were lost. |
 | `RepairTest` no longer expects input after a power loss with no coordinator. | **No,** by design: a worker needs its membership confirmed. It still expects input without a leader. |
 | Two tests of the log's release set `retained_block_bytes` to 0. | Yes: two new tests bound the retained blocks. |
