@@ -97,7 +97,7 @@ public final class ArchiveHost {
       if (archive.shardIndex == repair.getItem().getShardIndex()) {
         submitScrubberCall(
             archive,
-            scrubber -> scrubber.handleRepair(sender, repair, repairs.countOtherHolders()),
+            scrubber -> scrubber.handleRepair(sender, repair, repairs::coversOtherHolders),
             Optional.<AuditRepair>empty(),
             answer -> answer.ifPresent(value -> repairs.sendRepair(sender, value)));
       }

@@ -8,13 +8,18 @@ import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Sends repair messages from one holder of the audit trail to the others. */
 record RepairSender(ClusterSpec cluster, String nodeName, Messenger messenger) {
-  /** The shard and every coordinator hold a copy, and this node is one of them. */
-  int countOtherHolders() {
-    return cluster.getNodes(Role.COORDINATOR).size();
+  /** Returns whether this node and {@code names} are every coordinator and some ledger node. */
+  boolean coversOtherHolders(Set<String> names) {
+    Predicate<NodeSpec> covered =
+        node -> node.name().equals(nodeName) || names.contains(node.name());
+    return cluster.getNodes(Role.COORDINATOR).stream().allMatch(covered)
+        && cluster.getNodes(Role.LEDGER).stream().anyMatch(covered);
   }
 
   void sendRequests(List<AuditRepair> requests) {

@@ -185,7 +185,7 @@ final class ShardSession {
 
   void handleRepair(String sender, AuditRepair repair) {
     auditTasks.submitTask(
-        () -> scrubber.handleRepair(sender, repair, repairs.countOtherHolders()),
+        () -> scrubber.handleRepair(sender, repair, repairs::coversOtherHolders),
         answer -> answer.ifPresent(value -> repairs.sendRepair(sender, value)));
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,10 +94,11 @@ public final class AuditScrubber {
   }
 
   /**
-   * Applies an answer of {@code sender}, one of {@code otherHolderCount} holders, or returns the
-   * answer to its request. An empty payload says that the holder does not have the item.
+   * Applies an answer of {@code sender}, or returns the answer to its request. An empty payload
+   * says that the holder does not have the item.
    */
-  public Optional<AuditRepair> handleRepair(String sender, AuditRepair repair, int otherHolderCount)
+  public Optional<AuditRepair> handleRepair(
+      String sender, AuditRepair repair, Predicate<Set<String>> coversOtherHolders)
       throws IOException {
     AuditItemId id = repair.getItem();
     StoredAuditItem item =
@@ -113,7 +115,7 @@ public final class AuditScrubber {
       Set<String> lackingHolders = lackingHoldersByItem.get(item);
       if (lackingHolders != null
           && lackingHolders.add(sender)
-          && lackingHolders.size() == otherHolderCount) {
+          && coversOtherHolders.test(lackingHolders)) {
         // Its batch is not archived yet, or the other copies have cut it into other items.
         throw store.eraseIndex(
             new CorruptDataException(

@@ -81,7 +81,7 @@ class AuditStateTest {
       // The last batch fills gaps of one stream. The other stream spans several segments.
       for (long index = 0; index < 30_000; index++) {
         if (batch < 2) {
-          runs.addRun(1, 2, 6 * index + 3 * batch, 1, 0);
+          runs.addRun(1, 2, 6 * index + 3L * batch, 1, 0);
         }
         if (index < 10) {
           runs.addRun(1, 3, 4 * index + new int[] {0, 2, 1}[batch], 1, 0);
