@@ -34,7 +34,7 @@ class AdmissionTest extends ScenarioTestBase {
       pause.endFault();
       simulator.runFor(17_500);
       assertThat(getCount("planned_records_total") - plannedCount)
-          .isGreaterThan(20 * CAPACITY_PER_SECOND * 6 / 10);
+          .isGreaterThan(20 * CAPACITY_PER_SECOND * 7 / 10);
       assertThat(measureVisibilityMillis()).isLessThan(6_000);
     }
     assertThat(getCount("worker_suspicions_total")).isEqualTo(suspicionCount);
@@ -61,7 +61,7 @@ class AdmissionTest extends ScenarioTestBase {
     shape.setPartitionCount(16).putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 60_000);
     startCluster(seed);
     simulator.runFor(20_000);
-    setCpuCost(10_000);
+    cluster.listNodes(Role.WORKER).forEach(worker -> worker.getCpuCost().setCosts(10_000, 20));
     ActiveFault pause = faults.pauseNode(getWorker(0));
     simulator.runFor(1_000);
     pause.endFault();
