@@ -198,14 +198,12 @@ public final class LinkMonitor {
         && (link.waitingSinceMillis == NOT_WAITING || !coordinators.contains(peer));
   }
 
+  /** An unanswered probe is repeated, since it may have been lost with its connection. */
   private void probeIfDue(String peer, Lane lane, Link link, long nowMillis) {
-    if (link.waitingSinceMillis == NOT_WAITING) {
-      if (link.usedSinceProbe) {
-        sendProbe(peer, lane, link, 0);
-      }
-    } else if (nowMillis - link.probedMillis >= intervals.getSlowWaitMillis() / 2) {
-      // The probe may have been lost with its connection.
-      sendProbe(peer, lane, link, MIN_PADDING_BYTES);
+    boolean waiting = link.waitingSinceMillis != NOT_WAITING;
+    if ((waiting || link.usedSinceProbe)
+        && nowMillis - link.probedMillis >= intervals.getSlowWaitMillis() / 2) {
+      sendProbe(peer, lane, link, waiting ? MIN_PADDING_BYTES : 0);
     }
   }
 

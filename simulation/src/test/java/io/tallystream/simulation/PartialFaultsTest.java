@@ -2,6 +2,7 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.worker.storage.StorageSettings;
 import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.CoordinatorSettings;
@@ -27,13 +28,14 @@ class PartialFaultsTest extends ScenarioTestBase {
   private static final long SETTLING_MILLIS = 15_000;
   private static final long MAX_SETTLED_STALL_MILLIS = 2_000;
   private static final long MAX_SETTLED_PUBLISH_DELAY_MILLIS = 1_000;
-  private static final long MAX_SETTLED_LINEAGE_BATCHES = 12;
 
   /** Passes polls and fences, but neither a manifest nor a full report. */
   private static final int MAX_SMALL_MESSAGE_BYTES = 180;
 
   private static final TrafficProfile HEAVY_TRAFFIC =
       new TrafficProfile(6, 5_000, 100, 100, 0, 0, 0, 0, false);
+
+  private long maxLineageBatchCount = 12;
 
   @BeforeEach
   void configureCluster() {
@@ -67,6 +69,23 @@ class PartialFaultsTest extends ScenarioTestBase {
     getWorker(0).getHost().getDisk().stallDisk(FAULT_MILLIS + 1_000);
     simulator.runFor(simulator.getRandom().nextInt(1_000));
     faults.killNodes(List.of(getWorker(1))).endFault();
+    checkProgress();
+    checkAlarmsAndReturn(() -> {}, "slow_disk worker-0");
+  }
+
+  /** The replay times out on the hung disk before that disk is found slow. */
+  @SeededTest
+  void replaysLongLineageBesideHungDisk(long seed) {
+    shape
+        .setPartitionCount(60)
+        .putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 20_000)
+        .putSetting(CoordinatorSettings.STRAGGLER_TIMEOUT, 300)
+        .putSetting(StorageSettings.BLOCK_CACHE_BYTES, 0);
+    maxLineageBatchCount = 45;
+    startCluster(seed);
+    simulator.runFor(15_000);
+    getWorker(0).getHost().getDisk().stallDisk(FAULT_MILLIS);
+    faults.killNodes(List.of(getWorker(3))).endFault();
     checkProgress();
     checkAlarmsAndReturn(() -> {}, "slow_disk worker-0");
   }
@@ -251,7 +270,7 @@ class PartialFaultsTest extends ScenarioTestBase {
             .isLessThan(MAX_SETTLED_PUBLISH_DELAY_MILLIS);
         assertThat(plannedBatch - run.getHistory().getReleasedBatch())
             .as("unreleased batches at %d ms", elapsedMillis)
-            .isLessThan(MAX_SETTLED_LINEAGE_BATCHES);
+            .isLessThan(maxLineageBatchCount);
       }
     }
     assertThat(run.getWorkload().getHistory().getUnacknowledgedCount())

@@ -224,7 +224,8 @@ final class MapScheduler {
     if (!anyMapperBusy || relayFailed || elapsedMillis >= busyFactor * timeoutMillis) {
       launch.retryCount++;
       launch.relayed = false;
-      launchRanges(plan, launch, missingRanges, waiting, true);
+      // Attempts that have not reached this batch lack the same ranges.
+      launchRanges(plan, launch, missingRanges, unfinished, true);
     }
   }
 
