@@ -180,6 +180,7 @@ public final class NettyNetwork implements Network {
       // A site resends whatever is unanswered, so it closes with a reset. That leaves no TIME_WAIT
       // entry, of which a host with many sites would collect enough to exhaust its ports.
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      Sockets.limitUnsentBytes(channel);
     }
     Side side = audience == Audience.NODES ? Side.NODE_CLIENT : Side.SITE_CLIENT;
     TlsCodec codec =

@@ -37,6 +37,7 @@ public final class Sockets {
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final int ACCEPT_BACKLOG = 65_535;
   private static final long ACCEPT_RETRY_MILLIS = 500;
+  private static final long MAX_UNSENT_BYTES = 32 << 10;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
 
@@ -77,6 +78,17 @@ public final class Sockets {
   static void selectRenoCongestionControl(Channel channel) {
     if (Epoll.isAvailable()) {
       channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
+    }
+  }
+
+  /**
+   * Keeps what the peer does not read out of the kernel, without limiting the data in flight.
+   * Thousands of full send buffers would exhaust the host's TCP memory, which stalls every
+   * connection on it.
+   */
+  static void limitUnsentBytes(Channel channel) {
+    if (Epoll.isAvailable()) {
+      channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
     }
   }
 
