@@ -90,6 +90,9 @@ class SequenceIndexTest {
       assertThat(index.getIntervalCount()).isEqualTo(streamCount);
       assertThat(index.getRetainedBytes()).isLessThan(16L * streamCount);
     }
+    RunList newStream = new RunList();
+    newStream.addRun(1, 1, 0, 1, 0);
+    assertThat(index.createWorkEstimator().applyAsLong(newStream)).isEqualTo(6);
   }
 
   @Example
