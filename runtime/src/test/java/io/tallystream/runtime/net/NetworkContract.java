@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import io.netty.channel.epoll.Epoll;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
@@ -121,6 +123,22 @@ abstract class NetworkContract {
     await().during(Duration.ofMillis(300)).until(() -> serverHandler.messages.size() == 110);
     messageLimit.set(200);
     await().until(() -> serverHandler.messages.size() == 200);
+  }
+
+  @Test
+  void keepsUnreadSiteInputOutOfTheKernel() {
+    assumeTrue(Epoll.isAvailable());
+    server.callOnEventLoop(
+        () -> {
+          server.getNetwork().limitSiteReads(() -> false);
+          return true;
+        });
+    listen(endpoint, Audience.SITES, connection -> new RecordingHandler());
+    Connection connection = sendMessages(Audience.SITES, List.of(new byte[3 << 20]), clientHandler);
+
+    await()
+        .during(Duration.ofMillis(500))
+        .until(() -> site.callOnEventLoop(connection::getQueuedBytes) > 2 << 20);
   }
 
   @Test
