@@ -111,7 +111,8 @@ final class AdmissionController {
             + metadata.countRecords(publisher.getPublishedBatch(), metadata.getPlannedBatch());
     double delayMillis = 1_000 * backlogCount / getCapacityPerSecond();
     // Without the bound, one long stall would count as overload for a long time after it.
-    meter.recordDelay(activeMillis, Math.min(delayMillis, 2.0 * policy.targetDelayMillis()));
+    // The backlog of a ledger outage counts, since it saturates the cluster when the outage ends.
+    meter.recordDelay(publisher.isLedgerCaughtUp() ? activeMillis : elapsedMillis, Math.min(delayMillis, 2.0 * policy.targetDelayMillis()));
     if (!blocked && isLate()) {
       lastLateMillis = nowMillis;
     }
