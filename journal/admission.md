@@ -39,9 +39,10 @@ Virtual machines of 8 cores, whose speed differs by up to a half; one run for ea
 | the same | **1,000** | 4.4, 4.4, 4.0; 4.8, 5.6, 5.8 | 4.4; 3.6 | 5.6; 5.4 | 1.02; 1.00 | 0 | 800; 1,348 |
 | `overload-pauses.json`, 9 million/s for 2 minutes, machine A | 1,000 | 3.7, 3.8, 3.5, 3.7, 3.9, 3.8 | **4.2**; the other five pauses at most 3.7 | 5.7 | 1.00 | 0 | 1,427 |
 | 13 million/s for 80 s after a shorter warm-up, machine A | also with limited send buffers | 4.1, 3.9, 4.3, 5.0 | **4.7**; the other three pauses at most 3.8 | 5.8 | 1.00 | 0 | 9 |
+| 13 million/s for 2 minutes, machine B | the same | 5.8, 5.5, 5.2, 5.2, 6.2, 5.3 | **4.5, 4.1**; the other four at most 3.5 | 5.4 | not read | not read | not read |
 
-Once the pauses had ended, the last run drained its sites at 4.9 to 5.3 million/s in the next minute, so the goodput with pauses was 77 to 98% of that. Machine B, at 13 million/s for 2 minutes, held 5.2 to 6.0 million/s in its last 80 s with
-pauses and 6.8 to 7.4 afterwards, which is 73 to 85%. The target of 80% in every 20 s is therefore not always met; the pauses alone take 12.5%.
+Once the pauses had ended, machine A drained its sites at 4.9 to 5.3 million/s in the next minute, so the goodput with pauses was 77 to 98% of that. Machine B drained at 6.8 to 7.4 million/s,
+so its goodput was 73 to 87% of their mean. The target of 80% in every 20 s is therefore not always met; the pauses alone take 12.5%.
 
 | other workloads | before | after |
 |---|---|---|
@@ -76,4 +77,5 @@ The backlog of a 40 s ledger outage at 2 million/s cleared in 7.5 s before and 8
 - The controller cannot tell a fixed cost of over a second per batch from load, and then lowers the rate to `min_admission_rate`. The target also trades peak rate for latency: thirty machines had a median latency of 2.3 to 2.8 s at their peak, which the default no longer allows.
 - Thirty machines, 300 workers and machines of unequal speed were not measured again. `max_batch_runs` is still a constant, since it bounds a coordinator's work.
 - TCP memory still reached 1.3 GB with 3,000 waiting sites on the nodes' host. Many more may need a higher `net.ipv4.tcp_mem`.
+- With 40,000 TLS sites on six machines, one hung disk gave a stall of 3.4 s, but an acknowledgement p99 of 18 s and about 6,500 dropped connections, against 171 in a run before admission. The cause was not isolated.
 - Relays forward without waiting. Shuffle, launch and commit messages are dropped only at eight times `peer_queue_bytes`, and the map retry timeouts remain for connections that close.

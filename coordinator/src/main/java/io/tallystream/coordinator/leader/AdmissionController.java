@@ -112,7 +112,9 @@ final class AdmissionController {
     double delayMillis = 1_000 * backlogCount / getCapacityPerSecond();
     // Without the bound, one long stall would count as overload for a long time after it.
     // The backlog of a ledger outage counts, since it saturates the cluster when the outage ends.
-    meter.recordDelay(publisher.isLedgerCaughtUp() ? activeMillis : elapsedMillis, Math.min(delayMillis, 2.0 * policy.targetDelayMillis()));
+    meter.recordDelay(
+        publisher.isLedgerCaughtUp() ? activeMillis : elapsedMillis,
+        Math.min(delayMillis, 2.0 * policy.targetDelayMillis()));
     if (!blocked && isLate()) {
       lastLateMillis = nowMillis;
     }

@@ -3,8 +3,8 @@ package io.tallystream.runtime.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.netty.channel.epoll.Epoll;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Connection;
