@@ -112,6 +112,15 @@ class PartialFaultsTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void movesShardThatNoWorkerReaches(long seed) {
+    startCluster(seed);
+    ActiveFault fault =
+        faults.separateHosts(listWorkerHosts(0, 6), faults.listHosts(Role.LEDGER).subList(0, 1));
+    checkProgress();
+    checkAlarmsAndReturn(fault, "slow_link ledger-0");
+  }
+
+  @SeededTest
   void avoidsOneEndOfBrokenLink(long seed) {
     startCluster(seed);
     ActiveFault fault = faults.separateHosts(listWorkerHosts(0, 1), listWorkerHosts(2, 3));

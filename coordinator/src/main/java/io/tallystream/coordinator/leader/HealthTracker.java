@@ -137,6 +137,7 @@ final class HealthTracker {
   private void recordShardStatus(ShardView shard) {
     Node node = getNode(shard.name);
     node.recordContact(shard.statusMillis);
+    shard.degraded = node.suspicion.isDegraded();
     Long startNonce = shard.status.getStartNonce();
     if (!startNonce.equals(node.startNoncesByShard.put(shard.index, startNonce))) {
       node.resumedMillis = node.heardMillis;

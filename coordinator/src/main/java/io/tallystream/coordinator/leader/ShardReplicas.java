@@ -186,6 +186,9 @@ final class ShardReplicas {
     if (failed) {
       return best.filter(view -> isCurrent(view) || missedStatusCount >= REBUILD_ROUNDS);
     }
+    if (holder.degraded) {
+      return best.filter(view -> isCurrent(view) && !view.degraded);
+    }
     return findView(nodes.get(0).name())
         .filter(first -> first != holder && isFailbackDue(first, intentBatch));
   }
@@ -249,6 +252,7 @@ final class ShardReplicas {
             ? MAX_FAILBACK_BACKOFF_SHIFT
             : Math.min(Math.max(0, failoverCount - 1), MAX_FAILBACK_BACKOFF_SHIFT);
     return first == preferredCopy
+        && !first.degraded
         && first.currentRounds >= FAILBACK_ROUNDS << shift
         && isAnswering(first)
         && holder.fenced

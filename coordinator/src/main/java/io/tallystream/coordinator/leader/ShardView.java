@@ -45,6 +45,9 @@ final class ShardView {
 
   int statusSilentRounds;
 
+  /** Whether most workers wait for the node's link; see {@link HealthTracker}. */
+  boolean degraded;
+
   /** Whether the node is to keep a copy. */
   boolean selected;
 
