@@ -50,6 +50,7 @@ public final class LinkMonitor {
   private final Messenger messenger;
   private final HealthIntervals intervals;
   private final List<String> coordinators;
+  private final List<String> ledgerNodes;
   private final Map<Lane, Map<String, Link>> linksByLane = new EnumMap<>(Lane.class);
   private long tickCount;
   private long lastTickMillis;
@@ -61,6 +62,7 @@ public final class LinkMonitor {
     this.messenger = messenger;
     intervals = HealthIntervals.fromCluster(cluster);
     coordinators = cluster.getNodes(Role.COORDINATOR).stream().map(NodeSpec::name).toList();
+    ledgerNodes = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
     lastTickMillis = eventLoop.getMonotonicMillis();
     resumedMillis = lastTickMillis;
   }
@@ -192,10 +194,11 @@ public final class LinkMonitor {
     silentCoordinators.forEach(silent -> reportSilence(silent, silentCoordinators));
   }
 
-  /** The broken link to a deposed leader is idle, and is still reported until it works. */
+  /** A broken link to a deposed leader or ledger node is idle, and is measured until it works. */
   private boolean isObsolete(String peer, Link link, long nowMillis) {
     return nowMillis - link.usedMillis > IDLE_TIMEOUT_MILLIS
-        && (link.waitingSinceMillis == NOT_WAITING || !coordinators.contains(peer));
+        && (link.waitingSinceMillis == NOT_WAITING
+            || !(coordinators.contains(peer) || ledgerNodes.contains(peer)));
   }
 
   /** An unanswered probe is repeated, since it may have been lost with its connection. */

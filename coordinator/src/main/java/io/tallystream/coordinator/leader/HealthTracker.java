@@ -178,9 +178,7 @@ final class HealthTracker {
         Node peer = nodesByName.get(wait.getPeer());
         if (peer != null
             && peer.isPresent(nowMillis)
-            && !(suspected
-                && peer.suspicion.isDegraded()
-                && !ledgerNodes.contains(wait.getPeer()))) {
+            && !(suspected && peer.suspicion.isDegraded())) {
           // The time for which the peer was silent or paused is the failure detector's subject.
           long waitMillis = wait.getWaitMillis() - (nowMillis - peer.heardMillis);
           waitMillis = Math.min(waitMillis, nowMillis - peer.resumedMillis);
