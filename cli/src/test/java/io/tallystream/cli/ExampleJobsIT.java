@@ -191,33 +191,6 @@ class ExampleJobsIT {
     }
   }
 
-  @Test
-  void errorOfTheJobRaisesAnAlarmAndAnUpgradeRerunsTheBatch() throws IOException {
-    ExampleProject recursive = new ExampleProject(directory);
-    recursive.replaceSourceText(
-        "WordCountJob", "row.getString(WORD).length() >= minLength)", "countDown(100_000) == 0)");
-    recursive.replaceSourceText(
-        "WordCountJob",
-        "  private static void splitWords",
-        "static int countDown(int depth) { return depth == 0 ? 0 : countDown(depth - 1); } private static void splitWords");
-    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
-      cluster.createCluster(
-          "--job-jar", recursive.buildJar(false), "--job", "com.example.WordCountJob");
-      cluster.sendFile(project.directory.resolve("messages.csv")).requireSuccess();
-      waitUpToTimeout()
-          .untilAsserted(
-              () ->
-                  assertThat(cluster.runClusterCommand("status").requireSuccess())
-                      .containsPattern("ALARM: .*StackOverflowError at .*WordCountJob.countDown"));
-
-      assertThat(
-              runTally("job", "upgrade", "-d", cluster.directory, "--job-jar", originalJar)
-                  .requireSuccess())
-          .contains("version 1, from batch 1");
-      waitForWordCounts(cluster, 3, 1);
-    }
-  }
-
   private static Tally.Result upgradeJob(ClusterFixture cluster) {
     return runTally(
         "job", "upgrade", "-d", cluster.directory, "--job-jar", project.buildJar(false));

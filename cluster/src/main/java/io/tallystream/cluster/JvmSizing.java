@@ -52,7 +52,10 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
     long heapMebibytes = findMaxHeapBytes(userOptions).orElse(computeHeapBytes(role)) / MIB;
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + heapMebibytes + "m");
-    options.add("-XX:+ExitOnOutOfMemoryError");
+    // A worker survives a function of its job that exhausts the heap, and otherwise halts itself.
+    if (role != Role.WORKER) {
+      options.add("-XX:+ExitOnOutOfMemoryError");
+    }
     options.add("-Dio.netty.leakDetection.level=disabled");
     // The statistics take a sampling thread, and their file blocks safepoints on a busy disk.
     options.add("-XX:-UsePerfData");

@@ -1,6 +1,7 @@
 package io.tallystream.worker;
 
 import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.JobSandbox;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.StorageOrders;
@@ -38,7 +39,8 @@ public final class Worker {
       ClusterSpec cluster,
       String nodeName,
       Messenger messenger,
-      CompiledJob job) {
+      CompiledJob job,
+      JobSandbox sandbox) {
     WorkerContext context = WorkerContext.createContext(environment, cluster, nodeName, messenger);
     StorageService storage = StorageService.start(context);
     storage.serveComparisons(job.getInputSchema());
@@ -49,7 +51,7 @@ public final class Worker {
     WorkerHealth health = storage.startHealthReports();
     SiteSteering steering = new SiteSteering(context, health::isDegraded);
     SiteServer.start(context, receiver, steering, job.getInputSchema());
-    Executor executor = Executor.start(context, job, storage, steering, health);
+    Executor executor = Executor.start(context, job, sandbox, storage, steering, health);
     return new Worker(
         storage, receiver, new TextIngest(context, receiver, job.getInputSchema()), executor);
   }

@@ -6,8 +6,10 @@ import io.tallystream.cluster.job.JobRoutes;
 import io.tallystream.cluster.job.TimeRoutes;
 import io.tallystream.cluster.monitor.CoordinatorMonitor;
 import io.tallystream.cluster.monitor.DashboardAssets;
+import io.tallystream.cluster.sandbox.ProcessSandbox;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.log.MetadataLog;
+import io.tallystream.engine.CompiledJob;
 import io.tallystream.ledger.ArchiveHost;
 import io.tallystream.ledger.LedgerNode;
 import io.tallystream.ledger.http.LedgerHttpApi;
@@ -18,6 +20,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.worker.Worker;
+import io.tallystream.worker.execution.ExecutionSettings;
 import java.util.Optional;
 
 /** Starts a role's state machines and mounts its HTTP routes, on the main event loop. */
@@ -63,13 +66,18 @@ final class RoleAssembly {
 
   private static Readiness startWorker(NodeContext context) {
     ClusterSpec spec = context.config().spec();
+    CompiledJob job = new JobLoader(context.config().job()).compileJob(spec.partitionCount());
     Worker worker =
         Worker.start(
             context.environment(),
             spec,
             context.node().name(),
             context.messenger(),
-            new JobLoader(context.config().job()).compileJob(spec.partitionCount()));
+            job,
+            new ProcessSandbox(
+                job,
+                context.config().job(),
+                spec.getSetting(ExecutionSettings.FUNCTION_TIMEOUT_MILLIS)));
     worker.addRoutes(context.routes());
     return worker::findInputObstacle;
   }

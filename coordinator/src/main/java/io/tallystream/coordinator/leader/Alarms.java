@@ -22,11 +22,16 @@ final class Alarms {
   private static final String JOB_NEXT_STEP =
       "If the batch stays unpublished, correct the job and run `tally job upgrade`, which reruns it.";
   static final AlarmType JOB_ERROR = new AlarmType("job_error", JOB_NEXT_STEP);
+  static final AlarmType JOB_FAILS_WIDELY =
+      new AlarmType(
+          "job_fails_widely",
+          "Correct the job and run `tally job upgrade`, which reruns the batch.");
   static final AlarmType CHECKSUM_CONFLICT = new AlarmType("checksum_conflict", JOB_NEXT_STEP);
   static final AlarmType CONTROL_TOTALS = new AlarmType("control_totals", JOB_NEXT_STEP);
 
   private static final List<String> JOB_ALARM_CODES =
       List.of(
+          JOB_FAILS_WIDELY.code(),
           JOB_ERROR.code(),
           CHECKSUM_CONFLICT.code(),
           CONTROL_TOTALS.code(),

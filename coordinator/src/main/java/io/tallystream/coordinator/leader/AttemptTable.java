@@ -3,6 +3,7 @@ package io.tallystream.coordinator.leader;
 import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -84,6 +85,19 @@ final class AttemptTable {
       if (filter.test(attempts.get(index))) {
         removeAttempt(attempts.get(index));
       }
+    }
+  }
+
+  /**
+   * Removes every attempt, as the workers do after a replan. That is no failure to back off from.
+   */
+  void handleReplan(Collection<WorkerView> workers) {
+    // A worker ignores the new launches until it has a poll, which a changed assignment sends
+    // first.
+    workers.forEach(worker -> worker.assignmentVersion++);
+    for (int partition = 0; partition < failureCounts.length; partition++) {
+      removeAttempts(partition, attempt -> true);
+      failureCounts[partition] = 0;
     }
   }
 

@@ -68,7 +68,7 @@ public final class Leader {
     runs = new RunCollector(context, blocks);
     poller = new WorkerPoller(context, workers, runs, publisher, shards.getRefusedSites());
     commands = new CommandQueue(context.metadata);
-    replans = new ReplanProposer(context, publisher, commands);
+
     timePlanner = new TimePlanner(context, workers, blocks, nodeName, steadyTime);
     verifier = new ResendVerifier(context, workers, blocks);
     admission = new AdmissionController(context, workers, publisher, runs);
@@ -87,6 +87,14 @@ public final class Leader {
     attempts = new AttemptTable(context, shards);
     AttemptPlacer placer =
         new AttemptPlacer(context.metadata, workers, checkpoints, shards, attempts);
+    replans =
+        new ReplanProposer(
+            context,
+            publisher,
+            commands,
+            workers,
+            attempts,
+            new PoisonSearch(context, workers, blocks, attempts, placer));
     attemptScheduler =
         new AttemptScheduler(context, workers, shards, publisher, attempts, placer, timelines);
     health = new HealthTracker(context, workers, shards);

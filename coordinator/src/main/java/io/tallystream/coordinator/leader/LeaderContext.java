@@ -7,8 +7,10 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.SuspectBatch;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The leader's access to its node. Once the epoch has ended, no callback given here runs. */
@@ -25,6 +27,9 @@ public final class LeaderContext {
   private final MetadataLog log;
   private final BranchWriter branch;
   private boolean stopped;
+
+  /** What every poll tells the workers to screen. */
+  List<SuspectBatch> suspectBatches = List.of();
 
   public LeaderContext(
       NodeEnvironment environment,

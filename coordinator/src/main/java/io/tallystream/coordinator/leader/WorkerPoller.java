@@ -152,6 +152,8 @@ final class WorkerPoller {
         .setInputRateLimit(worker.inputRateLimit)
         .setHistory(context.forks.createUpdate(worker))
         .setReplanCount(context.metadata.getReplanCount())
+        .setIntentBatch(context.metadata.getIntentBatch())
+        .addAllSuspectBatches(context.suspectBatches)
         .setPublishedBatch(publisher.getPublishedBatch());
   }
 

@@ -225,7 +225,12 @@ public final class SimulatedNode {
     switch (spec.role()) {
       case WORKER ->
           Worker.start(
-                  environment, clusterSpec, name, messenger, cpuCost.wrapJob(cluster.compileJob()))
+                  environment,
+                  clusterSpec,
+                  name,
+                  messenger,
+                  cpuCost.wrapJob(cluster.compileJob()),
+                  new SimulatedSandbox(simulator, cluster.compileJob()))
               .addRoutes(routes);
       case COORDINATOR -> {
         coordinator = Coordinator.start(environment, clusterSpec, name, messenger);

@@ -74,6 +74,10 @@ public final class InvariantChecker {
     return publications.getPublishedBatch();
   }
 
+  public int getReplanCount() {
+    return replanCount;
+  }
+
   public void checkLedgerRead(LedgerRead read) {
     checkAll(invariant -> invariant.checkLedgerRead(read));
   }

@@ -20,8 +20,9 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * The model of a job whose versions have different tariffs and defects. Every third version has a
- * predicate that throws an {@link Error} for some keys, which only an upgrade ends.
+ * The model of a job whose versions have different tariffs and defects. Of three versions, one has
+ * poison records in both stages, one a predicate that throws an {@link Error} for some keys, which
+ * only an upgrade ends, and one no defect.
  */
 public final class FaultyJobModel implements JobModel {
   private static final Field CENTS = Field.ofInteger("cents");
@@ -29,6 +30,7 @@ public final class FaultyJobModel implements JobModel {
   private static final Field UNITS = Field.ofInteger("units");
   private static final long MAX_UNITS = 1_000;
   private static final long FAILING_KEY_MODULUS = 37;
+  private static final long POISON_MODULUS = 1_499;
 
   private final Map<Long, List<Long>> totalsBySubscriber = new HashMap<>();
 
@@ -54,6 +56,14 @@ public final class FaultyJobModel implements JobModel {
       SentRecord.Usage usage = record.getUsage();
       List<Long> totals = totalsBySubscriber.getOrDefault(usage.subscriberId(), List.of(0L, 0L));
       long cents = usage.uplinkBytes() % MAX_UNITS * (versionNumber + 1);
+      if (isPoison(versionNumber, usage.uplinkBytes())) {
+        output.addReject(record, formatReason("step 1 (withLong)"));
+        continue;
+      }
+      if (isPoison(versionNumber, usage.downlinkBytes() % MAX_UNITS + totals.get(0))) {
+        output.addReject(record, formatReason("the keyed function"));
+        continue;
+      }
       List<Long> next = List.of(totals.get(0) + cents, totals.get(1) + 1);
       totalsBySubscriber.put(usage.subscriberId(), next);
       output.putRow(List.of(usage.subscriberId()), next);
@@ -86,20 +96,40 @@ public final class FaultyJobModel implements JobModel {
             .build());
   }
 
+  private static String formatReason(String stepName) {
+    return "poison_record: %s threw %s".formatted(stepName, PlantedError.class.getName());
+  }
+
+  private static boolean isPoison(long versionNumber, long value) {
+    return versionNumber % 3 == 0 && value % POISON_MODULUS == 7;
+  }
+
+  private static long checkValue(long versionNumber, long value) {
+    if (isPoison(versionNumber, value)) {
+      throw new PlantedError();
+    }
+    return value;
+  }
+
   private static boolean hasFailingPredicate(long versionNumber) {
     return versionNumber % 3 == 1;
   }
 
   private static Pipeline definePipeline(long versionNumber) {
     return Pipeline.readFrom(UsageRecord.SCHEMA)
-        .withLong(UNITS, row -> row.getLong(UsageRecord.UPLINK_BYTES) % MAX_UNITS)
+        .withLong(
+            UNITS,
+            row -> checkValue(versionNumber, row.getLong(UsageRecord.UPLINK_BYTES)) % MAX_UNITS)
         .keyBy(UsageRecord.SUBSCRIBER_ID)
         .process(
             List.of(CENTS, RECORD_COUNT),
             List.of(),
             (row, state) -> {
-              state.addLong(CENTS, row.getLong(UNITS) * (versionNumber + 1));
               state.addLong(RECORD_COUNT, 1);
+              checkValue(
+                  versionNumber,
+                  row.getLong(UsageRecord.DOWNLINK_BYTES) % MAX_UNITS + state.getLong(CENTS));
+              state.addLong(CENTS, row.getLong(UNITS) * (versionNumber + 1));
             })
         .finalizeWhen(
             key -> {

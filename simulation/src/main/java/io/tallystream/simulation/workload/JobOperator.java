@@ -1,5 +1,6 @@
 package io.tallystream.simulation.workload;
 
+import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.JobCommands;
@@ -8,7 +9,9 @@ import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.model.JobModel;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.runtime.Simulator;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -16,6 +19,8 @@ import java.util.OptionalLong;
  */
 public final class JobOperator {
   private static final double DISMISSAL_PROBABILITY = 0.25;
+
+  private static final double RACE_PROBABILITY = 0.02;
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
@@ -26,6 +31,9 @@ public final class JobOperator {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.model = model;
+    if (model.canFail()) {
+      cluster.getMessageFaults().addDeliveryListener(this::raceWithIntent);
+    }
     if (model.hasCommands()) {
       scheduleCommand();
     }
@@ -54,6 +62,18 @@ public final class JobOperator {
         });
   }
 
+  /** Sometimes submits an upgrade just as the leader learns that a batch can be published. */
+  private void raceWithIntent(Message message) {
+    if (message.envelope().hasCommitResponse() && simulator.drawChance(RACE_PROBABILITY)) {
+      simulator.schedule(
+          simulator.getRandom().nextInt(5),
+          () ->
+              cluster
+                  .findLeader()
+                  .ifPresent(leader -> leader.node().runOnCoordinator(this::submitCommand)));
+    }
+  }
+
   private void scheduleDismissal() {
     simulator.schedule(
         simulator.drawLogUniform(200, 10_000),
@@ -80,14 +100,13 @@ public final class JobOperator {
   private void submitCommand(Coordinator coordinator) {
     Metadata metadata = coordinator.getMetadata();
     long nextBatch = metadata.getIntentBatch() + 1;
+    List<String> alarms =
+        coordinator.getStatus().leaderStatus().map(LeaderStatus::alarms).orElse(List.of());
     boolean stalled =
-        coordinator
-                .getStatus()
-                .leaderStatus()
-                .filter(status -> !status.alarms().isEmpty())
-                .isPresent()
-            && metadata.hasPlan(nextBatch)
-            && model.needsUpgrade(metadata.getHeader(nextBatch).getJobVersion());
+        alarms.stream().anyMatch(alarm -> alarm.contains("over 1% of its"))
+            || (!alarms.isEmpty()
+                && metadata.hasPlan(nextBatch)
+                && model.needsUpgrade(metadata.getHeader(nextBatch).getJobVersion()));
     if (stopped && !stalled) {
       return;
     }

@@ -13,7 +13,16 @@ public final class ExecutionSettings {
           1_000,
           "Size of a partition's incremental checkpoints, relative to its full one, at which the next is full again. A higher value saves CPU, and costs disk space and loading time.");
 
-  public static final List<Setting> ALL = List.of(CHECKPOINT_INCREMENT_PERCENT);
+  public static final Setting FUNCTION_TIMEOUT_MILLIS =
+      new Setting(
+          "function_timeout_millis",
+          10_000,
+          100,
+          3_600_000,
+          "CPU time of one call of a job's function, after which its record is rejected as `poison_record`.");
+
+  public static final List<Setting> ALL =
+      List.of(FUNCTION_TIMEOUT_MILLIS, CHECKPOINT_INCREMENT_PERCENT);
 
   private ExecutionSettings() {}
 }

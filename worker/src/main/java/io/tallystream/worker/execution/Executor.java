@@ -2,6 +2,7 @@ package io.tallystream.worker.execution;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.JobSandbox;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.BatchLaunch;
@@ -44,6 +45,7 @@ public final class Executor {
   private final ShuffleInbox inbox = new ShuffleInbox();
   private final StageTimer stageTimer;
   private final LoadReporter loadReporter;
+  private final TaskScreener screener;
   private final MapRunner mapRunner;
   private final ReduceRunner reduceRunner;
   private final LedgerWriter ledgerWriter;
@@ -69,18 +71,21 @@ public final class Executor {
     this.context = context;
     incarnation = context.environment().getRandom().nextLong();
     attempts = new AttemptSet(context);
-    mapRunner = new MapRunner(context);
+    screener = new TaskScreener(context, this::scheduleAdvance);
+    mapRunner = new MapRunner(context, screener);
     stageTimer = new StageTimer(context);
     loadReporter = new LoadReporter(context, worker);
-    reduceRunner = new ReduceRunner(context, attempts, inbox, stageTimer, this::scheduleAdvance);
+    reduceRunner =
+        new ReduceRunner(context, attempts, inbox, screener, stageTimer, this::scheduleAdvance);
     ledgerWriter = new LedgerWriter(context, attempts, worker.cluster());
     rejectFetcher = new RejectFetcher(attempts);
-    jobSampler = new JobSampler(context, worker, this::sendUnaskedReport);
+    jobSampler = new JobSampler(context, worker, screener, this::sendUnaskedReport);
   }
 
   public static Executor start(
       WorkerContext worker,
       CompiledJob job,
+      JobSandbox sandbox,
       WorkerStorage storage,
       SiteSteering steering,
       WorkerHealth health) {
@@ -91,6 +96,7 @@ public final class Executor {
                 worker.cluster(),
                 worker.messenger(),
                 job,
+                sandbox,
                 storage,
                 new JobErrorTracker(worker.getEventLoop())),
             worker,
@@ -167,6 +173,7 @@ public final class Executor {
     if (poll.getReplanCount() != replanCount) {
       handleReplan(poll.getReplanCount());
     }
+    screener.handlePoll(poll);
     boolean publishedMore = poll.getPublishedBatch() > publishedBatch;
     publishedBatch = Math.max(publishedBatch, poll.getPublishedBatch());
     if (poll.hasAssignment() && poll.getAssignment().getIncarnation() == incarnation) {
@@ -209,6 +216,7 @@ public final class Executor {
     inbox.clearHeaders();
     mapRunner.cancelTasks(Long.MAX_VALUE);
     jobSampler.handleReplan();
+    screener.handleReplan();
     context.jobErrors().clear();
   }
 
@@ -230,11 +238,16 @@ public final class Executor {
     replaced = true;
     mapRunner.cancelTasks(Long.MAX_VALUE);
     attempts.applyAssignment(Assignment.getDefaultInstance());
-    start(worker, context.job(), context.storage(), steering, health);
+    start(worker, context.job(), context.sandbox(), context.storage(), steering, health);
   }
 
   private void handleLaunch(BatchLaunch launch) {
-    if (launch.getEpoch() >= epoch && launch.getReplanCount() == replanCount) {
+    if (launch.getEpoch() < epoch || launch.getReplanCount() != replanCount) {
+      return;
+    }
+    if (launch.hasMaxPoisonCount()) {
+      screener.screenRanges(launch);
+    } else {
       inbox.addHeader(launch.getHeader(), context.getMonotonicMillis());
       stageTimer.recordLaunch(launch.getHeader().getBatch());
       jobSampler.handleLaunch(launch);
@@ -315,7 +328,7 @@ public final class Executor {
             .setMaxHeapBytes(context.environment().getMaxHeapBytes())
             .setPendingMapCount(mapRunner.getPendingCount());
     loadReporter.addToReport(report);
-    report.setJobSamples(jobSampler.getStatus());
+    report.setJobSamples(jobSampler.getStatus()).addAllScreenings(screener.listScreenings());
     Map<Long, BitSet> receivedByBatch = new TreeMap<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       long nextBatch = attempt.appliedBatch + 1;

@@ -1,6 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.JobSandbox;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.runtime.Metrics;
@@ -13,6 +14,7 @@ record ExecutorContext(
     ClusterSpec cluster,
     Messenger messenger,
     CompiledJob job,
+    JobSandbox sandbox,
     WorkerStorage storage,
     JobErrorTracker jobErrors) {
   long getMonotonicMillis() {

@@ -1,5 +1,6 @@
 package io.tallystream.worker.execution;
 
+import io.tallystream.engine.JobSandbox;
 import io.tallystream.runtime.EventLoop;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -45,7 +46,10 @@ final class JobErrorTracker {
           failure instanceof Error ? failure : Objects.requireNonNull(failure.getCause());
       // The message may quote a record.
       StackTraceElement[] frames = origin.getStackTrace();
-      description = origin.getClass().getName() + (frames.length == 0 ? "" : " at " + frames[0]);
+      description =
+          origin instanceof JobSandbox.LimitError
+              ? String.valueOf(origin.getMessage())
+              : origin.getClass().getName() + (frames.length == 0 ? "" : " at " + frames[0]);
       failureMillis = eventLoop.getMonotonicMillis();
     }
   }

@@ -1,5 +1,7 @@
 package io.tallystream.worker.execution;
 
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.engine.JobSandbox;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.JobSamples;
 import io.tallystream.protocol.config.NodeSpec;
@@ -11,9 +13,10 @@ import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.JobSampleStatus;
 import io.tallystream.worker.storage.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage;
+import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,16 +36,31 @@ final class JobSampler {
   /** The first sample of a version can arrive while this worker still fetches the JAR. */
   private static final long JAR_FETCH_MILLIS = 500;
 
+  /** Stopping a sample also ends the tasks beside it. */
+  private static final long FAILURE_PAUSE_MILLIS = 600_000;
+
+  private interface SampleCall<T> {
+    T callJob(GuardedTask guard) throws IOException;
+  }
+
   private final ExecutorContext context;
   private final WorkerContext worker;
+  private final TaskScreener screener;
   private final Runnable onAwaitedResult;
   private final JobSampleStatus.Builder status = JobSampleStatus.newBuilder();
   private long sampledBatch;
 
   private int pendingCount;
+  private long failedVersionNumber = -1;
+  private long failureMillis;
 
   /** {@code onAwaitedResult} runs after a comparison for which a publication may be waiting. */
-  JobSampler(ExecutorContext context, WorkerContext worker, Runnable onAwaitedResult) {
+  JobSampler(
+      ExecutorContext context,
+      WorkerContext worker,
+      TaskScreener screener,
+      Runnable onAwaitedResult) {
+    this.screener = screener;
     this.onAwaitedResult = onAwaitedResult;
     status.setSamplesConfiguredJob(context.job().isSampled(BatchHeader.getDefaultInstance()));
     this.context = context;
@@ -84,7 +102,11 @@ final class JobSampler {
                     .setEnd(Math.min(blocks.getEnd(), blocks.getStart() + MAX_BLOCK_COUNT))
                     .build());
     submitTask(
-        () -> context.job().createSample(header, reader.readAll()),
+        header,
+        guard -> {
+          List<ByteSlice> sampledBlocks = reader.readAll();
+          return guard.callJob(() -> context.job().createSample(header, sampledBlocks));
+        },
         sample ->
             context.messenger().sendMessage(peer, Envelope.newBuilder().setJobSample(sample)));
   }
@@ -112,7 +134,8 @@ final class JobSampler {
 
   private void compareSample(String sender, JobSample sample) {
     submitTask(
-        () -> context.job().computeSampleDigest(sample),
+        sample.getHeader(),
+        guard -> guard.callJob(() -> context.job().computeSampleDigest(sample)),
         digest -> {
           context
               .getMetric(
@@ -156,22 +179,31 @@ final class JobSampler {
     }
   }
 
-  private <T> void submitTask(Callable<T> task, Consumer<T> onSuccess) {
-    if (pendingCount == MAX_PENDING_COUNT) {
+  private <T> void submitTask(BatchHeader header, SampleCall<T> task, Consumer<T> onSuccess) {
+    long versionNumber = header.getJobVersion().getNumber();
+    if (pendingCount == MAX_PENDING_COUNT
+        || (versionNumber == failedVersionNumber
+            && context.getMonotonicMillis() - failureMillis < FAILURE_PAUSE_MILLIS)) {
       return;
     }
+    GuardedTask guard =
+        new GuardedTask(context, screener.getDefaultLimit(header), Stream.of(header));
     pendingCount++;
     context
         .environment()
         .getComputeExecutor()
         .submitTask(
-            task,
+            () -> task.callJob(guard),
             result -> {
               pendingCount--;
               onSuccess.accept(result);
             },
             failure -> {
               pendingCount--;
+              if (failure instanceof JobSandbox.LimitError) {
+                failedVersionNumber = versionNumber;
+                failureMillis = context.getMonotonicMillis();
+              }
               // The message may quote a record.
               LOGGER.warn("A sample of the job failed with {}", failure.getClass().getName());
             });

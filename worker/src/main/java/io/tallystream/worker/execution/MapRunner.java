@@ -1,6 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.engine.JobSandbox;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.Envelope;
@@ -11,6 +12,8 @@ import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +28,7 @@ final class MapRunner {
   private static final long RETRY_MILLIS = 5;
 
   private final ExecutorContext context;
+  private final TaskScreener screener;
   private final MapQueue<Runnable> queue = new MapQueue<>();
   private ShuffleRoutes routes = new ShuffleRoutes(Routes.getDefaultInstance());
   private long routesEpoch;
@@ -33,7 +37,8 @@ final class MapRunner {
   private int runningCount;
   private boolean retryScheduled;
 
-  MapRunner(ExecutorContext context) {
+  MapRunner(ExecutorContext context, TaskScreener screener) {
+    this.screener = screener;
     this.context = context;
   }
 
@@ -83,6 +88,7 @@ final class MapRunner {
     WorkerStorage.Reader reader = context.storage().createBlockReader(lookup.getBlocks());
     submitTask(
         lookup.getBatch(),
+        failure -> {},
         () -> {
           List<ByteSlice> blocks = reader.readAll();
           RecordLookup.Builder answer = lookup.toBuilder().clearItems();
@@ -147,15 +153,22 @@ final class MapRunner {
   }
 
   private void runMap(BatchLaunch launch, PlanRange range, ShuffleRoutes targets) {
+    JobSandbox.Limit limit = screener.findLimit(launch.getHeader(), false, range.getRangeIndex());
+    if (limit == null) {
+      return;
+    }
+    GuardedTask guard = new GuardedTask(context, limit, Stream.of(launch.getHeader()));
+    guard.startTask(launch.getHeader(), false, range.getRangeIndex());
     context
         .getMetric("mapped_records_total", "Records in the map tasks that started.")
         .add(range.getRecordCount());
     WorkerStorage.Reader reader = context.storage().createBlockReader(range.getBlocks());
     submitTask(
         launch.getHeader().getBatch(),
+        failure -> screener.recordFailure(guard.getCurrentTask(), failure),
         () -> {
           List<ByteSlice> blocks = reader.readAll();
-          return JobErrorTracker.callEngine(
+          return guard.callJob(
               () ->
                   targets.createMessages(
                       launch,
@@ -166,7 +179,8 @@ final class MapRunner {
         });
   }
 
-  private void submitTask(long batch, Callable<List<Outgoing>> task) {
+  private void submitTask(
+      long batch, Consumer<Throwable> onFailure, Callable<List<Outgoing>> task) {
     runningCount++;
     context
         .environment()
@@ -182,6 +196,7 @@ final class MapRunner {
             },
             failure -> {
               runningCount--;
+              onFailure.accept(failure);
               startTasks();
               context.jobErrors().recordFailure(failure);
               LOGGER.warn("Map task of batch={} failed: {}", batch, failure.toString());

@@ -1,5 +1,6 @@
 package io.tallystream.worker.execution;
 
+import io.tallystream.engine.JobSandbox;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.AttemptSpec;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the tasks that use a partition's state, one at a time for each attempt: load, seed, reduce
@@ -29,11 +31,16 @@ final class ReduceRunner {
   private static final int MAX_CONCURRENT_SEEDS = 4;
 
   /** Consecutive batches for one attempt. */
-  private record Work(PartitionAttempt attempt, PartitionState state, List<BatchInput> inputs) {}
+  private record Work(
+      PartitionAttempt attempt,
+      PartitionState state,
+      List<BatchInput> inputs,
+      JobSandbox.Limit limit) {}
 
   private final ExecutorContext context;
   private final AttemptSet attempts;
   private final ShuffleInbox inbox;
+  private final TaskScreener screener;
   private final StageTimer stageTimer;
   private final Runnable onProgress;
 
@@ -42,8 +49,10 @@ final class ReduceRunner {
       ExecutorContext context,
       AttemptSet attempts,
       ShuffleInbox inbox,
+      TaskScreener screener,
       StageTimer stageTimer,
       Runnable onProgress) {
+    this.screener = screener;
     this.context = context;
     this.attempts = attempts;
     this.inbox = inbox;
@@ -80,16 +89,20 @@ final class ReduceRunner {
       } else if (!attempt.checkpointHolders.isEmpty() && attempt.checkpointImage == null) {
         writeImage(attempt, state);
       } else {
-        List<BatchInput> inputs = takeInputs(attempt);
-        if (!inputs.isEmpty()) {
-          group.add(new Work(attempt, state, inputs));
-          groupBytes += inputs.stream().mapToLong(BatchInput::byteCount).sum();
+        Work work = takeWork(attempt, state);
+        if (work == null) {
+          continue;
         }
-        if (groupBytes >= TASK_INPUT_BYTES || (isolatesBatches() && !group.isEmpty())) {
+        if (!group.isEmpty()
+            && (groupBytes >= TASK_INPUT_BYTES
+                || isolatesBatches()
+                || work.limit() != group.get(0).limit())) {
           reduceGroup(group);
           group = new ArrayList<>();
           groupBytes = 0;
         }
+        group.add(work);
+        groupBytes += work.inputs().stream().mapToLong(BatchInput::byteCount).sum();
       }
     }
     if (!group.isEmpty()) {
@@ -202,30 +215,44 @@ final class ReduceRunner {
     return !context.jobErrors().describeRecentError().isEmpty();
   }
 
-  private List<BatchInput> takeInputs(PartitionAttempt attempt) {
+  /** Takes the complete inputs that may run now under one limit, or starts their screening. */
+  private @Nullable Work takeWork(PartitionAttempt attempt, PartitionState state) {
+    JobSandbox.Limit workLimit = null;
     List<BatchInput> inputs = new ArrayList<>();
     for (long batch = attempt.appliedBatch + 1;
         batch <= attempt.committedBatch + (isolatesBatches() ? 1 : MAX_PENDING_OUTPUTS);
         batch++) {
-      BatchInput input = inbox.takeInput(attempt.partition, batch);
+      BatchInput input = inbox.findInput(attempt.partition, batch);
       if (input == null) {
         break;
       }
+      JobSandbox.Limit limit = screener.findLimit(input.header(), true, attempt.partition);
+      if (limit == null && inputs.isEmpty()) {
+        screener.screenIfSuspect(attempt, state, input);
+      }
+      if (limit == null || (workLimit != null && limit != workLimit)) {
+        break;
+      }
+      workLimit = limit;
+      inbox.removeInput(attempt.partition, batch);
       inputs.add(input);
       attempt.inputBytes +=
           attempt.inputBytes == 0
               ? input.byteCount()
               : (input.byteCount() - attempt.inputBytes) / 8;
     }
-    return inputs;
+    return workLimit == null ? null : new Work(attempt, state, inputs, workLimit);
   }
 
   private void reduceGroup(List<Work> group) {
+    GuardedTask guard =
+        new GuardedTask(
+            context,
+            group.get(0).limit(),
+            group.stream().flatMap(work -> work.inputs().stream()).map(BatchInput::header));
     submitTask(
         group.stream().map(Work::attempt).toList(),
-        () ->
-            JobErrorTracker.callEngine(
-                () -> group.stream().map(ReduceRunner::applyInputs).toList()),
+        () -> guard.callJob(() -> group.stream().map(work -> applyInputs(work, guard)).toList()),
         results -> {
           for (int index = 0; index < group.size(); index++) {
             Work work = group.get(index);
@@ -240,13 +267,15 @@ final class ReduceRunner {
                     "Partition batches recomputed from lineage without output.")
                 .add(work.inputs().size() - results.get(index).size());
           }
-        });
+        },
+        failure -> screener.recordFailure(guard.getCurrentTask(), failure));
   }
 
-  private static List<UncommittedOutput> applyInputs(Work work) {
+  private static List<UncommittedOutput> applyInputs(Work work, GuardedTask guard) {
     List<UncommittedOutput> outputs = new ArrayList<>();
     for (BatchInput input : work.inputs()) {
       long batch = input.header().getBatch();
+      guard.startTask(input.header(), true, work.attempt().partition);
       if (batch <= work.attempt().spec.getCommitAfterBatch()) {
         work.state().replayBatch(input.header(), input.sections());
       } else {
@@ -258,11 +287,19 @@ final class ReduceRunner {
     return outputs;
   }
 
+  private <T> void submitTask(
+      List<PartitionAttempt> owners, Callable<T> task, Consumer<T> onSuccess) {
+    submitTask(owners, task, onSuccess, failure -> {});
+  }
+
   /**
    * Runs {@code task}, which owns the states of {@code owners}; if it throws, they are discarded.
    */
   private <T> void submitTask(
-      List<PartitionAttempt> owners, Callable<T> task, Consumer<T> onSuccess) {
+      List<PartitionAttempt> owners,
+      Callable<T> task,
+      Consumer<T> onSuccess,
+      Consumer<Throwable> onFailure) {
     owners.forEach(attempt -> attempt.busy = true);
     context
         .environment()
@@ -277,6 +314,7 @@ final class ReduceRunner {
             },
             failure -> {
               context.jobErrors().recordFailure(failure);
+              onFailure.accept(failure);
               owners.forEach(attempt -> attempts.failAttempt(attempt, failure.toString()));
               onProgress.run();
             });

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -95,14 +96,18 @@ final class ShuffleInbox {
         && batch.getInput(partition).receivedCount == batch.header.getRangeCount();
   }
 
-  /** Removes and returns the input if it is complete. */
-  @Nullable BatchInput takeInput(int partition, long batchNumber) {
+  /** Returns the input if it is complete. */
+  @Nullable BatchInput findInput(int partition, long batchNumber) {
     Batch batch = launchedBatches.get(batchNumber);
     if (batch == null || batch.header == null || !isComplete(partition, batchNumber)) {
       return null;
     }
-    PartitionInput input = batch.inputs.remove(partition);
+    PartitionInput input = batch.getInput(partition);
     return new BatchInput(batch.header, input.sections, input.byteCount);
+  }
+
+  void removeInput(int partition, long batchNumber) {
+    Objects.requireNonNull(launchedBatches.get(batchNumber)).inputs.remove(partition);
   }
 
   BitSet getReceivedRanges(int partition, long batchNumber) {

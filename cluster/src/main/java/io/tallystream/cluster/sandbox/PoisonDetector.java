@@ -1,0 +1,189 @@
+package io.tallystream.cluster.sandbox;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.JobSandbox;
+import io.tallystream.engine.TaskScreen;
+import io.tallystream.protocol.proto.ScreeningRequest;
+import io.tallystream.protocol.proto.ScreeningResult;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Screens tasks in the child process, and stops each call that exceeds the timeout.
+ *
+ * <p>A full timeout for each of a thousand records would take hours. So once several calls have
+ * failed in one loop, a later call is stopped early while it is in that same loop.
+ */
+final class PoisonDetector {
+  private static final String TIMEOUT_CAUSE = "did not return";
+  private static final String HEAP_CAUSE = "exhausted the heap";
+
+  /** How many calls must have failed at a site before it stops others early. */
+  private static final int KNOWN_SITE_FAILURE_COUNT = 3;
+
+  private static final long EARLY_STOP_MILLIS = 100;
+  private static final long EARLY_STOP_BYTES = 32 << 20;
+
+  /** An early stop needs this multiple of what the greediest call that returned has used. */
+  private static final int EARLY_STOP_FACTOR = 10;
+
+  /** A function can catch a stop, so it is repeated for this many ticks. */
+  private static final int MAX_STOP_COUNT = 200;
+
+  /** The job's frames of a stack, in one version of the job, and how a call there failed. */
+  private record Site(long versionNumber, List<String> frames, String cause) {}
+
+  private final CompiledJob job;
+  private final long timeoutMillis;
+  private final long functionBytes;
+  private final JobThread thread = new JobThread();
+
+  // The observer and the job's thread share the following, under this object's lock.
+  private final Map<Site, Integer> failureCounts = new HashMap<>();
+  private final Set<List<String>> callStacks = new HashSet<>();
+  private JobThread.@Nullable CallUsage usage;
+  private boolean callFailed;
+  private String stopCause = "";
+  private int stopCount;
+  private long versionNumber;
+  private long maxReturnedMillis;
+  private long maxReturnedBytes;
+  private boolean usable = true;
+
+  PoisonDetector(CompiledJob job, long timeoutMillis, long functionBytes) {
+    this.job = job;
+    this.timeoutMillis = timeoutMillis;
+    this.functionBytes = functionBytes;
+  }
+
+  /** Returns false once a call could not be stopped, so that the process must end. */
+  synchronized boolean isUsable() {
+    return usable;
+  }
+
+  ScreeningResult screenTask(
+      ScreeningRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs) {
+    startTask(request.getHeader().getJobVersion().getNumber());
+    TaskScreen screen = new TaskScreen(request, this::describeError);
+    Future<ScreeningResult> result =
+        thread.submitTask(() -> screen.runTask(job, stateChunks, inputs));
+    while (JobThread.awaitTick(result)) {
+      try {
+        if (!observeCall()) {
+          return abandonTask(screen);
+        }
+      } catch (OutOfMemoryError full) {
+        // The function has filled the heap, and gets the same error.
+      }
+    }
+    return JobThread.getResult(result);
+  }
+
+  private synchronized void startTask(long taskVersionNumber) {
+    versionNumber = taskVersionNumber;
+  }
+
+  /** Returns false if the call in progress must be stopped and cannot be. */
+  private synchronized boolean observeCall() {
+    JobThread.CallUsage previous = usage;
+    JobThread.CallUsage current = thread.measureCall();
+    usage = current;
+    if (previous != null && (current == null || !current.call().equals(previous.call()))) {
+      finishCall(previous);
+    }
+    if (current == null
+        || callFailed
+        || (current.elapsedMillis() < Math.min(EARLY_STOP_MILLIS, timeoutMillis)
+            && current.allocatedBytes() < EARLY_STOP_BYTES)) {
+      return true;
+    }
+    List<String> frames = thread.listJobFrames().stream().map(StackTraceElement::toString).toList();
+    if (frames.isEmpty() || !current.call().equals(thread.getMonitor().findCall())) {
+      return true;
+    }
+    callStacks.add(frames);
+    if (stopCause.isEmpty()) {
+      stopCause = findStopCause(current, frames);
+    }
+    return stopCause.isEmpty() || (stopCount++ < MAX_STOP_COUNT && thread.stopCall());
+  }
+
+  private void finishCall(JobThread.CallUsage last) {
+    if (!callFailed && stopCause.isEmpty()) {
+      maxReturnedMillis = Math.max(maxReturnedMillis, last.elapsedMillis());
+      maxReturnedBytes = Math.max(maxReturnedBytes, last.allocatedBytes());
+    }
+    callFailed = false;
+    stopCause = "";
+    stopCount = 0;
+    callStacks.clear();
+  }
+
+  private String findStopCause(JobThread.CallUsage current, List<String> frames) {
+    if (current.elapsedMillis() > timeoutMillis
+        || (isKnownSite(frames, TIMEOUT_CAUSE)
+            && current.elapsedMillis()
+                > Math.max(EARLY_STOP_MILLIS, EARLY_STOP_FACTOR * maxReturnedMillis))) {
+      return TIMEOUT_CAUSE;
+    }
+    return isKnownSite(frames, HEAP_CAUSE)
+            && current.allocatedBytes()
+                > Math.max(EARLY_STOP_BYTES, EARLY_STOP_FACTOR * maxReturnedBytes)
+        ? HEAP_CAUSE
+        : "";
+  }
+
+  private boolean isKnownSite(List<String> frames, String cause) {
+    return failureCounts.getOrDefault(new Site(versionNumber, frames, cause), 0)
+        >= KNOWN_SITE_FAILURE_COUNT;
+  }
+
+  /** Runs on the job's thread, after the function's frames are gone. */
+  private synchronized String describeError(Error error) {
+    // A stop that arrives after its call has returned hits a record that is not at fault.
+    boolean observed = usage != null && usage.call().equals(thread.getMonitor().findCall());
+    String cause;
+    if (observed && !stopCause.isEmpty()) {
+      cause = stopCause;
+    } else if (error instanceof OutOfMemoryError && hadFunctionHeap()) {
+      cause = HEAP_CAUSE;
+    } else if (error instanceof OutOfMemoryError
+        || error.getClass().getName().equals("java.lang.ThreadDeath")) {
+      throw error;
+    } else {
+      cause = TaskScreen.describeThrown(error);
+    }
+    if (observed) {
+      callFailed = true;
+      callStacks.forEach(
+          frames -> failureCounts.merge(new Site(versionNumber, frames, cause), 1, Integer::sum));
+    }
+    return cause;
+  }
+
+  /** Returns whether the heap was exhausted by the call, rather than by the task's own data. */
+  private boolean hadFunctionHeap() {
+    Runtime runtime = Runtime.getRuntime();
+    System.gc();
+    return runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory() >= functionBytes;
+  }
+
+  /** Reports the call in progress and the records before it. Another process finds the rest. */
+  private ScreeningResult abandonTask(TaskScreen screen) {
+    synchronized (this) {
+      usable = false;
+    }
+    try {
+      thread.getMonitor().handleError(new JobSandbox.LimitError("a call that cannot be stopped"));
+    } catch (JobSandbox.LimitError unattributed) {
+      // The call has no record, or the task is over its limit.
+    }
+    return screen.getResult(false);
+  }
+}

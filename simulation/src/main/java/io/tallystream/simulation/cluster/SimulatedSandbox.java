@@ -1,0 +1,33 @@
+package io.tallystream.simulation.cluster;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.JobSandbox;
+import io.tallystream.engine.TaskScreen;
+import io.tallystream.protocol.proto.ScreeningRequest;
+import io.tallystream.protocol.proto.ScreeningResult;
+import io.tallystream.simulation.runtime.Simulator;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A sandbox without threads or processes. An {@link Error} stands for a call that is stopped. */
+record SimulatedSandbox(Simulator simulator, CompiledJob childJob) implements JobSandbox {
+  private static final double CHILD_FAILURE_PROBABILITY = 0.01;
+
+  @Override
+  public <T> T runTask(Limit limit, Supplier<T> task) {
+    return task.get();
+  }
+
+  @Override
+  public ScreeningResult screenTask(
+      ScreeningRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
+      throws IOException {
+    if (simulator.drawChance(CHILD_FAILURE_PROBABILITY)) {
+      throw new IOException("the child process was killed");
+    }
+    return new TaskScreen(request, TaskScreen::describeThrown)
+        .runTask(childJob, stateChunks, inputs);
+  }
+}

@@ -1,0 +1,252 @@
+package io.tallystream.worker.execution;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.engine.JobSandbox;
+import io.tallystream.engine.PartitionState;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchLaunch;
+import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.ScreeningRequest;
+import io.tallystream.protocol.proto.ScreeningResult;
+import io.tallystream.protocol.proto.SuspectBatch;
+import io.tallystream.protocol.proto.TaskId;
+import io.tallystream.protocol.proto.TaskScreening;
+import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.worker.storage.WorkerStorage;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Remembers which tasks failed in the job's code, keeps them from running again, and screens the
+ * tasks that the leader suspects, one at a time.
+ */
+final class TaskScreener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskScreener.class);
+
+  /** How long a task stays blocked by a failure that no screening has explained. */
+  private static final long RETRY_DELAY_MILLIS = 10_000;
+
+  private static final ScreeningResult CLEAN = ScreeningResult.getDefaultInstance();
+  private static final ScreeningResult INCONCLUSIVE =
+      ScreeningResult.newBuilder().setInconclusive(true).build();
+
+  private static final class Entry {
+    final TaskScreening.Builder status;
+    long updateMillis;
+
+    Entry(TaskId task) {
+      status = TaskScreening.newBuilder().setTask(task);
+    }
+  }
+
+  private record Screening(
+      Entry entry, BatchHeader header, Callable<ScreeningResult> task, Runnable onFinished) {}
+
+  private final ExecutorContext context;
+  private final Runnable onProgress;
+  private final TaskExecutor executor;
+  private final Map<TaskId, Entry> entries = new LinkedHashMap<>();
+  private final Deque<Screening> queue = new ArrayDeque<>();
+  private List<SuspectBatch> suspectBatches = List.of();
+  private long intentBatch;
+  private long tolerantVersionNumber = -1;
+  private boolean running;
+
+  TaskScreener(ExecutorContext context, Runnable onProgress) {
+    this.context = context;
+    this.onProgress = onProgress;
+    executor = context.environment().createSerialExecutor("screening");
+  }
+
+  static TaskId createTaskId(BatchHeader header, boolean reduce, int index) {
+    return TaskId.newBuilder()
+        .setBatch(header.getBatch())
+        .setPlanHash(header.getPlanHash())
+        .setReduce(reduce)
+        .setIndex(index)
+        .build();
+  }
+
+  void handlePoll(WorkerPoll poll) {
+    intentBatch = poll.getIntentBatch();
+    suspectBatches = poll.getSuspectBatchesList();
+    entries.keySet().removeIf(task -> task.getBatch() <= intentBatch);
+  }
+
+  void handleReplan() {
+    entries.clear();
+  }
+
+  List<TaskScreening> listScreenings() {
+    return entries.values().stream().map(entry -> entry.status.build()).toList();
+  }
+
+  /** Returns the limit of the code of {@code header}, where nothing is known about the task. */
+  JobSandbox.Limit getDefaultLimit(BatchHeader header) {
+    return header.getJobVersion().getNumber() == tolerantVersionNumber
+        ? JobSandbox.Limit.TOLERANT
+        : JobSandbox.Limit.STRICT;
+  }
+
+  /** Returns the limit under which a task may run now, or null if it must not. */
+  JobSandbox.@Nullable Limit findLimit(BatchHeader header, boolean reduce, int index) {
+    if (header.getBatch() <= intentBatch) {
+      return JobSandbox.Limit.VERIFIED;
+    }
+    Entry entry = entries.isEmpty() ? null : entries.get(createTaskId(header, reduce, index));
+    if (entry == null || !entry.status.hasResult()) {
+      boolean blocked =
+          (reduce && findSuspect(header).isPresent())
+              || (entry != null
+                  && entry.status.getFailed()
+                  && (entry.status.getPending() || !mayRetry(entry)));
+      return blocked ? null : getDefaultLimit(header);
+    }
+    if (entry.status.getResult().equals(CLEAN)) {
+      return JobSandbox.Limit.VERIFIED;
+    }
+    return entry.status.getResult().getInconclusive() && mayRetry(entry)
+        ? JobSandbox.Limit.TOLERANT
+        : null;
+  }
+
+  /** Records the failure of a task, unless something else than the job's code caused it. */
+  void recordFailure(TaskId task, Throwable failure) {
+    if (failure instanceof Error && task.getBatch() > intentBatch) {
+      Entry entry = entries.computeIfAbsent(task, Entry::new);
+      entry.status.setFailed(true);
+      if (entry.status.getResult().getRecordsCount() == 0
+          && !entry.status.getResult().getOverLimit()) {
+        entry.status.clearResult();
+      }
+      entry.updateMillis = context.getMonotonicMillis();
+    }
+  }
+
+  void screenRanges(BatchLaunch launch) {
+    BatchHeader header = launch.getHeader();
+    for (PlanRange range : launch.getRangesList()) {
+      TaskId task = createTaskId(header, false, range.getRangeIndex());
+      if (needsScreening(task)) {
+        ScreeningRequest request =
+            startRequest(header, launch.getMaxPoisonCount()).setRange(range).build();
+        WorkerStorage.Reader reader = context.storage().createBlockReader(range.getBlocks());
+        addScreening(
+            task,
+            header,
+            () -> context.sandbox().screenTask(request, List.of(), reader.readAll()),
+            () -> {});
+      }
+    }
+  }
+
+  /**
+   * Screens the next task of an idle attempt if its batch is suspect, and holds its state
+   * meanwhile.
+   */
+  void screenIfSuspect(
+      PartitionAttempt attempt, PartitionState state, ShuffleInbox.BatchInput input) {
+    TaskId task = createTaskId(input.header(), true, attempt.partition);
+    Optional<SuspectBatch> suspect = findSuspect(input.header());
+    if (suspect.isPresent() && needsScreening(task)) {
+      ScreeningRequest request =
+          startRequest(input.header(), suspect.get().getMaxPoisonCount()).build();
+      List<ByteSlice> sections = List.copyOf(input.sections());
+      attempt.busy = true;
+      addScreening(
+          task,
+          input.header(),
+          () -> context.sandbox().screenTask(request, state.writeCopy(), sections),
+          () -> attempt.busy = false);
+    }
+  }
+
+  private boolean mayRetry(Entry entry) {
+    return context.getMonotonicMillis() - entry.updateMillis >= RETRY_DELAY_MILLIS;
+  }
+
+  private Optional<SuspectBatch> findSuspect(BatchHeader header) {
+    return suspectBatches.stream()
+        .filter(suspect -> suspect.getPlanHash() == header.getPlanHash())
+        .findFirst();
+  }
+
+  private boolean needsScreening(TaskId task) {
+    Entry entry = entries.get(task);
+    return task.getBatch() > intentBatch
+        && (entry == null || (!entry.status.getPending() && !entry.status.hasResult()));
+  }
+
+  private ScreeningRequest.Builder startRequest(BatchHeader header, int maxPoisonCount) {
+    ScreeningRequest.Builder request =
+        ScreeningRequest.newBuilder().setHeader(header).setMaxPoisonCount(maxPoisonCount);
+    ByteSlice jar = context.job().findJar(header.getJobVersion().getJarHash());
+    return jar == null ? request : request.setJar(ByteStrings.wrapSlice(jar));
+  }
+
+  private void addScreening(
+      TaskId task, BatchHeader header, Callable<ScreeningResult> call, Runnable onFinished) {
+    Entry entry = entries.computeIfAbsent(task, Entry::new);
+    entry.status.setPending(true);
+    queue.addLast(new Screening(entry, header, call, onFinished));
+    startNextScreening();
+  }
+
+  private void startNextScreening() {
+    while (!running && !queue.isEmpty()) {
+      Screening screening = queue.removeFirst();
+      if (entries.get(screening.entry().status.getTask()) != screening.entry()) {
+        screening.onFinished().run();
+        continue;
+      }
+      running = true;
+      executor.submitTask(
+          () -> callWithRetry(screening.task()),
+          result -> finishScreening(screening, result),
+          failure -> {
+            LOGGER.warn(
+                "A screening of batch={} failed: {}",
+                screening.header().getBatch(),
+                failure.toString());
+            finishScreening(screening, INCONCLUSIVE);
+          });
+    }
+  }
+
+  /** An inconclusive result delays the batch by seconds, which one lost child process need not. */
+  private static ScreeningResult callWithRetry(Callable<ScreeningResult> task) throws Exception {
+    try {
+      return task.call();
+    } catch (IOException firstFailure) {
+      return task.call();
+    }
+  }
+
+  private void finishScreening(Screening screening, ScreeningResult result) {
+    running = false;
+    Entry entry = screening.entry();
+    if (entry.status.getFailed() && result.equals(CLEAN)) {
+      tolerantVersionNumber = screening.header().getJobVersion().getNumber();
+    }
+    entry.status.setPending(false).setResult(result);
+    entry.updateMillis = context.getMonotonicMillis();
+    context
+        .getMetric(
+            "task_screenings_total", "Tasks that ran in a child process to find poison records.")
+        .increment();
+    screening.onFinished().run();
+    startNextScreening();
+    onProgress.run();
+  }
+}
