@@ -29,6 +29,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Kafka source](kafka-source.md) | The source is a stateless client that derives an id from topic id, partition, leader epoch and offset, and accounts for unused offsets and undecodable messages with placeholder frames. |
 | [Where one leader stops being enough](leader-capacity.md) | The leader needs 0.2 cores at 1,000 workers and 0.35 with 400,000 sites as well; it falls behind between 3,000 and 5,000 workers, and from about 800,000 sites a snapshot can cost it the leadership. |
 | [The audit trail is derived after the publish, and every copy is the same store](ledger-audit-trail.md) | Manifests, rejects and final rows are copied from the sink off the critical path, compacted against a cumulative state, and replicated by one symmetric page protocol. |
+| [The ledger fails over to a copy that pulls published batches](ledger-failover.md) | A change of holder is logged and raises the shard's epoch, a majority of the coordinators confirm each read, and workers keep their outputs until the copy has them. |
 | [The ledger keeps no key in memory](ledger-storage.md) | Commits go to a log and are merged lazily into one snapshot per partition; lookups skip records with Bloom filters that are built on first use. |
 | [The leader reconciles views instead of running protocols](level-triggered-leader.md) | One mechanism, "compare what is reported with what should be, and send what is missing", covers launch, retry, recovery, speculation, moves, failover and ledger loss. |
 | [Busier machines get smaller shares](load-shares.md) | With even shares the slowest of 32 machines set the pace and was taken for dead; following each machine's CPU utilization raised the rate held from 14.4 million records/s to between 19.2 and 20.8. |

@@ -106,6 +106,26 @@ class PostgresLedgerIT {
   }
 
   @Test
+  void anotherLedgerNodeTakesOverFromTheDatabase() throws Exception {
+    createCluster("--for-tests", "--ledger-shards", 2);
+    String pause =
+        """
+        {"at_s": 6, "action": "pause", "target": "ledger", "duration_s": 6}
+        """;
+    Path workload =
+        Files.writeString(directory.resolve("workload.json"), WORKLOAD.formatted(14, pause));
+    Tally.Result result =
+        Tally.runTally("bench", workload, "--cluster", cluster.directory, "--json");
+    JsonNode report = Json.parseJson(result.output());
+    assertThat(report.get("exact").asBoolean()).as(result.toString()).isTrue();
+    assertThat(report.at("/node_counters/ledger_failovers_total").asLong()).isPositive();
+    assertThat(report.at("/node_counters/ledger_reseeds_total").asLong()).isZero();
+    assertThat(queryLong("SELECT sum(record_count) FROM totals"))
+        .isEqualTo(
+            report.get("acknowledged_records").asLong() + report.get("probe_records").asLong());
+  }
+
+  @Test
   void showsResultsInSqlAndRebuildsADroppedOrRestoredSchema() throws Exception {
     String password = Files.readString(database.passwordFile()).strip();
     ProcessBuilder start =
