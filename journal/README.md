@@ -5,6 +5,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 
 | Entry | Summary |
 |---|---|
+| [Under overload the sites wait](admission.md) | The leader limits input to the measured rate of publication and waits for a silent worker as long as its replay would cost, which turned a collapse into a level rate. |
 | [Keeping rejects until they are resolved](open-rejects.md) | Whether a reject is open follows from the accepted ids and logged filters, and the open ones are carried forward in the audit trail, so nothing is kept per reject in memory. |
 | [Plan time, the watermark and wrong event times](plan-time.md) | A majority of clocks gives plan time, a separate clock that stops in a stall expires state, and the watermark waits for the slowest stream and for unplanned input. |
 | [Preliminary study: the starting design](preliminary-design-study.md) | The design that the first code was written against, with its reasons; nothing here was measured on a running pipeline. |
