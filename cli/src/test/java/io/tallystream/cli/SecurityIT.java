@@ -96,6 +96,7 @@ class SecurityIT {
               "revocations.txt",
               "monitor/default.pem",
               "nodes/coordinator-1.pem",
+              "nodes/ledger-1.pem",
               "nodes/worker-1.pem");
     }
   }
