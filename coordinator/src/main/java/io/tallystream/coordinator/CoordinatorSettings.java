@@ -57,6 +57,13 @@ public final class CoordinatorSettings {
           1,
           1_000_000,
           "Frames after which a backlog continues in the next batch.");
+  public static final Setting MAX_OPENINGS_PER_HOUR =
+      new Setting(
+          "max_cluster_openings_per_hour",
+          100_000_000,
+          1,
+          1L << 40,
+          "New streams and sequence gaps per hour in the whole cluster, above which each site is limited to a share.");
   public static final Setting MAX_BATCH_BYTES =
       new Setting(
           "max_batch_bytes",
@@ -173,6 +180,7 @@ public final class CoordinatorSettings {
           MIN_ADMISSION_RATE,
           MAX_BATCH_RECORDS,
           MAX_BATCH_RUNS,
+          MAX_OPENINGS_PER_HOUR,
           MAX_BATCH_BYTES,
           MAX_RANGE_BYTES,
           MAX_RANGE_RECORDS,

@@ -5,6 +5,7 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CheckpointRef;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -27,24 +28,31 @@ final class AttemptPlacer {
   private final CheckpointDirectory checkpoints;
   private final ShardRegistry shards;
   private final AttemptTable attempts;
+  private final MemoryGuard memory;
 
   AttemptPlacer(
       Metadata metadata,
       WorkerRegistry workers,
       CheckpointDirectory checkpoints,
       ShardRegistry shards,
-      AttemptTable attempts) {
+      AttemptTable attempts, MemoryGuard memory) {
     this.metadata = metadata;
     this.workers = workers;
     this.checkpoints = checkpoints;
     this.shards = shards;
     this.attempts = attempts;
+    this.memory = memory;
+  }
+
+  /** Returns whether {@code partition} has a checkpoint, but only on workers without room. */
+  boolean lacksMemory(int partition) {
+    return memory.isUnplaced(partition);
   }
 
   /**
    * Starts an attempt on a live worker that {@code filter} accepts and that has none of {@code
    * partition}, and on a degraded one only if no other attempt runs. Returns false if no such
-   * worker holds a usable checkpoint.
+   * worker holds a usable checkpoint and has room for it.
    */
   boolean startAttempt(int partition, Predicate<WorkerView> filter, boolean preferred) {
     ShardView shard = shards.getShard(partition);
@@ -65,7 +73,7 @@ final class AttemptPlacer {
     }
     boolean required =
         attempts.getAttempts(partition).stream().noneMatch(other -> other.worker.live);
-    Copy source =
+    List<Copy> usable =
         candidates
             .filter(copy -> copy.getBatch() >= minBatch && copy.getBatch() <= maxBatch)
             .filter(
@@ -73,9 +81,17 @@ final class AttemptPlacer {
                     (required ? copy.holder().live : copy.holder().isHealthy())
                         && !copy.holder().attempts.containsKey(partition)
                         && filter.test(copy.holder()))
+            .toList();
+    Copy source =
+        usable.stream()
+            .filter(copy -> memory.hasRoom(copy.holder(), partition, required))
             .min(PREFERENCE)
             .orElse(null);
+    memory.clearUnplaced(partition);
     if (source == null) {
+      if (required) {
+        usable.stream().min(PREFERENCE).ifPresent(copy -> memory.markUnplaced(partition, copy));
+      }
       return false;
     }
     // The last committed batch is sent again, so that the ledger compares the rebuilt state's hash.

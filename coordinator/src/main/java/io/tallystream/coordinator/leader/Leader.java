@@ -35,6 +35,8 @@ public final class Leader {
   private final ShardRegistry shards;
   private final Publisher publisher;
   private final RunCollector runs;
+  private final MemoryGuard memory;
+  private final IndexGuard index;
   private final WorkerPoller poller;
   private final CommandQueue commands;
   private final ReplanProposer replans;
@@ -66,7 +68,9 @@ public final class Leader {
     shards = new ShardRegistry(context);
     publisher = new Publisher(context, shards, workers, timelines);
     runs = new RunCollector(context, blocks);
-    poller = new WorkerPoller(context, workers, runs, publisher, shards.getRefusedSites());
+    memory = new MemoryGuard(context, workers);
+    index = new IndexGuard(context, workers);
+    poller = new WorkerPoller(context, workers, runs, publisher, shards.getRefusedSites(), memory, index);
     commands = new CommandQueue(context.metadata);
 
     timePlanner = new TimePlanner(context, workers, blocks, nodeName, steadyTime);
@@ -86,7 +90,7 @@ public final class Leader {
             timePlanner);
     attempts = new AttemptTable(context, shards);
     AttemptPlacer placer =
-        new AttemptPlacer(context.metadata, workers, checkpoints, shards, attempts);
+        new AttemptPlacer(context.metadata, workers, checkpoints, shards, attempts, memory);
     replans =
         new ReplanProposer(
             context,
@@ -251,6 +255,7 @@ public final class Leader {
     } else {
       attempts.updateProgress(worker);
     }
+    memory.handleReport(worker);
     report.getRecordLookupsList().forEach(lookup -> mapScheduler.forwardLookup(worker, lookup));
     report.getStageTimesList().forEach(timelines::recordWorkerTimes);
     poller.handleReport(worker);
@@ -300,6 +305,8 @@ public final class Leader {
     loadShares.adjustSharesIfDue();
     siteBalancer.balanceIfDue();
     verifier.advanceRound();
+    memory.checkIfDue();
+    index.checkIndex();
     boolean steady = isSteady();
     poller.pollIfDue(steady);
     if (!steady || reportsChanged) {

@@ -27,6 +27,8 @@ final class WorkerPoller {
   private final RunCollector runs;
   private final Publisher publisher;
   private final RefusedSiteUnion refusedSites;
+  private final MemoryGuard memory;
+  private final IndexGuard index;
   private final Set<WorkerView> awaitedWorkers = new TreeSet<>();
   private @Nullable Runnable onRoundFinished;
   private long awaitedPollNumber;
@@ -39,12 +41,14 @@ final class WorkerPoller {
       WorkerRegistry workers,
       RunCollector runs,
       Publisher publisher,
-      RefusedSiteUnion refusedSites) {
+      RefusedSiteUnion refusedSites, MemoryGuard memory, IndexGuard index) {
     this.context = context;
     this.workers = workers;
     this.runs = runs;
     this.publisher = publisher;
     this.refusedSites = refusedSites;
+    this.memory = memory;
+    this.index = index;
   }
 
   long getLastFullRoundMillis() {
@@ -142,6 +146,8 @@ final class WorkerPoller {
     worker.sentPollNumber = ++pollNumber;
     WorkerPoll.Builder poll = worker.nextPoll;
     worker.nextPoll = WorkerPoll.newBuilder();
+    memory.addToPoll(poll);
+    index.addToPoll(poll);
     if (worker.healthOrders != null) {
       poll.setHealth(worker.healthOrders);
     }

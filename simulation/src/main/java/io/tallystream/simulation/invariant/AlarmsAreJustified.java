@@ -4,6 +4,8 @@ import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.time.PlanClock;
 import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import io.tallystream.worker.ingest.IngestSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.workload.RecordHistory;
@@ -92,6 +94,14 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
           .getSpec()
           .settings()
           .containsKey(CoordinatorSettings.MIN_ADMISSION_RATE.name());
+    }
+    if (alarm.contains("job's state")) {
+      return cluster.listNodes(Role.WORKER).stream()
+          .anyMatch(node -> node.getHost().getMaxHeapBytes() < SimulatedHost.DEFAULT_HEAP_BYTES);
+    }
+    if (alarm.contains(IngestSettings.MAX_OPENINGS_PER_HOUR.name())) {
+      // The simulated sites stay far below the default, but not below an injected limit.
+      return !alarm.contains("=" + IngestSettings.MAX_OPENINGS_PER_HOUR.defaultValue());
     }
     if (alarm.contains("sequence_conflict")) {
       return !records.getConflicts().isEmpty();

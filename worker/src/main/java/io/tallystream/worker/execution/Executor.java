@@ -184,6 +184,7 @@ public final class Executor {
     ledgerWriter.setCopiedBatch(poll.hasCopiedBatch() ? poll.getCopiedBatch() : Long.MAX_VALUE);
     roster.applyMembership(poll.getMembership());
     loadReporter.handlePoll(poll);
+    worker.admission().handlePoll(poll);
     worker.inputLimiter().renewLimit(poll.getInputRateLimit());
     mapRunner.handlePoll(poll);
     health.handlePoll(poll);
@@ -328,6 +329,7 @@ public final class Executor {
             .setMaxHeapBytes(context.environment().getMaxHeapBytes())
             .setPendingMapCount(mapRunner.getPendingCount());
     loadReporter.addToReport(report);
+    report.addAllAlarms(worker.admission().listAlarms(context.getMonotonicMillis()));
     report.setJobSamples(jobSampler.getStatus()).addAllScreenings(screener.listScreenings());
     Map<Long, BitSet> receivedByBatch = new TreeMap<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {

@@ -1,0 +1,47 @@
+package io.tallystream.coordinator.leader;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.metadata.SequenceIndex;
+import io.tallystream.protocol.proto.WorkerPoll;
+
+/** Reports the size of the id index, and passes the decisions of {@link IndexPolicy} on. */
+final class IndexGuard {
+  private final LeaderContext context;
+  private final WorkerRegistry workers;
+  private final IndexPolicy policy;
+  private long workerOpeningsPerHour;
+
+  IndexGuard(LeaderContext context, WorkerRegistry workers) {
+    this.context = context;
+    this.workers = workers;
+    policy =
+        new IndexPolicy(
+            context.getSetting(CoordinatorSettings.MAX_OPENINGS_PER_HOUR),
+            context.environment.getMaxHeapBytes(),
+            context.metadata.getSequenceIndex().getIntervalCount(),
+            context.getMonotonicMillis());
+    checkIndex();
+  }
+
+  void checkIndex() {
+    SequenceIndex index = context.metadata.getSequenceIndex();
+    context
+        .getMetric("id_index_intervals", "Streams and sequence gaps in the id index.")
+        .set(index.getIntervalCount());
+    context
+        .getMetric("id_index_bytes", "Heap that the id index takes on each coordinator.")
+        .set(index.getRetainedBytes());
+    IndexPolicy.Decision decision =
+        policy.checkIndex(
+            index.getIntervalCount(), index.getRetainedBytes(), context.getMonotonicMillis());
+    decision.alarm().ifPresent(context.alarms::raiseAlarm);
+    workerOpeningsPerHour =
+        decision.openingsPerHour() == 0
+            ? 0
+            : Math.max(1, decision.openingsPerHour() / Math.max(1, workers.getWorkers().size()));
+  }
+
+  void addToPoll(WorkerPoll.Builder poll) {
+    poll.setOpeningsPerHour(workerOpeningsPerHour);
+  }
+}
