@@ -66,6 +66,8 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Reading CSV and JSON Lines](text-input.md) | One reader serves HTTP and `tally send`; it accepts harmless differences in how a file was saved, refuses whatever could change a bill, and `send` parses once into a spool. |
 | [Speed on other traffic](wide-workloads.md) | Key skew, id patterns and cluster shape change the cost little; the outliers were ledger reads, text parsing and an idle cluster, and lookups still miss their limit at full size on 8 cores and in a huge partition. |
 | [Blocks and checkpoints share one record store, and copies are pulled](worker-logs.md) | One small layer of deletable records over the write-ahead log serves both kinds of data, and one paged fetch serves new checkpoints, repair and single-copy tails. |
+| [State memory is admitted against the heaps that survive a domain](state-memory.md) | Input stops while a domain's partitions can still be recovered, and resumes once there is room. |
+| [The id index packs old intervals](id-index.md) | Closed streams live in immutable layers that are also the snapshot, and openings are limited on real intervals. |
 | [Brief polls while nothing is wrong](worker-polls.md) | Failure detection needs ten answers a second, but the scheduler needs two full reports; the other polls now get an empty answer. |
 | [Tests that notice small bugs](surviving-mutants.md) | Fifteen one-line bugs, among them a missing `fdatasync`, passed every test; model tests and a trace of system calls now fail on each. |
 | [A history is a list of random branches](forks.md) | Every copy is compared by the random id of the leader that wrote it, so a partial restore stops the cluster instead of changing a bill. |

@@ -65,7 +65,8 @@ class StateMemoryTest extends ScenarioTestBase {
           .envelope()
           .getWorkerReport()
           .getAttemptsList()
-          .forEach(attempt -> bytesByPartition.put(attempt.getPartition(), attempt.getStateBytes()));
+          .forEach(
+              attempt -> bytesByPartition.put(attempt.getPartition(), attempt.getStateBytes()));
     }
     return bytesByPartition.values().stream().mapToLong(Long::longValue).sum()
         / cluster.listNodes(Role.WORKER).size();

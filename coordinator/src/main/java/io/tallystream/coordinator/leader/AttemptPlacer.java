@@ -35,7 +35,8 @@ final class AttemptPlacer {
       WorkerRegistry workers,
       CheckpointDirectory checkpoints,
       ShardRegistry shards,
-      AttemptTable attempts, MemoryGuard memory) {
+      AttemptTable attempts,
+      MemoryGuard memory) {
     this.metadata = metadata;
     this.workers = workers;
     this.checkpoints = checkpoints;

@@ -211,7 +211,10 @@ final class AttemptScheduler {
                 "partition_recoveries_total", "Partitions rebuilt from a checkpoint and lineage.")
             .increment();
       }
-    } else if (runningCount == 0 && !attempts.isBackingOff(partition) && !placer.lacksMemory(partition) && workers.isStable()) {
+    } else if (runningCount == 0
+        && !attempts.isBackingOff(partition)
+        && !placer.lacksMemory(partition)
+        && workers.isStable()) {
       context.alarms.raiseAlarm(
           CHECKPOINT_MISSING,
           "",

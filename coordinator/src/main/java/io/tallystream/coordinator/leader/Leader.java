@@ -70,7 +70,9 @@ public final class Leader {
     runs = new RunCollector(context, blocks);
     memory = new MemoryGuard(context, workers);
     index = new IndexGuard(context, workers);
-    poller = new WorkerPoller(context, workers, runs, publisher, shards.getRefusedSites(), memory, index);
+    poller =
+        new WorkerPoller(
+            context, workers, runs, publisher, shards.getRefusedSites(), memory, index);
     commands = new CommandQueue(context.metadata);
 
     timePlanner = new TimePlanner(context, workers, blocks, nodeName, steadyTime);

@@ -41,7 +41,9 @@ final class WorkerPoller {
       WorkerRegistry workers,
       RunCollector runs,
       Publisher publisher,
-      RefusedSiteUnion refusedSites, MemoryGuard memory, IndexGuard index) {
+      RefusedSiteUnion refusedSites,
+      MemoryGuard memory,
+      IndexGuard index) {
     this.context = context;
     this.workers = workers;
     this.runs = runs;

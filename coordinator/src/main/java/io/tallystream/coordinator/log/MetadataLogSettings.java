@@ -19,7 +19,7 @@ public final class MetadataLogSettings {
           2 << 20,
           1024,
           1 << 30,
-          "Metadata log bytes between snapshots, or the last snapshot's size if that is larger. A restart replays this much.");
+          "Metadata log bytes between snapshots, or up to the last snapshot's size if that is larger. A restart replays this much.");
 
   public static final Setting SNAPSHOT_INTERVAL_ENTRIES =
       new Setting(

@@ -52,7 +52,8 @@ class MemoryPolicyTest {
   @Test
   void keepsAdmittingWhileSurvivorsUseTheReserve() {
     List<Worker> workers =
-        List.of(createWorker("a", 1000, 450), createWorker("b", 1000, 450), createWorker("c", 0, 0));
+        List.of(
+            createWorker("a", 1000, 450), createWorker("b", 1000, 450), createWorker("c", 0, 0));
     assertThat(judgeCluster(workers, 900)).isEqualTo("healthy");
   }
 

@@ -4,11 +4,11 @@ import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.time.PlanClock;
 import io.tallystream.ledger.LedgerSettings;
-import io.tallystream.simulation.runtime.SimulatedHost;
-import io.tallystream.worker.ingest.IngestSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.workload.RecordHistory;
+import io.tallystream.worker.ingest.IngestSettings;
 import java.util.Collections;
 import java.util.List;
 
