@@ -15,6 +15,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Bugs found by simulation](bugs-found-by-simulation.md) | The simulator found no wrong total, but one way to lose the whole metadata log, three ways to hold fewer good copies than promised and ten ways to stop for ever, most of them in states that no hand-written test had built. |
 | [Starting many JVMs](class-data-archive.md) | A class data archive made by a one-batch training run cuts a worker's start-up CPU by 43%, and saves memory only once archive relocation is turned off. |
 | [When a site leaves its receiver](client-failover.md) | A site tries another receiver after 400 ms of silence but keeps the first connection and accepts its late answers, because closing it made 40,000 sites collapse a cluster that was only briefly slow. |
+| [CPU per record after the correctness work](cpu-per-record.md) | Longer blocks and eight small changes pay for what was added since 0.1, but the target of 0.8 times its CPU is missed. |
 | [A last profile of the reference load, and the idle latency](cpu-profile.md) | A flat sequence index saves 0.03 of the 0.22 cores that separate the reference load from its target, a third of the CPU is socket calls, and the idle acknowledgement p99 fell from 52 to 29 ms. |
 | [The dashboard's data](dashboard.md) | Followers forward the dashboard's request to the leader over the node protocol, and workers report their own stage times, because polls were too coarse to draw a batch. |
 | [Design review before 0.1.0](design-review.md) | A review of the whole repository and its first complete CI run found three failing tests, four ambiguous class names and little dead or duplicated code. |
