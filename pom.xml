@@ -17,6 +17,9 @@
   <modules>
     <module>api</module>
     <module>runtime</module>
+    <module>http</module>
+    <module>table</module>
+    <module>site-protocol</module>
     <module>protocol</module>
     <module>simulation-runtime</module>
     <module>formats</module>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tallystream</groupId>
-      <artifactId>tallystream-protocol</artifactId>
+      <artifactId>tallystream-site-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

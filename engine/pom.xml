@@ -15,5 +15,10 @@
       <artifactId>tallystream-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.tallystream</groupId>
+      <artifactId>tallystream-site-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.tallystream</groupId>
+      <artifactId>tallystream-http</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallystream</groupId>
       <artifactId>tallystream-formats</artifactId>
       <version>${project.version}</version>
     </dependency>

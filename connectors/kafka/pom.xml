@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.tallystream</groupId>
+      <artifactId>tallystream-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallystream</groupId>
       <artifactId>tallystream-formats</artifactId>
       <version>${project.version}</version>
     </dependency>

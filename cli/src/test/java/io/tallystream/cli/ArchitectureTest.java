@@ -30,12 +30,14 @@ class ArchitectureTest {
     "runtime,     api",
     "formats,     api",
     "metering,    api",
-    "protocol,    api runtime",
-    "engine,      api runtime protocol",
-    "client,      api runtime protocol",
-    "coordinator, api runtime protocol",
-    "ledger,      api runtime protocol formats",
-    "worker,      api runtime protocol formats engine",
+    "table,       api",
+    "http,        api runtime",
+    "protocol,    api runtime table",
+    "engine,      api runtime table protocol",
+    "client,      api runtime protocol.site",
+    "coordinator, api runtime table protocol",
+    "ledger,      api runtime table protocol formats http",
+    "worker,      api runtime table protocol formats http engine",
   })
   void moduleUsesOnlyItsDependencies(String module, String dependencies) {
     String[] allowedPackages = toPackages(module + " " + dependencies);
@@ -53,7 +55,8 @@ class ArchitectureTest {
   void workerStartsWithoutSlowLoadingLibraries() {
     noClasses()
         .that()
-        .resideInAnyPackage(toPackages("api runtime protocol formats engine worker metering"))
+        .resideInAnyPackage(
+            toPackages("api runtime table http protocol formats engine worker metering"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("picocli..", "com.fasterxml.jackson.databind..")

@@ -3,7 +3,7 @@ package io.tallystream.client;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
-import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.runtime.Network;

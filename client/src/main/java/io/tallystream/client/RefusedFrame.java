@@ -3,7 +3,7 @@ package io.tallystream.client;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
-import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.site.Placeholder;
 
 /** A spooled frame that the cluster refused, and its answer. */
 public record RefusedFrame(Frame frame, String reason) {

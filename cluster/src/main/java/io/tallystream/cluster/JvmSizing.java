@@ -1,8 +1,8 @@
 package io.tallystream.cluster;
 
+import io.tallystream.http.HttpServer;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.runtime.http.HttpServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -15,7 +15,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
-import io.tallystream.worker.storage.Roster;
+import io.tallystream.worker.context.WorkerMembership;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.channels.FileChannel;
@@ -294,7 +294,7 @@ public final class LocalCluster {
                 answer.isOk()
                     || (node.role() == Role.WORKER
                         && answer.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE
-                        && !answer.body().contains(Roster.UNCONFIRMED)))
+                        && !answer.body().contains(WorkerMembership.UNCONFIRMED)))
         .isPresent();
   }
 

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Principal;
-import io.tallystream.runtime.http.AdminSecret;
+import io.tallystream.runtime.security.AdminSecret;
 import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.io.InputStream;

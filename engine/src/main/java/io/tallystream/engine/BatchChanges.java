@@ -8,8 +8,8 @@ import io.tallystream.api.job.Window;
 import io.tallystream.engine.operator.CallMonitor;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.RowBatch;
-import io.tallystream.protocol.table.KeyedTable;
-import io.tallystream.protocol.table.RowStore;
+import io.tallystream.table.RowHashTable;
+import io.tallystream.table.RowStore;
 import java.util.Arrays;
 
 /** Tracks the rows that a batch touches, collects its output, and evicts the keys that are done. */
@@ -50,7 +50,7 @@ final class BatchChanges {
     finalOutput = new Columns(layout.outputSchema, 0);
     resetOutput = new Columns(layout.outputSchema, 0);
     stateRow =
-        new StateRow(layout, new KeyedTable(layout.tableSchema, layout.keyFieldCount).getRows());
+        new StateRow(layout, new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows());
   }
 
   RowSet getTouchedRows() {
@@ -91,7 +91,7 @@ final class BatchChanges {
       StateTables state, int firstNewRow, OperatorContext operatorContext, Expiry batchExpiry) {
     BatchContext context = operatorContext.getBatchContext();
     expiry = batchExpiry;
-    KeyedTable table = state.table;
+    RowHashTable table = state.table;
     RowStore rows = table.getRows();
     changedOutput.clear();
     finalOutput.clear();

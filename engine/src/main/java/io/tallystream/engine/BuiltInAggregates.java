@@ -4,7 +4,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Aggregate.Operation;
 import io.tallystream.api.job.RecordRejectedException;
-import io.tallystream.protocol.table.RowStore;
+import io.tallystream.table.RowStore;
 import java.util.List;
 
 /** Evaluates sum, count, min and max on state rows. */

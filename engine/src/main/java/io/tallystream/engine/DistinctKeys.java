@@ -3,14 +3,14 @@ package io.tallystream.engine;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.LookupTable;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 
 /** Refuses a key that one load of a lookup table lists twice. */
 public final class DistinctKeys {
-  private final KeyedTable keys;
+  private final RowHashTable keys;
 
   public DistinctKeys(LookupTable table) {
-    keys = new KeyedTable(new Schema(table.keyFields()), table.keyFields().size());
+    keys = new RowHashTable(new Schema(table.keyFields()), table.keyFields().size());
   }
 
   /**

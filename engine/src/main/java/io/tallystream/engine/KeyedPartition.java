@@ -7,7 +7,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.EncodedRows;
-import io.tallystream.protocol.table.RowStore;
+import io.tallystream.table.RowStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -18,7 +18,7 @@ import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -141,7 +141,7 @@ final class ReduceTask {
     }
 
     @Override
-    public KeyedTable getLookupTable(String name) {
+    public RowHashTable getLookupTable(String name) {
       return state.getLookupTable(name);
     }
 

@@ -17,7 +17,7 @@ import io.tallystream.engine.operator.RowDigest;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.EncodedRows;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 import java.util.List;
 
 /**
@@ -106,13 +106,13 @@ final class SampleTask implements OperatorContext {
   }
 
   @Override
-  public KeyedTable getLookupTable(String name) {
+  public RowHashTable getLookupTable(String name) {
     LookupTable definition =
         program.lookupTables.stream()
             .filter(table -> table.name().equals(name))
             .findFirst()
             .orElseThrow();
-    KeyedTable table = new KeyedTable(definition.getSchema(), definition.keyFields().size());
+    RowHashTable table = new RowHashTable(definition.getSchema(), definition.keyFields().size());
     Columns keys = reduceChain.getInput().getColumns();
     table.findOrAddRows(keys, new int[keys.getRowCount()]);
     for (int fieldIndex = table.getKeyFieldCount();

@@ -12,8 +12,8 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.StateImageHeader;
 import io.tallystream.protocol.proto.TableLayout;
-import io.tallystream.protocol.table.KeyedTable;
 import io.tallystream.runtime.Checksums;
+import io.tallystream.table.RowHashTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -43,7 +43,7 @@ final class StateImages {
 
   static List<ByteSlice> writeImage(StateTables state, int partitionCount) {
     StateImageHeader.Builder header = createHeader(state, partitionCount);
-    List<KeyedTable> tables = new ArrayList<>(List.of(state.table));
+    List<RowHashTable> tables = new ArrayList<>(List.of(state.table));
     state.lookups.forEach(
         (name, lookup) -> {
           header.addLookups(
@@ -109,8 +109,9 @@ final class StateImages {
     applyHeader(header, state);
     reader.readTable(state.table, header.getState());
     for (StateImageHeader.Lookup lookup : header.getLookupsList()) {
-      KeyedTable current = reader.readTable(createTable(lookup.getCurrent()), lookup.getCurrent());
-      KeyedTable staged = reader.readTable(createTable(lookup.getStaged()), lookup.getStaged());
+      RowHashTable current =
+          reader.readTable(createTable(lookup.getCurrent()), lookup.getCurrent());
+      RowHashTable staged = reader.readTable(createTable(lookup.getStaged()), lookup.getStaged());
       state.lookups.put(lookup.getTableName(), new StateTables.Lookup(current, staged));
     }
     while (reader.finishImage()) {
@@ -156,12 +157,12 @@ final class StateImages {
     state.sweepRemainingRows = header.getSweepRemainingRows();
   }
 
-  private static Schema getValueSchema(KeyedTable table) {
+  private static Schema getValueSchema(RowHashTable table) {
     List<Field> fields = table.getSchema().fields();
     return new Schema(fields.subList(table.getKeyFieldCount(), fields.size()));
   }
 
-  private static TableLayout describeTable(KeyedTable table) {
+  private static TableLayout describeTable(RowHashTable table) {
     return TableLayout.newBuilder()
         .addAllStringFields(
             table.getSchema().fields().stream()
@@ -173,13 +174,13 @@ final class StateImages {
   }
 
   /** A lookup table may belong to a later version of the job, so its fields get generic names. */
-  private static KeyedTable createTable(TableLayout layout) {
+  private static RowHashTable createTable(TableLayout layout) {
     List<Field> fields = new ArrayList<>();
     for (boolean isString : layout.getStringFieldsList()) {
       String name = "field_" + fields.size();
       fields.add(isString ? Field.ofString(name) : Field.ofInteger(name));
     }
-    return new KeyedTable(new Schema(fields), layout.getKeyFieldCount());
+    return new RowHashTable(new Schema(fields), layout.getKeyFieldCount());
   }
 
   private static final class ImageWriter {
@@ -197,7 +198,7 @@ final class StateImages {
       output.writeBytes(ByteSlice.wrap(header.toByteArray()));
     }
 
-    void writeTable(KeyedTable table, int firstRow) {
+    void writeTable(RowHashTable table, int firstRow) {
       int groupSize = getGroupSize(table);
       Columns group = new Columns(table.getSchema(), 0);
       for (int start = firstRow; start < table.getRowCount(); start += groupSize) {
@@ -209,7 +210,7 @@ final class StateImages {
       }
     }
 
-    void writeChangedRows(KeyedTable table, BitSet changedRows) {
+    void writeChangedRows(RowHashTable table, BitSet changedRows) {
       int[] rowIndexes = new int[getGroupSize(table)];
       long[] distances = new long[rowIndexes.length];
       Columns values = new Columns(getValueSchema(table), 0);
@@ -231,7 +232,7 @@ final class StateImages {
       }
     }
 
-    private static int getGroupSize(KeyedTable table) {
+    private static int getGroupSize(RowHashTable table) {
       for (Field field : table.getSchema().fields()) {
         if (field.type() == FieldType.STRING) {
           return MAX_STRING_GROUP_ROWS;
@@ -277,7 +278,7 @@ final class StateImages {
           StateImageHeader.parser(), input.readSlice(input.readCount(Integer.MAX_VALUE)));
     }
 
-    KeyedTable readTable(KeyedTable table, TableLayout layout) {
+    RowHashTable readTable(RowHashTable table, TableLayout layout) {
       int rowCount = layout.getRowCount();
       table.reserveRows(rowCount);
       Columns group = new Columns(table.getSchema(), 0);
@@ -290,7 +291,7 @@ final class StateImages {
       return table;
     }
 
-    void readChangedRows(KeyedTable table, int changedRowCount) {
+    void readChangedRows(RowHashTable table, int changedRowCount) {
       int[] rowIndexes = new int[MAX_GROUP_ROWS];
       long[] distances = new long[MAX_GROUP_ROWS];
       Columns values = new Columns(getValueSchema(table), 0);

@@ -4,7 +4,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
-import io.tallystream.protocol.table.RowStore;
+import io.tallystream.table.RowStore;
 import java.util.List;
 
 /**

@@ -5,7 +5,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.job.KeyedState;
 import io.tallystream.api.job.RecordRejectedException;
 import io.tallystream.engine.operator.RowView;
-import io.tallystream.protocol.table.RowStore;
+import io.tallystream.table.RowStore;
 
 /** A movable view of one key's state, which records what a function did to it. */
 final class StateRow extends RowView implements KeyedState {

@@ -8,7 +8,7 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.StateImageHeader;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** Everything that a partition carries from one batch to the next. */
 final class StateTables {
   /** A partition's part of a lookup table, and of the version that is being loaded. */
-  record Lookup(KeyedTable current, KeyedTable staged) {}
+  record Lookup(RowHashTable current, RowHashTable staged) {}
 
   final int partition;
-  final KeyedTable table;
+  final RowHashTable table;
   final SortedMap<String, Lookup> lookups = new TreeMap<>();
   final ImageChanges imageChanges = new ImageChanges();
   long batch;
@@ -29,7 +29,7 @@ final class StateTables {
   int sweepRemainingRows;
   StateImageHeader.@Nullable Expiry expiry;
 
-  StateTables(int partition, KeyedTable table) {
+  StateTables(int partition, RowHashTable table) {
     this.partition = partition;
     this.table = table;
   }
@@ -37,10 +37,10 @@ final class StateTables {
   static StateTables createEmpty(Program program, int partition) {
     Objects.checkIndex(partition, program.partitionCount);
     return new StateTables(
-        partition, new KeyedTable(program.layout.tableSchema, program.layout.keyFieldCount));
+        partition, new RowHashTable(program.layout.tableSchema, program.layout.keyFieldCount));
   }
 
-  KeyedTable getLookupTable(String name) {
+  RowHashTable getLookupTable(String name) {
     return Objects.requireNonNull(lookups.get(name)).current();
   }
 
@@ -76,7 +76,7 @@ final class StateTables {
   /** The coordinator plans only chunks that are valid and that continue the current load. */
   private void applyChunk(LookupTable definition, LookupChunk chunk) {
     Lookup lookup = Objects.requireNonNull(lookups.get(definition.name()));
-    KeyedTable staged = chunk.getChunkIndex() == 0 ? createTable(definition) : lookup.staged();
+    RowHashTable staged = chunk.getChunkIndex() == 0 ? createTable(definition) : lookup.staged();
     Columns rows = new Columns(definition.getSchema(), 0);
     for (LookupChunk.PartitionRows part : chunk.getPartitionsList()) {
       if (part.getPartition() == partition) {
@@ -84,7 +84,7 @@ final class StateTables {
       }
     }
     staged.putRows(rows, new int[rows.getRowCount()]);
-    KeyedTable current = lookup.current();
+    RowHashTable current = lookup.current();
     if (chunk.getLast()) {
       if (chunk.getMerge()) {
         rows.clear();
@@ -98,7 +98,7 @@ final class StateTables {
     lookups.put(definition.name(), new Lookup(current, staged));
   }
 
-  private static KeyedTable createTable(LookupTable definition) {
-    return new KeyedTable(definition.getSchema(), definition.keyFields().size());
+  private static RowHashTable createTable(LookupTable definition) {
+    return new RowHashTable(definition.getSchema(), definition.keyFields().size());
   }
 }

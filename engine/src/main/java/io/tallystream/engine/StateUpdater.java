@@ -12,8 +12,8 @@ import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
-import io.tallystream.protocol.table.KeyedTable;
-import io.tallystream.protocol.table.RowStore;
+import io.tallystream.table.RowHashTable;
+import io.tallystream.table.RowStore;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -57,14 +57,14 @@ final class StateUpdater {
             .map(aggregate -> ((Aggregate.UserDefined) aggregate).function())
             .toList();
     inputRow = new ColumnsRow(input.getColumns());
-    rows = new KeyedTable(layout.tableSchema, layout.keyFieldCount).getRows();
+    rows = new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows();
     stateRow = new StateRow(layout, rows);
     probeRow = new Columns(layout.tableSchema, 1);
     rowWidth = layout.tableSchema.getFieldCount();
   }
 
   void updateState(
-      KeyedTable table, OperatorContext context, Expiry expiry, Rejections rejections) {
+      RowHashTable table, OperatorContext context, Expiry expiry, Rejections rejections) {
     int rowCount = input.getRowCount();
     int firstNewRow = table.getRowCount();
     rows = table.getRows();

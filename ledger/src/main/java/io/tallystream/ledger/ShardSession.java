@@ -10,8 +10,8 @@ import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.copy.CopyFollower;
+import io.tallystream.ledger.read.OldestReadableVersion;
 import io.tallystream.ledger.read.QueryExecutor;
-import io.tallystream.ledger.read.VersionFloor;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.ArchiveResponse;
@@ -52,7 +52,7 @@ final class ShardSession {
   private final long historyBytes;
   private final StorageTasks tasks;
   private final StorageTasks.Lane compactionTasks;
-  private final VersionFloor floor;
+  private final OldestReadableVersion floor;
   private final ArchiveReplicator archive;
   private final WriteQueue writes;
   private final QueryExecutor queries;
@@ -89,7 +89,7 @@ final class ShardSession {
     repairs = new RepairSender(cluster, node.node().name(), node.messenger());
     auditRestorer = new SinkAuditRestorer(storage, auditTasks);
     rejects = new RejectMonitor(storage.auditTrail(), auditTasks, environment.getMetrics());
-    floor = new VersionFloor(cluster.getSetting(LedgerSettings.READ_FLOOR_MILLIS));
+    floor = new OldestReadableVersion(cluster.getSetting(LedgerSettings.READ_FLOOR_MILLIS));
     floor.recordPublishedBatch(
         storage.initialView().status().getPublishedBatch(), eventLoop.getMonotonicMillis());
     archive =

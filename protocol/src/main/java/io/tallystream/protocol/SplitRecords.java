@@ -5,7 +5,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.proto.EncodedRows;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -83,8 +83,8 @@ public final class SplitRecords {
       Map<Integer, EncodedRows> partsByPartition) {
     Columns parts = decodeParts(partsByPartition);
     // The values are the parts that were filtered so far, or -1 once one was rejected.
-    KeyedTable records =
-        new KeyedTable(
+    RowHashTable records =
+        new RowHashTable(
             Schema.of(SCHEMA.getField(RECORD_FIELD), Field.ofInteger("filtered_count")), 1);
     int[] recordRows = new int[parts.getRowCount()];
     records.findOrAddRows(parts, recordRows);

@@ -18,7 +18,7 @@ import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.simulation.workload.Workload;
-import io.tallystream.worker.storage.StorageSettings;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -8,8 +8,8 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.workload.TrafficProfile;
+import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.ingest.IngestSettings;
-import io.tallystream.worker.storage.StorageSettings;
 import org.junit.jupiter.api.Test;
 
 /** Input is accepted up to the disk bound, then refused, and the backlog drains by itself. */

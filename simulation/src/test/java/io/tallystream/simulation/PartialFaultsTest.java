@@ -11,7 +11,7 @@ import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.workload.TrafficProfile;
-import io.tallystream.worker.storage.StorageSettings;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

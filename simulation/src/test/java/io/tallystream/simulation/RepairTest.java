@@ -12,7 +12,7 @@ import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.workload.TrafficProfile;
-import io.tallystream.worker.storage.StorageSettings;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.workload.TrafficProfile;
-import io.tallystream.worker.storage.StorageSettings;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;

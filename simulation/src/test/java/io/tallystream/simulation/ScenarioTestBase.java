@@ -11,7 +11,7 @@ import io.tallystream.simulation.model.UsageTotalsModel;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.simulation.workload.TrafficProfile;
-import io.tallystream.worker.storage.StorageSettings;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -2,19 +2,19 @@ package io.tallystream.worker;
 
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
+import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.runtime.NodeEnvironment;
-import io.tallystream.runtime.http.HttpRoutes;
+import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.execution.Executor;
 import io.tallystream.worker.ingest.HttpIngest;
 import io.tallystream.worker.ingest.Receiver;
+import io.tallystream.worker.ingest.SiteRedirector;
 import io.tallystream.worker.ingest.SiteServer;
-import io.tallystream.worker.ingest.SiteSteering;
 import io.tallystream.worker.ingest.TextIngest;
 import io.tallystream.worker.storage.StorageService;
-import io.tallystream.worker.storage.WorkerContext;
 import io.tallystream.worker.storage.WorkerHealth;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.Optional;
@@ -49,7 +49,7 @@ public final class Worker {
         .start(() -> storage.applyOrders(StorageOrders.getDefaultInstance()).getBlocksList());
     Receiver receiver = new Receiver(context, storage.getBlockLog());
     WorkerHealth health = storage.startHealthReports();
-    SiteSteering steering = new SiteSteering(context, health::isDegraded);
+    SiteRedirector steering = new SiteRedirector(context, health::isDegraded);
     SiteServer.start(context, receiver, steering, job.getInputSchema());
     Executor executor = Executor.start(context, job, sandbox, storage, steering, health);
     return new Worker(

@@ -1,9 +1,9 @@
 package io.tallystream.worker;
 
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.execution.ExecutionSettings;
 import io.tallystream.worker.ingest.IngestSettings;
-import io.tallystream.worker.storage.StorageSettings;
 import java.util.List;
 import java.util.stream.Stream;
 

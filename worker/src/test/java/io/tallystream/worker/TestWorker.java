@@ -1,6 +1,7 @@
 package io.tallystream.worker;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
@@ -10,19 +11,18 @@ import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageOrders;
-import io.tallystream.runtime.http.HttpRoutes;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.TestRecords.StoredRow;
+import io.tallystream.worker.admission.InputRateLimiter;
+import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.ingest.HttpIngest;
 import io.tallystream.worker.ingest.Receiver;
+import io.tallystream.worker.ingest.SiteRedirector;
 import io.tallystream.worker.ingest.SiteServer;
-import io.tallystream.worker.ingest.SiteSteering;
 import io.tallystream.worker.ingest.TextIngest;
-import io.tallystream.worker.storage.InputRateLimiter;
 import io.tallystream.worker.storage.StorageService;
-import io.tallystream.worker.storage.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,7 +57,7 @@ public final class TestWorker {
           tracker.confirmMembership();
           Receiver receiver = new Receiver(context, service.getBlockLog());
           SiteServer.start(
-              context, receiver, new SiteSteering(context, () -> degraded), TestRecords.SCHEMA);
+              context, receiver, new SiteRedirector(context, () -> degraded), TestRecords.SCHEMA);
           routes = new HttpRoutes();
           HttpIngest.addRoutes(routes, new TextIngest(context, receiver, TestRecords.SCHEMA));
           storage = service;

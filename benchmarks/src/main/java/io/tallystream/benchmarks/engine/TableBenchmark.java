@@ -4,7 +4,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
 import io.tallystream.metering.UsageTotalsJob;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
@@ -60,19 +60,19 @@ public final class TableBenchmark {
     }
   }
 
-  private final KeyedTable[] denseTables;
+  private final RowHashTable[] denseTables;
   private final InlineTable[] inlineTables;
   private final int[] rowIndexes = new int[KEY_COUNT];
   private final SplittableRandom random = new SplittableRandom(1);
 
   private TableBenchmark(int partitionCount) {
-    denseTables = new KeyedTable[partitionCount];
+    denseTables = new RowHashTable[partitionCount];
     inlineTables = new InlineTable[partitionCount];
     Columns allKeys = new Columns(SCHEMA, KEY_COUNT);
     allKeys.addRows(KEY_COUNT);
     Arrays.setAll(allKeys.getColumn(0), index -> index + 1);
     for (int partition = 0; partition < partitionCount; partition++) {
-      denseTables[partition] = new KeyedTable(SCHEMA, 1);
+      denseTables[partition] = new RowHashTable(SCHEMA, 1);
       inlineTables[partition] = new InlineTable();
       countKeys(Variant.DENSE_GROUPED, partition, allKeys);
       countKeys(Variant.INLINE_GROUPED, partition, allKeys);
@@ -115,7 +115,7 @@ public final class TableBenchmark {
       inlineTables[partition].countKeys(keys, variant == Variant.INLINE_GROUPED);
       return;
     }
-    KeyedTable table = denseTables[partition];
+    RowHashTable table = denseTables[partition];
     if (variant == Variant.DENSE_GROUPED) {
       table.findOrAddRows(keys, rowIndexes);
     }

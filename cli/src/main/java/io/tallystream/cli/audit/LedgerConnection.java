@@ -9,7 +9,7 @@ import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.config.ClusterConfig;
-import io.tallystream.protocol.BinaryRows;
+import io.tallystream.ledger.read.BinaryRows;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Principal;

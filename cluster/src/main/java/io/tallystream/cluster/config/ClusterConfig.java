@@ -7,7 +7,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Principal;
-import io.tallystream.runtime.http.AdminSecret;
+import io.tallystream.runtime.security.AdminSecret;
 import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,9 +1,9 @@
 package io.tallystream.cluster.monitor;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.runtime.http.Access;
-import io.tallystream.runtime.http.HttpResponse;
-import io.tallystream.runtime.http.HttpRoutes;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.http.HttpRoutes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

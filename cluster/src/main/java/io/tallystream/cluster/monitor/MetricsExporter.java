@@ -2,11 +2,11 @@ package io.tallystream.cluster.monitor;
 
 import io.tallystream.cluster.ProcessFiles;
 import io.tallystream.cluster.node.NodeContext;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.MetricsResponse;
 import io.tallystream.runtime.Metrics;
-import io.tallystream.runtime.http.Access;
-import io.tallystream.runtime.http.HttpResponse;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;

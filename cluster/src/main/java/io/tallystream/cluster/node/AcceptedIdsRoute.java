@@ -4,10 +4,10 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.RunList;
-import io.tallystream.runtime.http.Access;
-import io.tallystream.runtime.http.HttpRequest;
-import io.tallystream.runtime.http.HttpResponse;
 
 /** Tells a sender how many ids of its {@link RunList} the committed plans have accepted. */
 public final class AcceptedIdsRoute {

@@ -2,13 +2,13 @@ package io.tallystream.cluster.node;
 
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.proto.RejectFilter;
-import io.tallystream.runtime.http.Access;
-import io.tallystream.runtime.http.HttpRequest;
-import io.tallystream.runtime.http.HttpResponder;
-import io.tallystream.runtime.http.HttpResponse;
 
 /** {@code POST /v1/dismissals} on the leader, whose body is a {@link RejectFilter}. */
 public final class DismissalRoute {

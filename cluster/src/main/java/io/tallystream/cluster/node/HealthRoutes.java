@@ -1,8 +1,8 @@
 package io.tallystream.cluster.node;
 
 import io.tallystream.cluster.config.ClusterConfig;
-import io.tallystream.runtime.http.Access;
-import io.tallystream.runtime.http.HttpResponse;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpResponse;
 import java.util.function.Supplier;
 
 /** {@code GET /health} and {@code GET /ready}. A node whose main loop is stuck answers neither. */

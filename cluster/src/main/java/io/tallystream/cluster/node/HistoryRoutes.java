@@ -2,9 +2,9 @@ package io.tallystream.cluster.node;
 
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.runtime.http.Access;
-import io.tallystream.runtime.http.HttpHandler;
-import io.tallystream.runtime.http.HttpResponse;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpHandler;
+import io.tallystream.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
 

@@ -1,10 +1,10 @@
 package io.tallystream.cluster.node;
 
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.NodeEnvironment;
-import io.tallystream.runtime.http.HttpRoutes;
 
 /** What the assembly of every role receives. */
 public record NodeContext(

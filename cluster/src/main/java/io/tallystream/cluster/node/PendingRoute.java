@@ -2,10 +2,10 @@ package io.tallystream.cluster.node;
 
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
 import io.tallystream.runtime.NodeEnvironment;
-import io.tallystream.runtime.http.Access;
-import io.tallystream.runtime.http.HttpResponder;
-import io.tallystream.runtime.http.HttpResponse;
 import java.util.Map;
 
 /**

@@ -9,7 +9,7 @@ import io.tallystream.client.Frame;
 import io.tallystream.formats.JsonMessageReader;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RunGrouper;
-import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.runtime.Metrics.Metric;
 import java.io.ByteArrayOutputStream;

@@ -7,7 +7,7 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.Frame;
-import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.site.Placeholder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -6,8 +6,8 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Window;
-import io.tallystream.protocol.table.KeyedTable;
-import io.tallystream.protocol.table.RowStore;
+import io.tallystream.table.RowHashTable;
+import io.tallystream.table.RowStore;
 import java.util.List;
 
 /** The operators that call no function of the job. */
@@ -83,7 +83,7 @@ final class BuiltInOperators {
       if (!version1) {
         rejectIfNotLoaded(definition, rowCount, origins, context, rejections);
       }
-      KeyedTable table = context.getLookupTable(definition.name());
+      RowHashTable table = context.getLookupTable(definition.name());
       matches = RowBatch.ensureLength(matches, rowCount);
       table.findRows(input.getColumns(), matches);
       RowStore rows = table.getRows();
@@ -97,7 +97,7 @@ final class BuiltInOperators {
         int targetField = input.getColumns().getSchema().getFieldCount() + index;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
           int match = matches[rowIndex];
-          if (match == KeyedTable.ABSENT) {
+          if (match == RowHashTable.ABSENT) {
             if (version1) {
               target.setLong(targetField, rowIndex, 0);
             } else {

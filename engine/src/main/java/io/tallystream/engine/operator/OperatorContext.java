@@ -3,7 +3,7 @@ package io.tallystream.engine.operator;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.job.BatchContext;
 import io.tallystream.protocol.proto.BatchHeader;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 
 /** What operators read besides their input rows. */
 public interface OperatorContext {
@@ -26,7 +26,7 @@ public interface OperatorContext {
   }
 
   /** Returns this partition's part of a lookup table. Available after the shuffle. */
-  default KeyedTable getLookupTable(String name) {
+  default RowHashTable getLookupTable(String name) {
     throw new IllegalStateException(
         "lookup table \"%s\" is not available before the shuffle".formatted(name));
   }

@@ -16,7 +16,7 @@ import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.RejectFilter;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -283,7 +283,7 @@ final class AuditState {
 
   boolean containsRecord(long siteId, long streamId, long sequence) {
     int index = dictionary.findIndex(siteId, streamId);
-    return (index != KeyedTable.ABSENT && streams.get(index).containsSequence(sequence))
+    return (index != RowHashTable.ABSENT && streams.get(index).containsSequence(sequence))
         || packed.containsRecord(siteId, streamId, sequence);
   }
 
@@ -307,7 +307,7 @@ final class AuditState {
           maxRowCount,
           (siteId, streamId) ->
               !CorrectionIds.isCorrectionStream(streamId)
-                  && dictionary.findIndex(siteId, streamId) == KeyedTable.ABSENT,
+                  && dictionary.findIndex(siteId, streamId) == RowHashTable.ABSENT,
           gaps);
     }
     for (int streamIndex = position - segmentCount; streamIndex < streams.size(); streamIndex++) {

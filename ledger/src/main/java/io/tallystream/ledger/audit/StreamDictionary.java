@@ -5,13 +5,13 @@ import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 
 /** Numbers streams in the order of their first appearance. */
 final class StreamDictionary {
   private static final Schema KEYS = AuditSchemas.createSchema("salted_site_id", "stream_id");
 
-  private final KeyedTable table = new KeyedTable(KEYS, KEYS.getFieldCount());
+  private final RowHashTable table = new RowHashTable(KEYS, KEYS.getFieldCount());
   private final long hashSalt;
 
   /** A random {@code hashSalt} keeps a site from choosing stream ids that collide. */
@@ -23,7 +23,7 @@ final class StreamDictionary {
     table.findOrAddRows(createKey(siteId, streamId), new int[1]);
   }
 
-  /** Returns the stream's index, or {@link KeyedTable#ABSENT}. */
+  /** Returns the stream's index, or {@link RowHashTable#ABSENT}. */
   int findIndex(long siteId, long streamId) {
     return table.findRow(createKey(siteId, streamId), 0);
   }
@@ -39,7 +39,7 @@ final class StreamDictionary {
     table.findRows(keys, indexes);
     StreamDictionary newStreams = new StreamDictionary(hashSalt);
     for (int run = 0; run < indexes.length; run++) {
-      if (indexes[run] == KeyedTable.ABSENT) {
+      if (indexes[run] == RowHashTable.ABSENT) {
         newStreams.addStream(runs.getSiteId(run), runs.getStreamId(run));
         indexes[run] = table.getRowCount() + newStreams.table.findRow(keys, run);
       }

@@ -5,7 +5,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.FieldValues;
-import io.tallystream.runtime.http.HttpRequest;
+import io.tallystream.http.HttpRequest;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;

@@ -2,11 +2,11 @@ package io.tallystream.ledger.http;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowScan;
 import io.tallystream.runtime.EventLoop;
-import io.tallystream.runtime.http.HttpResponder;
-import io.tallystream.runtime.http.HttpResponse;
 import java.util.Optional;
 import java.util.function.Consumer;
 

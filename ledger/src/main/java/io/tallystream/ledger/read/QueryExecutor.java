@@ -41,7 +41,7 @@ public final class QueryExecutor {
   private final EventLoop eventLoop;
   private final SinkSpec spec;
   private final Sources sources;
-  private final VersionFloor floor;
+  private final OldestReadableVersion floor;
   private final ContractMetrics metrics;
   private final CopySource copySource;
   private int runningCount;
@@ -50,7 +50,7 @@ public final class QueryExecutor {
       EventLoop eventLoop,
       SinkSpec spec,
       Sources sources,
-      VersionFloor floor,
+      OldestReadableVersion floor,
       ContractMetrics metrics) {
     this.eventLoop = eventLoop;
     this.spec = spec;

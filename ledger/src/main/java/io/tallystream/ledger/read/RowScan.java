@@ -96,7 +96,7 @@ public final class RowScan<T> {
         pins
             ? environment
                 .getEventLoop()
-                .scheduleRepeating(VersionFloor.PIN_MILLIS / 8, this::pinBatch)
+                .scheduleRepeating(OldestReadableVersion.PIN_MILLIS / 8, this::pinBatch)
             : null;
     if (pins) {
       pinBatch();

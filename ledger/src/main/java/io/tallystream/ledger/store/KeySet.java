@@ -4,7 +4,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.KeyHash;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 
 /** The keys that one merge has seen. */
 interface KeySet {
@@ -23,10 +23,10 @@ interface KeySet {
 
   /** Any key. */
   final class CompositeKeys implements KeySet {
-    private final KeyedTable table;
+    private final RowHashTable table;
 
     private CompositeKeys(JobSchemas schemas, int expectedCount) {
-      table = new KeyedTable(schemas.getKeySchema(), schemas.keyFieldCount());
+      table = new RowHashTable(schemas.getKeySchema(), schemas.keyFieldCount());
       table.reserveRows(expectedCount);
     }
 

@@ -8,8 +8,8 @@ import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.StreamTimesSnapshot;
-import io.tallystream.protocol.table.KeyedTable;
-import io.tallystream.protocol.table.RowStore;
+import io.tallystream.table.RowHashTable;
+import io.tallystream.table.RowStore;
 import java.util.Optional;
 
 /**
@@ -38,7 +38,7 @@ public final class StreamTimes {
           Field.ofInteger("event_time"),
           Field.ofInteger("last_active"));
 
-  private final KeyedTable streams = new KeyedTable(SCHEMA, 2);
+  private final RowHashTable streams = new RowHashTable(SCHEMA, 2);
   private final Columns updates = new Columns(SCHEMA, 0);
   private int[] rowIndexes = new int[0];
   private long latestEventTimeMillis = Long.MIN_VALUE;
@@ -71,7 +71,7 @@ public final class StreamTimes {
     }
     RowStore rows = streams.getRows();
     long slowestMillis = latestEventTimeMillis;
-    int slowestRow = KeyedTable.ABSENT;
+    int slowestRow = RowHashTable.ABSENT;
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (rows.getLong(EVENT_TIME, row) < slowestMillis
           && !isIdle(row, expiryTimeMillis, idleTimeoutMillis)) {
@@ -82,7 +82,7 @@ public final class StreamTimes {
     return Optional.of(
         new Watermark(
             Math.max(slowestMillis, latestEventTimeMillis - maxLagMillis),
-            slowestRow == KeyedTable.ABSENT
+            slowestRow == RowHashTable.ABSENT
                 ? Optional.empty()
                 : Optional.of(
                     new Stream(

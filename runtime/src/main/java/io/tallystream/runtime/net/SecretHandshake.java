@@ -6,7 +6,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.Endpoint;
-import io.tallystream.runtime.http.AdminSecret;
+import io.tallystream.runtime.security.AdminSecret;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;

@@ -2,12 +2,12 @@ package io.tallystream.simulation.cluster;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
+import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.http.HttpRoutes;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Principal;
-import io.tallystream.runtime.http.HttpRequest;
-import io.tallystream.runtime.http.HttpResponder;
-import io.tallystream.runtime.http.HttpResponse;
-import io.tallystream.runtime.http.HttpRoutes;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;

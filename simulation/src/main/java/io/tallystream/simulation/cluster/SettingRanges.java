@@ -6,9 +6,9 @@ import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.simulation.runtime.Simulator;
+import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.execution.ExecutionSettings;
 import io.tallystream.worker.ingest.IngestSettings;
-import io.tallystream.worker.storage.StorageSettings;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 

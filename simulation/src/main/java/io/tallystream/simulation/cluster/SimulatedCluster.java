@@ -19,7 +19,7 @@ import io.tallystream.runtime.Metrics;
 import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.Simulator;
-import io.tallystream.worker.storage.StorageSettings;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.tallystream.simulation.cluster;
 
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.http.HttpRoutes;
 import io.tallystream.ledger.ArchiveHost;
 import io.tallystream.ledger.LedgerNode;
 import io.tallystream.ledger.http.LedgerHttpApi;
@@ -13,7 +14,6 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.NodeRefusedException;
-import io.tallystream.runtime.http.HttpRoutes;
 import io.tallystream.runtime.log.DirectoryIdentity;
 import io.tallystream.simulation.runtime.InjectedIoException;
 import io.tallystream.simulation.runtime.SimulatedHost;

@@ -2,13 +2,13 @@ package io.tallystream.simulation.model;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.IntervalSet;
-import io.tallystream.protocol.Placeholder;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.simulation.workload.RecordHistory;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.client.Frame;
 import io.tallystream.metering.UsageRecord;
-import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.site.Placeholder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

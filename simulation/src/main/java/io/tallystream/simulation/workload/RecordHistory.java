@@ -1,6 +1,6 @@
 package io.tallystream.simulation.workload;
 
-import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.site.Placeholder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -3,7 +3,7 @@ package io.tallystream.simulation.workload;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
 import io.tallystream.metering.UsageRecord;
-import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.site.Placeholder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

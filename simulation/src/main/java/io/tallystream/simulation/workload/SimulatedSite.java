@@ -5,7 +5,7 @@ import io.tallystream.client.Frame;
 import io.tallystream.client.FrameListener;
 import io.tallystream.client.SendException;
 import io.tallystream.client.SiteClient;
-import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;

@@ -8,6 +8,7 @@ import io.tallystream.engine.*;
 import io.tallystream.engine.testkit.*;
 import io.tallystream.protocol.*;
 import io.tallystream.protocol.proto.*;
+import io.tallystream.protocol.site.Placeholder;
 import java.time.Duration;
 import java.util.*;
 import java.util.function.BiConsumer;

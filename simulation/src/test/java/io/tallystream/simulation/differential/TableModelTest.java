@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.*;
 import io.tallystream.api.data.*;
 import io.tallystream.protocol.*;
 import io.tallystream.protocol.proto.*;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
 import java.util.*;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,7 +76,7 @@ class TableModelTest {
               keyKind == 2 ? Field.ofString("first") : Field.ofInteger("first"),
               Field.ofInteger("second"),
               TEXT);
-      KeyedTable table = new KeyedTable(schema, 2);
+      RowHashTable table = new RowHashTable(schema, 2);
       List<List<Object>> expected = new ArrayList<>();
       Map<List<Object>, Integer> indexesByKey = new HashMap<>();
       for (int step = 0; step < 30; step++) {

@@ -3,6 +3,7 @@ package io.tallystream.worker.execution;
 import com.google.protobuf.ByteString;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
+import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.BatchLaunch;
@@ -14,11 +15,10 @@ import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
-import io.tallystream.runtime.http.HttpRoutes;
-import io.tallystream.worker.ingest.SiteSteering;
-import io.tallystream.worker.storage.RefusedSiteSet;
-import io.tallystream.worker.storage.Roster;
-import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.admission.RefusedSiteSet;
+import io.tallystream.worker.context.WorkerContext;
+import io.tallystream.worker.context.WorkerMembership;
+import io.tallystream.worker.ingest.SiteRedirector;
 import io.tallystream.worker.storage.WorkerHealth;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.BitSet;
@@ -36,8 +36,8 @@ public final class Executor {
 
   private final ExecutorContext context;
   private final WorkerContext worker;
-  private final Roster roster;
-  private final SiteSteering steering;
+  private final WorkerMembership roster;
+  private final SiteRedirector steering;
   private final WorkerHealth health;
   private final RefusedSiteSet refusedSites;
   private final long incarnation;
@@ -62,7 +62,7 @@ public final class Executor {
   private boolean replaced;
 
   private Executor(
-      ExecutorContext context, WorkerContext worker, SiteSteering steering, WorkerHealth health) {
+      ExecutorContext context, WorkerContext worker, SiteRedirector steering, WorkerHealth health) {
     this.health = health;
     this.worker = worker;
     roster = worker.roster();
@@ -87,7 +87,7 @@ public final class Executor {
       CompiledJob job,
       JobSandbox sandbox,
       WorkerStorage storage,
-      SiteSteering steering,
+      SiteRedirector steering,
       WorkerHealth health) {
     Executor executor =
         new Executor(

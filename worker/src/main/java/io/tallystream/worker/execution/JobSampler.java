@@ -11,7 +11,7 @@ import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.JobSampleStatus;
-import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.io.IOException;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.MachineCpuTime;
-import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.context.WorkerContext;
 
 /** Reports how busy this worker's machine is, and keeps its load share for the next leader. */
 final class LoadReporter {

@@ -2,13 +2,13 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.PartitionState;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.LookupTablePage;
-import io.tallystream.runtime.http.Access;
-import io.tallystream.runtime.http.HttpRequest;
-import io.tallystream.runtime.http.HttpResponder;
-import io.tallystream.runtime.http.HttpResponse;
-import io.tallystream.runtime.http.HttpRoutes;
 import java.util.Optional;
 import java.util.function.Consumer;
 

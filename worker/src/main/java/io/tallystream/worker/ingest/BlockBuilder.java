@@ -4,7 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.RunList;
-import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.context.WorkerContext;
 
 /** Collects the frames of one block, within the limits on its bytes, records and runs. */
 final class BlockBuilder {

@@ -1,8 +1,8 @@
 package io.tallystream.worker.ingest;
 
 import io.tallystream.runtime.Network;
-import io.tallystream.worker.storage.HostIntervals;
-import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.context.HostIntervals;
+import io.tallystream.worker.context.WorkerContext;
 import java.util.function.BooleanSupplier;
 
 /**

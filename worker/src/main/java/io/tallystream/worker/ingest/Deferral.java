@@ -1,6 +1,6 @@
 package io.tallystream.worker.ingest;
 
-import io.tallystream.worker.storage.InputRateLimiter;
+import io.tallystream.worker.admission.InputRateLimiter;
 
 /**
  * Why a sender has to send again later.

@@ -8,7 +8,7 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.protocol.site.SiteMessage;
 
 /**

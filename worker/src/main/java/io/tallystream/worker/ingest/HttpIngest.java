@@ -1,11 +1,11 @@
 package io.tallystream.worker.ingest;
 
 import io.tallystream.formats.TextFormat;
-import io.tallystream.runtime.http.Access;
-import io.tallystream.runtime.http.HttpRequest;
-import io.tallystream.runtime.http.HttpResponder;
-import io.tallystream.runtime.http.HttpResponse;
-import io.tallystream.runtime.http.HttpRoutes;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.http.HttpRoutes;
 import java.util.Optional;
 
 /** Serves {@code POST /v1/records}. */

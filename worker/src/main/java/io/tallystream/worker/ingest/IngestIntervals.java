@@ -1,7 +1,7 @@
 package io.tallystream.worker.ingest;
 
 import io.tallystream.protocol.MessengerSettings;
-import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.context.WorkerContext;
 
 /**
  * How often a receiver commits a block and reads its sites' sockets.

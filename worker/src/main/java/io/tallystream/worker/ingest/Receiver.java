@@ -2,10 +2,10 @@ package io.tallystream.worker.ingest;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.worker.context.WorkerContext;
+import io.tallystream.worker.context.WorkerMembership;
 import io.tallystream.worker.storage.BlockLog;
 import io.tallystream.worker.storage.BlockLog.AppendListener;
-import io.tallystream.worker.storage.Roster;
-import io.tallystream.worker.storage.WorkerContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +16,7 @@ public final class Receiver {
   private final WorkerContext context;
   private final BlockLog log;
   private final BlockBuilder builder;
-  private final OpeningLimiter openingLimiter;
+  private final GapRateLimiter openingLimiter;
   private final CommitTimer commitTimer;
   private final long maxPendingBytes;
   private final long readWindowBytes;
@@ -37,7 +37,7 @@ public final class Receiver {
     this.log = log;
     builder = new BlockBuilder(context);
     openingLimiter =
-        new OpeningLimiter(
+        new GapRateLimiter(
             context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR), context.admission());
     commitTimer = new CommitTimer(context, log.getRingIndex(), this::commitOpenBlock);
     maxPendingBytes = context.getScaledSetting(IngestSettings.MAX_PENDING_BYTES);
@@ -84,7 +84,7 @@ public final class Receiver {
   private @Nullable Deferral findDeferral() {
     String membershipObstacle = context.roster().findObstacle();
     if (membershipObstacle != null) {
-      int delayMillis = membershipObstacle.equals(Roster.UNCONFIRMED) ? 100 : 1_000;
+      int delayMillis = membershipObstacle.equals(WorkerMembership.UNCONFIRMED) ? 100 : 1_000;
       return new Deferral(delayMillis, true, membershipObstacle);
     }
     if (context.history().isForked()) {
@@ -118,7 +118,7 @@ public final class Receiver {
 
   /** Returns null and later calls {@code listener}, or keeps nothing and returns the reason. */
   @Nullable Deferral submitFrame(
-      ValidFrame frame, OpeningLimiter.StreamCache cache, AppendListener listener) {
+      ValidFrame frame, GapRateLimiter.StreamCache cache, AppendListener listener) {
     Deferral deferral = checkAvailability();
     if (deferral == null) {
       deferral = checkRejectBudget(frame);

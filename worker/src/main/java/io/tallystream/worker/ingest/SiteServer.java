@@ -22,7 +22,7 @@ import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.Network.Audience;
-import io.tallystream.worker.storage.WorkerContext;
+import io.tallystream.worker.context.WorkerContext;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ public final class SiteServer {
 
   private final WorkerContext context;
   private final Receiver receiver;
-  private final SiteSteering steering;
+  private final SiteRedirector steering;
   private final FrameValidator validator;
   private final Schema schema;
   private final Set<Session> version2Sessions = new LinkedHashSet<>();
@@ -73,7 +73,7 @@ public final class SiteServer {
   private long unansweredBytes;
 
   private SiteServer(
-      WorkerContext context, Receiver receiver, SiteSteering steering, Schema schema) {
+      WorkerContext context, Receiver receiver, SiteRedirector steering, Schema schema) {
     this.context = context;
     this.receiver = receiver;
     this.steering = steering;
@@ -94,7 +94,7 @@ public final class SiteServer {
 
   /** Listens on the worker's site port. */
   public static void start(
-      WorkerContext context, Receiver receiver, SiteSteering steering, Schema schema) {
+      WorkerContext context, Receiver receiver, SiteRedirector steering, Schema schema) {
     SiteServer server = new SiteServer(context, receiver, steering, schema);
     long windowBytes = receiver.getReadWindowBytes();
     context
@@ -147,7 +147,7 @@ public final class SiteServer {
   }
 
   /** One site's connection. */
-  private final class Session extends OpeningLimiter.StreamCache implements ConnectionHandler {
+  private final class Session extends GapRateLimiter.StreamCache implements ConnectionHandler {
     private final Connection connection;
     private final long connectedMillis = context.getMonotonicMillis();
 

@@ -8,6 +8,10 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.runtime.log.CorruptDataException;
+import io.tallystream.worker.blob.BlobStore;
+import io.tallystream.worker.blob.StoredBlob;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage.Reader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,10 +25,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A worker's own blocks and its replicas of other workers' blocks, in one log. */
-final class BlockStore implements RecordStore.Owner {
+final class BlockStore implements BlobStore.Owner {
   private static final class SegmentBlocks {
     /** Includes the blocks that are not synced yet. */
-    final NavigableMap<Long, StoredRecord> recordsByIndex = new TreeMap<>();
+    final NavigableMap<Long, StoredBlob> recordsByIndex = new TreeMap<>();
 
     final IntervalSet syncedIndexes = new IntervalSet();
   }
@@ -39,9 +43,9 @@ final class BlockStore implements RecordStore.Owner {
   private final WorkerContext context;
   private final SegmentId ownSegment;
   private final Map<SegmentId, SegmentBlocks> segments = new TreeMap<>();
-  private final BoundedCache<StoredRecord, ByteSlice> blockCache;
-  private final BoundedCache<StoredRecord, ByteSlice> runCache;
-  private final RecordStore store;
+  private final BoundedCache<StoredBlob, ByteSlice> blockCache;
+  private final BoundedCache<StoredBlob, ByteSlice> runCache;
+  private final BlobStore store;
   private final RetainedBlocks retainedBlocks;
   private final UnindexedBlocks unindexedBlocks = new UnindexedBlocks();
 
@@ -53,13 +57,13 @@ final class BlockStore implements RecordStore.Owner {
     blockCache = createCache(cacheBytes, context.cluster().batchIntervalMillis() + 1_000);
     runCache = createCache(cacheBytes / 8, RUN_CACHE_AGE_MILLIS);
     long syncDelayMillis = context.getSetting(StorageSettings.SYNC_DELAY_MILLIS);
-    store = new RecordStore(context, "block", BlockKey.BYTES, syncDelayMillis, this);
+    store = new BlobStore(context, "block", BlockKey.BYTES, syncDelayMillis, this);
     retainedBlocks = new RetainedBlocks(context, store);
     store.replayRecords();
     releaseBlocks(RetainedBlocks.readList(context.environment().getDisk()));
   }
 
-  RecordStore getStore() {
+  BlobStore getStore() {
     return store;
   }
 
@@ -86,7 +90,7 @@ final class BlockStore implements RecordStore.Owner {
       LOGGER.warn("Refusing block {} of segment {}: {}", index, segment, damage.getMessage());
       return false;
     }
-    StoredRecord record = store.appendRecord(new BlockKey(segment, index).encodeKey(), block);
+    StoredBlob record = store.appendRecord(new BlockKey(segment, index).encodeKey(), block);
     blocks.recordsByIndex.put(index, record);
     long nowMillis = context.getMonotonicMillis();
     runCache.putValue(record, runs, nowMillis);
@@ -108,8 +112,7 @@ final class BlockStore implements RecordStore.Owner {
     return true;
   }
 
-  private static BoundedCache<StoredRecord, ByteSlice> createCache(
-      long maxBytes, long maxAgeMillis) {
+  private static BoundedCache<StoredBlob, ByteSlice> createCache(long maxBytes, long maxAgeMillis) {
     return new BoundedCache<>(
         maxBytes, maxAgeMillis, value -> CACHE_ENTRY_OVERHEAD_BYTES + value.array().length);
   }
@@ -129,7 +132,7 @@ final class BlockStore implements RecordStore.Owner {
 
   /** Moves blocks from the inventory to the {@link RetainedBlocks}. */
   void releaseBlocks(List<BlockInterval> intervals) {
-    Map<StoredRecord, BlockKey> released =
+    Map<StoredBlob, BlockKey> released =
         new TreeMap<>(Comparator.comparingLong(record -> record.ordinal));
     for (BlockInterval interval : intervals) {
       SegmentId segment = SegmentId.fromProto(interval.getSegment());
@@ -140,14 +143,14 @@ final class BlockStore implements RecordStore.Owner {
   }
 
   /** Removes blocks from the inventory, and returns their records by block index. */
-  private Map<Long, StoredRecord> removeBlocks(SegmentId segment, long start, long end) {
+  private Map<Long, StoredBlob> removeBlocks(SegmentId segment, long start, long end) {
     SegmentBlocks blocks = segments.get(segment);
     if (blocks == null || start >= end) {
       return Map.of();
     }
-    Map<Long, StoredRecord> records = blocks.recordsByIndex.subMap(start, end);
-    Map<Long, StoredRecord> removed = new TreeMap<>(records);
-    for (StoredRecord record : records.values()) {
+    Map<Long, StoredBlob> records = blocks.recordsByIndex.subMap(start, end);
+    Map<Long, StoredBlob> removed = new TreeMap<>(records);
+    for (StoredBlob record : records.values()) {
       blockCache.removeValue(record);
       runCache.removeValue(record);
     }
@@ -180,7 +183,7 @@ final class BlockStore implements RecordStore.Owner {
   }
 
   /** Returns the synced blocks with which {@code interval} starts, up to the first missing one. */
-  Iterable<StoredRecord> getLeadingRecords(BlockInterval interval) {
+  Iterable<StoredBlob> getLeadingRecords(BlockInterval interval) {
     SegmentBlocks blocks = segments.get(SegmentId.fromProto(interval.getSegment()));
     if (blocks == null) {
       return List.of();
@@ -190,7 +193,7 @@ final class BlockStore implements RecordStore.Owner {
     return blocks.recordsByIndex.subMap(interval.getStart(), end).values();
   }
 
-  @Nullable ByteSlice findCachedRuns(StoredRecord record) {
+  @Nullable ByteSlice findCachedRuns(StoredBlob record) {
     return runCache.findValue(record);
   }
 
@@ -211,24 +214,24 @@ final class BlockStore implements RecordStore.Owner {
 
   /** Returns a reader of one block, which may be released and retained. */
   Reader createReader(BlockKey key) {
-    StoredRecord retained = retainedBlocks.findRecord(key);
+    StoredBlob retained = retainedBlocks.findRecord(key);
     return retained != null
         ? createReader(List.of(retained))
         : createReader(
             new IntervalSet.Interval(key.index(), key.index() + 1).toBlockInterval(key.segment()));
   }
 
-  Reader createReader(Iterable<StoredRecord> records) {
-    StoredRecordReader reader = new StoredRecordReader(store);
+  Reader createReader(Iterable<StoredBlob> records) {
+    StoredBlobReader reader = new StoredBlobReader(store);
     records.forEach(record -> reader.addRecord(record, blockCache.findValue(record)));
     return reader;
   }
 
   @Override
-  public void recoverRecord(StoredRecord record) {
+  public void recoverRecord(StoredBlob record) {
     BlockKey key = BlockKey.decodeKey(record.key);
     SegmentBlocks blocks = segments.computeIfAbsent(key.segment(), id -> new SegmentBlocks());
-    StoredRecord earlierCopy = blocks.recordsByIndex.put(key.index(), record);
+    StoredBlob earlierCopy = blocks.recordsByIndex.put(key.index(), record);
     if (earlierCopy != null) {
       store.deleteRecord(earlierCopy);
     }
@@ -246,7 +249,7 @@ final class BlockStore implements RecordStore.Owner {
   }
 
   @Override
-  public void handleDamage(StoredRecord record) {
+  public void handleDamage(StoredBlob record) {
     BlockKey key = BlockKey.decodeKey(record.key);
     if (record.released) {
       retainedBlocks.deleteBlock(key);

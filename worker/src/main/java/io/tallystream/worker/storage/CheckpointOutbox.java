@@ -5,6 +5,7 @@ import io.tallystream.protocol.proto.CheckpointOffer;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.worker.context.WorkerContext;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -4,6 +4,10 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.worker.blob.BlobStore;
+import io.tallystream.worker.blob.StoredBlob;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage.Reader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * or a chain of increments that starts with one. It is listed once all chunks of its chain are
  * synced, and leaves the list as a whole if one of them is damaged.
  */
-final class CheckpointStore implements RecordStore.Owner {
+final class CheckpointStore implements BlobStore.Owner {
   static final Comparator<CheckpointRef> CHECKPOINT_ORDER =
       Comparator.comparingInt(CheckpointRef::getPartition)
           .thenComparingLong(CheckpointRef::getBatch)
@@ -59,7 +63,7 @@ final class CheckpointStore implements RecordStore.Owner {
   private static final class Image {
     final CheckpointRef checkpoint;
     final long parentBatch;
-    final NavigableMap<Integer, StoredRecord> chunksByIndex = new TreeMap<>();
+    final NavigableMap<Integer, StoredBlob> chunksByIndex = new TreeMap<>();
 
     /** Whether all of its own chunks are synced. */
     boolean synced;
@@ -82,7 +86,7 @@ final class CheckpointStore implements RecordStore.Owner {
 
   private final WorkerContext context;
   private final NavigableMap<CheckpointRef, Image> images = new TreeMap<>(CHECKPOINT_ORDER);
-  private final RecordStore store;
+  private final BlobStore store;
 
   /** The complete images that are not obsolete, in order. Every report copies it. */
   private final List<CheckpointRef> listed = new ArrayList<>();
@@ -93,7 +97,7 @@ final class CheckpointStore implements RecordStore.Owner {
   CheckpointStore(WorkerContext context) throws IOException {
     this.context = context;
     store =
-        new RecordStore(
+        new BlobStore(
             context,
             "checkpoint",
             ChunkKey.BYTES,
@@ -108,7 +112,7 @@ final class CheckpointStore implements RecordStore.Owner {
         .forEach(this::removeImage);
   }
 
-  RecordStore getStore() {
+  BlobStore getStore() {
     return store;
   }
 
@@ -151,7 +155,7 @@ final class CheckpointStore implements RecordStore.Owner {
   }
 
   /** Returns the chunks of one image that were appended so far, in order. */
-  List<StoredRecord> listChunks(CheckpointRef checkpoint) {
+  List<StoredBlob> listChunks(CheckpointRef checkpoint) {
     Image image = images.get(checkpoint);
     return image == null ? List.of() : List.copyOf(image.chunksByIndex.values());
   }
@@ -202,14 +206,14 @@ final class CheckpointStore implements RecordStore.Owner {
     };
   }
 
-  Reader createReader(List<StoredRecord> chunks) {
-    StoredRecordReader reader = new StoredRecordReader(store);
+  Reader createReader(List<StoredBlob> chunks) {
+    StoredBlobReader reader = new StoredBlobReader(store);
     chunks.forEach(chunk -> reader.addRecord(chunk, null));
     return reader;
   }
 
   @Override
-  public void recoverRecord(StoredRecord record) {
+  public void recoverRecord(StoredBlob record) {
     ChunkKey key = ChunkKey.decodeKey(record.key);
     Image image =
         images.computeIfAbsent(
@@ -219,7 +223,7 @@ final class CheckpointStore implements RecordStore.Owner {
   }
 
   @Override
-  public void handleDamage(StoredRecord record) {
+  public void handleDamage(StoredBlob record) {
     CheckpointRef checkpoint = ChunkKey.decodeKey(record.key).checkpoint();
     Image image = images.get(checkpoint);
     if (image != null) {
@@ -228,9 +232,9 @@ final class CheckpointStore implements RecordStore.Owner {
     }
   }
 
-  private List<StoredRecord> listChainChunks(CheckpointRef checkpoint) {
+  private List<StoredBlob> listChainChunks(CheckpointRef checkpoint) {
     Image image = Objects.requireNonNull(images.get(checkpoint));
-    List<StoredRecord> chunks =
+    List<StoredBlob> chunks =
         image.parentBatch == 0 ? new ArrayList<>() : listChainChunks(image.getParent());
     chunks.addAll(image.chunksByIndex.values());
     return chunks;
@@ -277,15 +281,15 @@ final class CheckpointStore implements RecordStore.Owner {
     }
   }
 
-  private void putChunk(Image image, int chunkIndex, StoredRecord chunk) {
+  private void putChunk(Image image, int chunkIndex, StoredBlob chunk) {
     fullImageBytes += image.parentBatch == 0 ? chunk.getStoredBytes() : 0;
-    StoredRecord earlierCopy = image.chunksByIndex.put(chunkIndex, chunk);
+    StoredBlob earlierCopy = image.chunksByIndex.put(chunkIndex, chunk);
     if (earlierCopy != null) {
       deleteChunk(image, earlierCopy);
     }
   }
 
-  private void deleteChunk(Image image, StoredRecord chunk) {
+  private void deleteChunk(Image image, StoredBlob chunk) {
     fullImageBytes -= image.parentBatch == 0 ? chunk.getStoredBytes() : 0;
     store.deleteRecord(chunk);
   }

@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.ComparisonOrder;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.Verdict;
+import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -8,6 +8,9 @@ import io.tallystream.protocol.proto.CopyQuery;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.worker.blob.StoredBlob;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,7 @@ final class CopyFinder {
   private static final long PAGE_BYTES = 32 << 20;
   private static final int MAX_REPORTED_COPIES = 1 << 17;
 
-  private record Source(StoredRecord block, @Nullable ByteSlice cachedRuns) {}
+  private record Source(StoredBlob block, @Nullable ByteSlice cachedRuns) {}
 
   private record Request(String leader, CopyQuery query) {}
 

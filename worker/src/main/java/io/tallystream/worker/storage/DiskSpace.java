@@ -1,6 +1,9 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.worker.blob.BlobStore;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 
 /**
@@ -12,7 +15,7 @@ final class DiskSpace {
   private static final long MIN_RESERVE_BYTES = 16 << 20;
 
   private final WorkerContext context;
-  private final RecordStore blockLog;
+  private final BlobStore blockLog;
   private final CheckpointStore checkpoints;
   private final long maxLogBytes;
   private final long maxReserveBytes;
@@ -30,7 +33,7 @@ final class DiskSpace {
 
   private boolean measuring;
 
-  DiskSpace(WorkerContext context, RecordStore blockLog, CheckpointStore checkpoints)
+  DiskSpace(WorkerContext context, BlobStore blockLog, CheckpointStore checkpoints)
       throws IOException {
     this.context = context;
     this.blockLog = blockLog;

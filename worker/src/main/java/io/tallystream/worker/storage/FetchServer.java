@@ -6,6 +6,9 @@ import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
 import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.worker.blob.StoredBlob;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage.Reader;
 import java.io.IOException;
 import java.util.List;
@@ -37,8 +40,8 @@ final class FetchServer {
     FetchResponse.Builder response =
         FetchResponse.newBuilder().setRequestId(request.getRequestId());
     if (request.hasBlocks()) {
-      List<StoredRecord> page =
-          StoredRecordReader.selectPage(blocks.getLeadingRecords(request.getBlocks()), pageBytes);
+      List<StoredBlob> page =
+          StoredBlobReader.selectPage(blocks.getLeadingRecords(request.getBlocks()), pageBytes);
       readAndRespond(sender, response, blocks.createReader(page));
       return;
     }
@@ -52,9 +55,9 @@ final class FetchServer {
       response.setChunkCount(offered.size()).setParentBatch(image.parentBatch());
       sendResponse(sender, response, offered.subList(request.getFirstChunk(), end));
     } else if (checkpoints.containsCheckpoint(request.getCheckpoint())) {
-      List<StoredRecord> chunks = checkpoints.listChunks(request.getCheckpoint());
-      List<StoredRecord> page =
-          StoredRecordReader.selectPage(
+      List<StoredBlob> chunks = checkpoints.listChunks(request.getCheckpoint());
+      List<StoredBlob> page =
+          StoredBlobReader.selectPage(
               chunks.subList(request.getFirstChunk(), chunks.size()), pageBytes);
       response
           .setChunkCount(chunks.size())

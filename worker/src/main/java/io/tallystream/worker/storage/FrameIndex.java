@@ -10,7 +10,8 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.table.KeyedTable;
+import io.tallystream.table.RowHashTable;
+import io.tallystream.worker.blob.StoredBlob;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -69,10 +70,10 @@ final class FrameIndex {
   }
 
   private final long maxBytes;
-  private final KeyedTable streams = new KeyedTable(STREAM_SCHEMA, 2);
+  private final RowHashTable streams = new RowHashTable(STREAM_SCHEMA, 2);
   private final List<FrameList> framesByStreamRow = new ArrayList<>();
   private final Columns streamKeys = new Columns(STREAM_SCHEMA, 0);
-  private final Long2ObjectMap<StoredRecord> blocksByOrdinal = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<StoredBlob> blocksByOrdinal = new Long2ObjectOpenHashMap<>();
   private final RunList runs = new RunList();
   private long frameBytes;
   private long compactionBytes;
@@ -90,11 +91,11 @@ final class FrameIndex {
   }
 
   /** Returns whether the block is newer than any that the index had no room for. */
-  boolean acceptsBlock(StoredRecord block) {
+  boolean acceptsBlock(StoredBlob block) {
     return block.ordinal >= minOrdinal;
   }
 
-  void addBlock(StoredRecord block, ByteSlice encodedRuns) {
+  void addBlock(StoredBlob block, ByteSlice encodedRuns) {
     runs.clear();
     runs.readRuns(new ByteReader(encodedRuns));
     blocksByOrdinal.put(block.ordinal, block);
@@ -136,7 +137,7 @@ final class FrameIndex {
         runIndex++;
       }
       int endRun = runIndex;
-      if (streamRows[firstRun] == KeyedTable.ABSENT) {
+      if (streamRows[firstRun] == RowHashTable.ABSENT) {
         continue;
       }
       FrameList frames = framesByStreamRow.get(streamRows[firstRun]);

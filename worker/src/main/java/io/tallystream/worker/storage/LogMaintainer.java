@@ -2,6 +2,10 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.worker.blob.BlobStore;
+import io.tallystream.worker.blob.StoredBlob;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,10 +16,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * The background work of a {@link RecordStore}. Compaction moves long-lived records out of mostly
+ * The background work of a {@link BlobStore}. Compaction moves long-lived records out of mostly
  * deleted files, and the scrub rereads records so that damage is repaired before it is needed.
  */
-final class LogMaintainer {
+public final class LogMaintainer {
   /** Compaction starts when pinned bytes exceed the live bytes plus this many files. */
   private static final int TOLERATED_FILE_COUNT = 2;
 
@@ -26,14 +30,14 @@ final class LogMaintainer {
   private static final long FIRST_SCRUB_PAUSE_MILLIS = 20;
 
   private final WorkerContext context;
-  private final RecordStore store;
+  private final BlobStore store;
   private final long toleratedPinnedBytes;
   private final long scrubBytesPerStep;
   private final long scrubIntervalMillis;
   private final Metric compactionCount;
   private final Metric scrubbedBytes;
   private final Deque<Long> scrubFileIds = new ArrayDeque<>();
-  private final Deque<StoredRecord> scrubRecords = new ArrayDeque<>();
+  private final Deque<StoredBlob> scrubRecords = new ArrayDeque<>();
   private final long scrubAccelerationMillis;
   private boolean hasUnverifiedRecords;
   private long scrubCreditBytes;
@@ -42,7 +46,7 @@ final class LogMaintainer {
   private boolean scrubbing;
   private boolean deletingRecycledFiles;
 
-  LogMaintainer(WorkerContext context, RecordStore store) {
+  LogMaintainer(WorkerContext context, BlobStore store) {
     this.context = context;
     this.store = store;
     toleratedPinnedBytes =
@@ -92,8 +96,8 @@ final class LogMaintainer {
   }
 
   private void compactFile(DiskSpace diskSpace) {
-    List<StoredRecord> records = store.getFiles().listSparsestFileRecords();
-    long byteCount = records.stream().mapToLong(StoredRecord::getStoredBytes).sum();
+    List<StoredBlob> records = store.getFiles().listSparsestFileRecords();
+    long byteCount = records.stream().mapToLong(StoredBlob::getStoredBytes).sum();
     if (records.isEmpty() || !diskSpace.canWriteCheckpoint(byteCount)) {
       return;
     }
@@ -115,13 +119,13 @@ final class LogMaintainer {
     if (scrubRecords.isEmpty() && scrubFileIds.isEmpty()) {
       scrubFileIds.addAll(store.getFiles().listFileIds());
     }
-    List<StoredRecord> records = new ArrayList<>();
+    List<StoredBlob> records = new ArrayList<>();
     boolean accelerated =
         hasUnverifiedRecords && context.getMonotonicMillis() >= scrubAccelerationMillis;
     int stepFactor = accelerated ? FIRST_SCRUB_STEP_FACTOR : 1;
     scrubCreditBytes = Math.min(scrubCreditBytes, 0) + stepFactor * scrubBytesPerStep;
     while (scrubCreditBytes > 0 && !(scrubRecords.isEmpty() && scrubFileIds.isEmpty())) {
-      StoredRecord record = scrubRecords.poll();
+      StoredBlob record = scrubRecords.poll();
       if (record == null) {
         scrubRecords.addAll(store.getFiles().listRecords(scrubFileIds.remove()));
       } else if (!record.deleted && !record.released) {
@@ -148,14 +152,14 @@ final class LogMaintainer {
 
   /** Passes the payloads of the readable ones among {@code records} to {@code callback}. */
   private void readRecords(
-      List<StoredRecord> records, Consumer<Map<StoredRecord, ByteSlice>> callback) {
+      List<StoredBlob> records, Consumer<Map<StoredBlob, ByteSlice>> callback) {
     context
         .environment()
         .getComputeExecutor()
         .submitTask(
             () -> {
-              Map<StoredRecord, ByteSlice> payloads = new LinkedHashMap<>();
-              for (StoredRecord record : records) {
+              Map<StoredBlob, ByteSlice> payloads = new LinkedHashMap<>();
+              for (StoredBlob record : records) {
                 try {
                   payloads.put(record, store.readPayload(record));
                 } catch (IOException ignored) {

@@ -8,6 +8,8 @@ import io.tallystream.protocol.proto.ReplicaStatus;
 import io.tallystream.protocol.proto.ReplicateBlock;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
 
 /** Stores the blocks that other workers replicate to this one. */
 final class ReplicaServer {

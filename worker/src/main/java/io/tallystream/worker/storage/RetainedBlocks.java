@@ -10,6 +10,10 @@ import io.tallystream.protocol.proto.RetainedBlockList;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.log.AtomicFiles;
+import io.tallystream.worker.blob.BlobStore;
+import io.tallystream.worker.blob.StoredBlob;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,16 +40,16 @@ final class RetainedBlocks {
   /** The heap that the log's and this class's indexes take for one block. */
   private static final int HEAP_BYTES_PER_BLOCK = 320;
 
-  private final RecordStore store;
+  private final BlobStore store;
   private final long maxBytes;
   private final long maxBlockCount;
   private final long maxUnlistedBytes;
   private final Metric bytesGauge;
-  private final Map<BlockKey, StoredRecord> recordsByKey = new LinkedHashMap<>();
+  private final Map<BlockKey, StoredBlob> recordsByKey = new LinkedHashMap<>();
   private final Map<SegmentId, IntervalSet> indexesBySegment = new TreeMap<>();
   private long unlistedBytes;
 
-  RetainedBlocks(WorkerContext context, RecordStore store) {
+  RetainedBlocks(WorkerContext context, BlobStore store) {
     this.store = store;
     maxBytes = context.getScaledSetting(StorageSettings.RETAINED_BLOCK_BYTES);
     maxBlockCount = StorageSettings.getFrameIndexBytes(context) / 2 / HEAP_BYTES_PER_BLOCK;
@@ -66,7 +70,7 @@ final class RetainedBlocks {
     }
   }
 
-  void addBlock(BlockKey key, StoredRecord record) {
+  void addBlock(BlockKey key, StoredBlob record) {
     if (recordsByKey.putIfAbsent(key, record) != null) {
       store.deleteRecord(record);
       return;
@@ -78,7 +82,7 @@ final class RetainedBlocks {
     unlistedBytes += record.getStoredBytes();
   }
 
-  @Nullable StoredRecord findRecord(BlockKey key) {
+  @Nullable StoredBlob findRecord(BlockKey key) {
     return recordsByKey.get(key);
   }
 

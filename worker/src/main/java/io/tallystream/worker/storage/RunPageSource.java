@@ -6,6 +6,9 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.RunPage;
 import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.worker.blob.StoredBlob;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +37,7 @@ final class RunPageSource {
   private final Set<SegmentId> loadingSegments = new TreeSet<>();
 
   /** By segment, the result of its last load. Kept apart so that new blocks cannot evict it. */
-  private final Map<SegmentId, Map<StoredRecord, ByteSlice>> loadedRuns = new HashMap<>();
+  private final Map<SegmentId, Map<StoredBlob, ByteSlice>> loadedRuns = new HashMap<>();
 
   RunPageSource(WorkerContext context, BlockStore blocks) {
     this.context = context;
@@ -49,7 +52,7 @@ final class RunPageSource {
     for (BlockInterval request : requests) {
       SegmentId segment = SegmentId.fromProto(request.getSegment());
       RunPage.Builder page = RunPage.newBuilder();
-      for (StoredRecord record : blocks.getLeadingRecords(request)) {
+      for (StoredBlob record : blocks.getLeadingRecords(request)) {
         if (remainingBytes <= 0) {
           break;
         }
@@ -70,9 +73,9 @@ final class RunPageSource {
     return pages;
   }
 
-  private @Nullable ByteSlice findRuns(SegmentId segment, StoredRecord record) {
+  private @Nullable ByteSlice findRuns(SegmentId segment, StoredBlob record) {
     ByteSlice cached = blocks.findCachedRuns(record);
-    Map<StoredRecord, ByteSlice> loaded = loadedRuns.get(segment);
+    Map<StoredBlob, ByteSlice> loaded = loadedRuns.get(segment);
     return cached != null || loaded == null ? cached : loaded.get(record);
   }
 
@@ -81,8 +84,8 @@ final class RunPageSource {
       return;
     }
     loadCount.increment();
-    List<StoredRecord> records =
-        StoredRecordReader.selectPage(blocks.getLeadingRecords(interval), LOAD_FACTOR * pageBytes);
+    List<StoredBlob> records =
+        StoredBlobReader.selectPage(blocks.getLeadingRecords(interval), LOAD_FACTOR * pageBytes);
     context
         .environment()
         .getComputeExecutor()
@@ -96,8 +99,8 @@ final class RunPageSource {
             });
   }
 
-  private Map<StoredRecord, ByteSlice> readRuns(List<StoredRecord> records) {
-    Map<StoredRecord, ByteSlice> runsByRecord = new HashMap<>();
+  private Map<StoredBlob, ByteSlice> readRuns(List<StoredBlob> records) {
+    Map<StoredBlob, ByteSlice> runsByRecord = new HashMap<>();
     long byteCount = 0;
     try {
       for (int index = 0; index < records.size() && byteCount < pageBytes; index++) {

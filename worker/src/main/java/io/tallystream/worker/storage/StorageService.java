@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;

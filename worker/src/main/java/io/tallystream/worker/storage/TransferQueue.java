@@ -8,6 +8,8 @@ import io.tallystream.protocol.proto.FetchResponse;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.worker.blob.StoredBlob;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,12 +11,12 @@ import java.util.List;
 final class UnindexedBlocks {
   private static final int MIN_PURGE_COUNT = 1024;
 
-  private final Deque<StoredRecord> ownBlocks = new ArrayDeque<>();
-  private final Deque<StoredRecord> otherBlocks = new ArrayDeque<>();
+  private final Deque<StoredBlob> ownBlocks = new ArrayDeque<>();
+  private final Deque<StoredBlob> otherBlocks = new ArrayDeque<>();
   private int purgeCount = MIN_PURGE_COUNT;
 
   /** {@code own} says that this start of the worker received the block from sites. */
-  void addBlock(StoredRecord record, boolean own) {
+  void addBlock(StoredBlob record, boolean own) {
     (own ? ownBlocks : otherBlocks).add(record);
     if (ownBlocks.size() + otherBlocks.size() > purgeCount) {
       ownBlocks.removeIf(block -> !block.isReadable());
@@ -29,8 +30,8 @@ final class UnindexedBlocks {
   }
 
   /** Removes the newest blocks, up to about {@code pageBytes} of each kind. */
-  List<StoredRecord> takePage(boolean exhaustive, long pageBytes) {
-    List<StoredRecord> page = new ArrayList<>();
+  List<StoredBlob> takePage(boolean exhaustive, long pageBytes) {
+    List<StoredBlob> page = new ArrayList<>();
     takeNewest(ownBlocks, pageBytes, page);
     if (exhaustive) {
       takeNewest(otherBlocks, pageBytes, page);
@@ -39,11 +40,10 @@ final class UnindexedBlocks {
     return page;
   }
 
-  private static void takeNewest(
-      Deque<StoredRecord> blocks, long pageBytes, List<StoredRecord> page) {
+  private static void takeNewest(Deque<StoredBlob> blocks, long pageBytes, List<StoredBlob> page) {
     long byteCount = 0;
     while (!blocks.isEmpty() && byteCount < pageBytes) {
-      StoredRecord block = blocks.removeLast();
+      StoredBlob block = blocks.removeLast();
       if (block.isReadable()) {
         page.add(block);
         // A read takes at least a page of the disk.

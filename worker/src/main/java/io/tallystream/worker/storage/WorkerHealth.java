@@ -12,6 +12,8 @@ import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.DiskFile;
 import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.worker.blob.BlobStore;
+import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
@@ -29,7 +31,7 @@ public final class WorkerHealth {
   private static final long ORDERS_TIMEOUT_MILLIS = 10_000;
 
   private final WorkerContext context;
-  private final List<RecordStore> stores;
+  private final List<BlobStore> stores;
   private final Consumer<List<String>> degradedWorkersListener;
   private final HealthIntervals intervals;
   private final LinkMonitor links;
@@ -46,7 +48,7 @@ public final class WorkerHealth {
 
   WorkerHealth(
       WorkerContext context,
-      List<RecordStore> stores,
+      List<BlobStore> stores,
       Consumer<List<String>> degradedWorkersListener) {
     this.context = context;
     this.stores = stores;
@@ -103,7 +105,7 @@ public final class WorkerHealth {
   private long sampleDiskWaitMillis() {
     long nowMillis = context.getMonotonicMillis();
     long waitMillis = nowMillis - diskTestStartMillis.orElse(nowMillis);
-    for (RecordStore store : stores) {
+    for (BlobStore store : stores) {
       waitMillis = Math.max(waitMillis, store.getSyncLagMillis());
     }
     diskWait.addSample(Math.min(waitMillis, links.getRunningMillis()), nowMillis);
@@ -111,7 +113,7 @@ public final class WorkerHealth {
   }
 
   private void runTick() {
-    long newWrittenBytes = stores.stream().mapToLong(RecordStore::getWrittenBytes).sum();
+    long newWrittenBytes = stores.stream().mapToLong(BlobStore::getWrittenBytes).sum();
     writtenBytesPerSecond = updateRate(writtenBytesPerSecond, newWrittenBytes - writtenBytes);
     writtenBytes = newWrittenBytes;
     sentBytesPerSecond = updateRate(sentBytesPerSecond, links.getSentBytes() - sentBytes);

@@ -9,7 +9,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.protocol.Placeholder;
+import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.worker.TestRecords;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

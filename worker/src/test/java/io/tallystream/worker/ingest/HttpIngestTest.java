@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
 import io.tallystream.runtime.Principal;
-import io.tallystream.runtime.http.HttpRequest;
-import io.tallystream.runtime.http.HttpResponder;
-import io.tallystream.runtime.http.HttpResponse;
 import io.tallystream.worker.TestRecords.StoredRow;
 import io.tallystream.worker.TestWorkers;
 import java.util.ArrayList;

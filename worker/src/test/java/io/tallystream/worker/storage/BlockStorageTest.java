@@ -17,6 +17,7 @@ import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.worker.TestSite;
 import io.tallystream.worker.TestWorker;
 import io.tallystream.worker.TestWorkers;
+import io.tallystream.worker.context.StorageSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.worker.TestWorker;
 import io.tallystream.worker.TestWorkers;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

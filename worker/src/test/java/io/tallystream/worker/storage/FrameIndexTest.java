@@ -7,6 +7,7 @@ import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.runtime.log.RecordLocation;
+import io.tallystream.worker.blob.StoredBlob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,7 +24,7 @@ class FrameIndexTest {
     long[] bases = {0, 1L << 40, Long.MAX_VALUE - 1_009};
     // Enough blocks for several compactions, and out of order, as pages of old blocks are.
     for (int step = 0; step < 40_000; step++) {
-      StoredRecord block = createBlock(step ^ 63);
+      StoredBlob block = createBlock(step ^ 63);
       RunList runs = new RunList();
       int recordIndex = 0;
       boolean deleted = random.nextInt(10) > 0;
@@ -75,8 +76,8 @@ class FrameIndexTest {
     assertThat(index.findFrames(ids, 10)).extracting(FrameRange::streamId).containsExactly(4_970L);
   }
 
-  private static StoredRecord createBlock(long ordinal) {
-    StoredRecord record = new StoredRecord(new BlockKey(SEGMENT, ordinal).encodeKey(), 0);
+  private static StoredBlob createBlock(long ordinal) {
+    StoredBlob record = new StoredBlob(new BlockKey(SEGMENT, ordinal).encodeKey(), 0);
     record.ordinal = ordinal;
     record.location = new RecordLocation(1, 0, 0);
     return record;

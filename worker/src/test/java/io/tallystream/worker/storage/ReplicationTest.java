@@ -9,6 +9,7 @@ import io.tallystream.worker.TestRecords.StoredRow;
 import io.tallystream.worker.TestSite;
 import io.tallystream.worker.TestWorker;
 import io.tallystream.worker.TestWorkers;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

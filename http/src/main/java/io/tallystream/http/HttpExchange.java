@@ -1,0 +1,196 @@
+package io.tallystream.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes the response to one request. Every call is passed to the HTTP thread, in order. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
+final class HttpExchange implements HttpResponder {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
+
+  private enum State {
+    UNANSWERED,
+    STREAMING,
+    FINISHING,
+    ENDED
+  }
+
+  private final HttpConnection connection;
+  private final Channel channel;
+  private final boolean chunkingSupported;
+  private boolean keepAlive;
+  private State state = State.UNANSWERED;
+  private int pendingWriteCount;
+  private @Nullable Runnable closeListener;
+
+  HttpExchange(
+      HttpConnection connection, Channel channel, io.netty.handler.codec.http.HttpRequest head) {
+    this.connection = connection;
+    this.channel = channel;
+    chunkingSupported = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    keepAlive = chunkingSupported && HttpUtil.isKeepAlive(head);
+  }
+
+  void disableKeepAlive() {
+    keepAlive = false;
+  }
+
+  void runHandler(HttpHandler handler, HttpRequest request) {
+    runGuarded(() -> handler.handleRequest(request, this));
+  }
+
+  @Override
+  public void sendResponse(HttpResponse response) {
+    executeInState(
+        State.UNANSWERED,
+        () -> {
+          DefaultHttpResponse head = createHead(response);
+          HttpUtil.setContentLength(head, response.body().length());
+          channel.write(head);
+          writeLastContent(new DefaultLastHttpContent(wrapSlice(response.body())));
+        });
+  }
+
+  @Override
+  public void startStream(HttpResponse response) {
+    executeInState(
+        State.UNANSWERED,
+        () -> {
+          DefaultHttpResponse head = createHead(response);
+          HttpUtil.setTransferEncodingChunked(head, chunkingSupported);
+          state = State.STREAMING;
+          channel.write(head);
+          writeContent(new DefaultHttpContent(wrapSlice(response.body())), () -> {});
+        });
+  }
+
+  @Override
+  public void writeChunk(ByteSlice chunk, Runnable onWritable) {
+    executeInState(
+        State.STREAMING, () -> writeContent(new DefaultHttpContent(wrapSlice(chunk)), onWritable));
+  }
+
+  @Override
+  public void finishStream() {
+    executeInState(State.STREAMING, () -> writeLastContent(LastHttpContent.EMPTY_LAST_CONTENT));
+  }
+
+  @Override
+  public void abortStream() {
+    executeInState(State.UNANSWERED, connection::closeConnection);
+    executeInState(State.STREAMING, connection::closeConnection);
+  }
+
+  @Override
+  public void setCloseListener(Runnable listener) {
+    executeOnHttpThread(
+        () -> {
+          if (state == State.ENDED) {
+            listener.run();
+          } else {
+            closeListener = listener;
+          }
+        });
+  }
+
+  void endExchange() {
+    state = State.ENDED;
+    Runnable listener = closeListener;
+    closeListener = null;
+    if (listener != null) {
+      runGuarded(listener);
+    }
+  }
+
+  private DefaultHttpResponse createHead(HttpResponse response) {
+    DefaultHttpResponse head =
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
+    head.headers()
+        .set("X-Content-Type-Options", "nosniff")
+        .set("Cross-Origin-Resource-Policy", "same-origin")
+        .set("X-Frame-Options", "DENY")
+        .set("Cache-Control", "no-store");
+    response.headers().forEach(head.headers()::set);
+    HttpUtil.setKeepAlive(head, keepAlive);
+    return head;
+  }
+
+  private void writeLastContent(LastHttpContent content) {
+    state = State.FINISHING;
+    writeContent(
+        content,
+        () -> {
+          endExchange();
+          connection.handleResponseEnd(keepAlive);
+        });
+  }
+
+  private void writeContent(HttpContent content, Runnable onWritten) {
+    pendingWriteCount++;
+    connection.setAwaitingClient(true);
+    channel
+        .writeAndFlush(content)
+        .addListener(
+            write -> {
+              connection.setAwaitingClient(--pendingWriteCount > 0);
+              if (!write.isSuccess()) {
+                connection.closeConnection();
+              } else if (state != State.ENDED) {
+                runGuarded(onWritten);
+              }
+            });
+  }
+
+  private void executeInState(State expectedState, Runnable action) {
+    executeOnHttpThread(
+        () -> {
+          if (state == expectedState) {
+            action.run();
+          }
+        });
+  }
+
+  private void executeOnHttpThread(Runnable action) {
+    try {
+      channel.eventLoop().execute(() -> runGuarded(action));
+    } catch (RejectedExecutionException shutDown) {
+      // The server has stopped, and so has closed the connection.
+    }
+  }
+
+  private void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (MalformedDataException invalidInput) {
+      failExchange(HttpResponse.createError(400, String.valueOf(invalidInput.getMessage())));
+    } catch (RuntimeException | Error failure) {
+      LOG.error("An HTTP handler failed", failure);
+      failExchange(HttpResponse.createError(500, "internal error; see the node's log"));
+    }
+  }
+
+  private void failExchange(HttpResponse response) {
+    sendResponse(response);
+    executeInState(State.STREAMING, connection::closeConnection);
+  }
+
+  private static ByteBuf wrapSlice(ByteSlice slice) {
+    return Unpooled.wrappedBuffer(slice.array(), slice.offset(), slice.length());
+  }
+}

@@ -1,0 +1,148 @@
+package io.tallystream.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.net.Sockets;
+import io.tallystream.runtime.net.TlsSession;
+import io.tallystream.runtime.process.ProcessEnvironment;
+import io.tallystream.runtime.security.AdminSecret;
+import io.tallystream.runtime.security.TlsContext;
+import io.tallystream.runtime.security.TlsContext.Side;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/1.1 server with its own thread, which runs until its environment closes. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
+public final class HttpServer {
+  /**
+   * Further connections replace the one that has been idle or uploading longest, or are refused.
+   */
+  public static final int MAX_CONNECTIONS = 1024;
+
+  private final EventLoop loop;
+  private final RequestFilter gate;
+  private final @Nullable TlsContext tls;
+  private final Set<HttpConnection> idleConnections = new LinkedHashSet<>();
+  private final Set<HttpConnection> uploadingConnections = new LinkedHashSet<>();
+  private final long maxBufferedBytes;
+  private long bufferedBytes;
+  private int connectionCount;
+
+  private HttpServer(
+      EventLoop loop, RequestFilter gate, @Nullable TlsContext tls, long maxBufferedBytes) {
+    this.maxBufferedBytes = Math.max(HttpRequest.MAX_BODY_BYTES, maxBufferedBytes);
+    this.tls = tls;
+    this.loop = loop;
+    this.gate = gate;
+  }
+
+  /**
+   * Starts to listen. Any thread may call.
+   *
+   * @throws java.io.UncheckedIOException if {@code endpoint} cannot be bound
+   */
+  public static void startServer(
+      ProcessEnvironment environment,
+      Endpoint endpoint,
+      HttpRoutes routes,
+      @Nullable AdminSecret adminSecret) {
+    startServer(environment, endpoint, routes, adminSecret, Runtime.getRuntime().maxMemory() / 8);
+  }
+
+  /** Starts a server that refuses every admin request without TLS. */
+  public static void startServer(
+      ProcessEnvironment environment, Endpoint endpoint, HttpRoutes routes) {
+    startServer(environment, endpoint, routes, null);
+  }
+
+  static void startServer(
+      ProcessEnvironment environment,
+      Endpoint endpoint,
+      HttpRoutes routes,
+      @Nullable AdminSecret adminSecret,
+      long maxBufferedBytes) {
+    HttpServer server =
+        new HttpServer(
+            environment.createIoLoop("http"),
+            new RequestFilter(endpoint, routes, adminSecret),
+            environment.getTlsContext(),
+            maxBufferedBytes);
+    server
+        .loop
+        .submit(
+            () -> Sockets.listen(server.loop, endpoint, server.tls != null, server::acceptChannel))
+        .syncUninterruptibly();
+  }
+
+  private void acceptChannel(Channel channel) {
+    if (connectionCount >= MAX_CONNECTIONS) {
+      Set<HttpConnection> candidates =
+          idleConnections.isEmpty() ? uploadingConnections : idleConnections;
+      if (candidates.isEmpty()) {
+        channel.unsafe().closeForcibly();
+        return;
+      }
+      HttpConnection oldest = candidates.iterator().next();
+      candidates.remove(oldest);
+      oldest.closeConnection();
+    }
+    connectionCount++;
+    channel.closeFuture().addListener(future -> connectionCount--);
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    TlsSession tlsSession = null;
+    if (tls != null) {
+      channel.pipeline().addLast(new SslHandler(tls.createServerEngine(Side.HTTP_LISTENER)));
+      tlsSession = new TlsSession(tls, Side.HTTP_LISTENER);
+    }
+    HttpConnection.attachTo(channel, this, tlsSession);
+    loop.register(channel);
+  }
+
+  RequestFilter getGate() {
+    return gate;
+  }
+
+  /** Records whether {@code connection} is without an admitted request. */
+  void setIdle(HttpConnection connection, boolean idle) {
+    if (idle) {
+      idleConnections.add(connection);
+    } else {
+      idleConnections.remove(connection);
+    }
+  }
+
+  /** Records whether the body of an admitted request of {@code connection} is still arriving. */
+  void setUploading(HttpConnection connection, boolean uploading) {
+    if (uploading) {
+      uploadingConnections.add(connection);
+    } else {
+      uploadingConnections.remove(connection);
+    }
+  }
+
+  /**
+   * Reserves more heap for the body of {@code requester}. At the limit, a larger unfinished upload
+   * is refused instead, so that a slow sender cannot keep the memory from the others.
+   */
+  boolean reserveBytes(HttpConnection requester, int byteCount) {
+    if (bufferedBytes + byteCount > maxBufferedBytes) {
+      uploadingConnections.stream()
+          .filter(other -> other.getReservedBytes() > requester.getReservedBytes() + byteCount)
+          .findFirst()
+          .ifPresent(HttpConnection::refuseForMemory);
+    }
+    if (bufferedBytes + byteCount > maxBufferedBytes) {
+      return false;
+    }
+    bufferedBytes += byteCount;
+    return true;
+  }
+
+  void releaseBytes(int byteCount) {
+    bufferedBytes -= byteCount;
+  }
+}

@@ -1,5 +1,0 @@
-/** The in-memory hash table that holds workers' state and the ledger's totals. */
-@NullMarked
-package io.tallystream.protocol.table;
-
-import org.jspecify.annotations.NullMarked;

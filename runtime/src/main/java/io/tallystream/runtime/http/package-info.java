@@ -1,5 +1,0 @@
-/** The HTTP server of a node: routes, requests and complete or streamed responses. */
-@NullMarked
-package io.tallystream.runtime.http;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,343 @@
+package io.tallystream.worker.blob;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.log.AtomicFiles;
+import io.tallystream.runtime.log.CorruptDataException;
+import io.tallystream.runtime.log.RecordLocation;
+import io.tallystream.runtime.log.RecordLog;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.WorkerContext;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Individually deletable records on a {@link RecordLog}, written by group commit. A file is deleted
+ * once it has no live record; until then, a deleted record reappears at recovery. A failed write or
+ * sync halts the node. Only {@link #readPayload} may be called off the main event loop.
+ */
+public final class BlobStore {
+  /** The index that a store's owner keeps. */
+  public interface Owner {
+    /** Receives each intact record at recovery, in append order. A key may occur repeatedly. */
+    void recoverRecord(StoredBlob record);
+
+    /** Throws if a payload that was read is damaged despite the log's checksum. Any thread. */
+    default void checkPayload(ByteSlice payload) throws CorruptDataException {}
+
+    /** Reports a live record that cannot be read. The owner deletes it. */
+    void handleDamage(StoredBlob record);
+  }
+
+  private record Write(StoredBlob record, ByteSlice payload) {}
+
+  /** The writes that one sync covers, and the actions that wait for it. */
+  private static final class WriteGroup {
+    final List<Write> writes = new ArrayList<>();
+    final List<Runnable> callbacks = new ArrayList<>();
+    long byteCount;
+    long startMillis;
+
+    boolean isEmpty() {
+      return byteCount == 0;
+    }
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
+
+  /** What a queued write or callback counts as on top of its payload, so that both are bounded. */
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  /** The limit on recycled files, which also never exceed the log's earlier peak size. */
+  private static final int MAX_RECYCLED_FILES = 32;
+
+  /** The pause between file deletions, which hold up appends while they run. */
+  private static final long DELETION_INTERVAL_MILLIS = 10;
+
+  private final WorkerContext context;
+  private final String name;
+  private final long syncDelayMillis;
+  private final Owner owner;
+  private final Disk disk;
+  private final RecordLog log;
+  private final TaskExecutor writeExecutor;
+  private final FileIndex files = new FileIndex();
+  private final Metric damageCount;
+  private final Metric syncCount;
+  private final Metric writtenBytes;
+  private final Metric deletedFileCount;
+  private WriteGroup openGroup = new WriteGroup();
+  private WriteGroup syncingGroup = new WriteGroup();
+
+  /** Present while the open group waits for more appends. */
+  private EventLoop.@Nullable Timer syncTimer;
+
+  private boolean deletingFile;
+  private long liveBytes;
+  private long releasedBytes;
+  private long nextOrdinal;
+
+  /** Recovers the log {@code name}, whose keys have {@code keyBytes} bytes. */
+  public BlobStore(
+      WorkerContext context, String name, int keyBytes, long syncDelayMillis, Owner owner)
+      throws IOException {
+    this.context = context;
+    this.name = name;
+    this.syncDelayMillis = syncDelayMillis;
+    this.owner = owner;
+    damageCount =
+        context.getMetric(name + "_log_damage_total", "Damaged records or ranges found on disk.");
+    syncCount = context.getMetric(name + "_log_syncs_total", "Group commits of the log.");
+    writtenBytes = context.getMetric(name + "_log_written_bytes_total", "Bytes appended.");
+    deletedFileCount = context.getMetric(name + "_log_deleted_files_total", "Log files deleted.");
+    NodeEnvironment environment = context.environment();
+    disk = environment.getDisk();
+    writeExecutor = environment.createSerialExecutor(name + "-log");
+    long fileBytes = context.getScaledSetting(StorageSettings.LOG_FILE_BYTES);
+    FileIndexRecovery recovery = new FileIndexRecovery(context, name, keyBytes, files, damageCount);
+    log =
+        RecordLog.openLog(
+            disk,
+            new RecordLog.Options(name, fileBytes, MAX_RECYCLED_FILES, /* uncached= */ true),
+            environment.getRandom().nextLong(),
+            recovery);
+    recovery.deleteUnusedSummaries();
+    log.listFileIds().forEach(files::addFile);
+  }
+
+  /** Passes the recovered records to the owner. Called once, before any other method. */
+  public void replayRecords() {
+    for (long fileId : files.listFileIds()) {
+      for (StoredBlob record : files.listRecords(fileId)) {
+        addLiveRecord(record);
+        owner.recoverRecord(record);
+      }
+    }
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public FileIndex getFiles() {
+    return files;
+  }
+
+  public long getReleasedBytes() {
+    return releasedBytes;
+  }
+
+  /** Returns the bytes of the records that are neither deleted nor released. */
+  public long getLiveBytes() {
+    return liveBytes;
+  }
+
+  /** Returns a running total of the bytes that were appended and synced. */
+  public long getWrittenBytes() {
+    return writtenBytes.value().get();
+  }
+
+  public long getUnsyncedBytes() {
+    return openGroup.byteCount + syncingGroup.byteCount;
+  }
+
+  /** Returns how long the oldest unsynced write has waited, or 0. */
+  public long getSyncLagMillis() {
+    WriteGroup oldest = syncingGroup.isEmpty() ? openGroup : syncingGroup;
+    return oldest.isEmpty() ? 0 : context.getMonotonicMillis() - oldest.startMillis;
+  }
+
+  public StoredBlob appendRecord(ByteSlice key, ByteSlice payload) {
+    StoredBlob record = new StoredBlob(key, payload.length());
+    addLiveRecord(record);
+    rewriteRecord(record, payload);
+    return record;
+  }
+
+  /** Appends another copy of {@code record}, which replaces the current one once it is synced. */
+  public void rewriteRecord(StoredBlob record, ByteSlice payload) {
+    openGroup.writes.add(new Write(record, payload));
+    growOpenGroup(payload.length());
+  }
+
+  /** Runs {@code callback}, in a later event, once every earlier append is synced. */
+  public void runAfterSync(Runnable callback) {
+    openGroup.callbacks.add(callback);
+    growOpenGroup(0);
+  }
+
+  /** Returns the number of appends whose sync has not started. */
+  public int getQueuedWriteCount() {
+    return openGroup.writes.size();
+  }
+
+  /** Ends the sync delay of the queued appends. */
+  public void syncNow() {
+    if (syncTimer != null) {
+      syncTimer.cancel();
+      syncTimer = null;
+      startSync();
+    }
+  }
+
+  /** Keeps a live record readable, but counts it apart. */
+  public void releaseRecord(StoredBlob record) {
+    record.released = true;
+    liveBytes -= record.getStoredBytes();
+    releasedBytes += record.getStoredBytes();
+  }
+
+  public void deleteRecord(StoredBlob record) {
+    if (!record.deleted) {
+      record.deleted = true;
+      if (record.released) {
+        releasedBytes -= record.getStoredBytes();
+      } else {
+        liveBytes -= record.getStoredBytes();
+      }
+      files.removeRecord(record);
+    }
+  }
+
+  /** Reads and verifies a synced record, and reports it to the owner if that fails. Blocks. */
+  public ByteSlice readPayload(StoredBlob record) throws IOException {
+    RecordLocation location = record.location;
+    if (location == null) {
+      throw new IOException("A record of the %s log is deleted or unsynced".formatted(name));
+    }
+    try {
+      ByteSlice content = log.readRecord(location);
+      if (!content.slice(0, record.key.length()).asByteBuffer().equals(record.key.asByteBuffer())) {
+        throw new CorruptDataException("%s holds another key than its summary".formatted(location));
+      }
+      ByteSlice payload = content.slice(record.key.length(), record.payloadLength);
+      owner.checkPayload(payload);
+      return payload;
+    } catch (IOException failure) {
+      if (!location.equals(record.location)) {
+        return readPayload(record); // It was moved or deleted during the read.
+      }
+      context.getEventLoop().execute(() -> reportDamage(record, location, failure));
+      throw failure;
+    }
+  }
+
+  /** Starts to delete, one at a time, the files that have no live record. */
+  public void deleteEmptyFiles() {
+    OptionalLong fileId = deletingFile ? OptionalLong.empty() : files.removeEmptyFile();
+    if (fileId.isEmpty()) {
+      return;
+    }
+    deletingFile = true;
+    writeExecutor.submitTask(
+        () -> {
+          disk.deleteFile(FileSummary.getNamePrefix(name) + fileId.getAsLong());
+          log.deleteFile(fileId.getAsLong());
+          return fileId;
+        },
+        deletedId -> {
+          deletedFileCount.increment();
+          context
+              .getEventLoop()
+              .schedule(
+                  DELETION_INTERVAL_MILLIS,
+                  () -> {
+                    deletingFile = false;
+                    deleteEmptyFiles();
+                  });
+        });
+  }
+
+  /** Starts to write a {@link FileSummary} for each finished file that has none. */
+  public void writeSummaries() {
+    for (Map.Entry<Long, FileSummary> summary : files.takeNewSummaries().entrySet()) {
+      writeFile(
+          FileSummary.getNamePrefix(name) + summary.getKey(), summary.getValue()::encodeSummary);
+    }
+  }
+
+  /** Starts to replace a file beside the log, after the earlier writes. */
+  public void writeFile(String fileName, Supplier<ByteSlice> content) {
+    writeExecutor.submitTask(
+        () -> {
+          AtomicFiles.writeFile(disk, fileName, content.get());
+          return fileName;
+        },
+        written -> {});
+  }
+
+  /** Returns the space of the recycled files to the file system, then runs {@code callback}. */
+  public void deleteRecycledFiles(Runnable callback) {
+    writeExecutor.submitTask(
+        () -> {
+          log.deleteRecycledFiles();
+          return callback;
+        },
+        Runnable::run);
+  }
+
+  private void addLiveRecord(StoredBlob record) {
+    record.ordinal = nextOrdinal++;
+    liveBytes += record.getStoredBytes();
+  }
+
+  private void reportDamage(StoredBlob record, RecordLocation location, IOException failure) {
+    if (location.equals(record.location)) {
+      damageCount.increment();
+      LOGGER.warn("Dropping a record of the {} log for repair: {}", name, failure.toString());
+      owner.handleDamage(record);
+    }
+  }
+
+  private void growOpenGroup(int payloadLength) {
+    if (openGroup.isEmpty()) {
+      openGroup.startMillis = context.getMonotonicMillis();
+      syncTimer = context.getEventLoop().schedule(syncDelayMillis, this::syncNow);
+    }
+    openGroup.byteCount += ENTRY_OVERHEAD_BYTES + (long) payloadLength;
+  }
+
+  private void startSync() {
+    if (openGroup.isEmpty() || syncTimer != null || !syncingGroup.isEmpty()) {
+      return;
+    }
+    WriteGroup group = openGroup;
+    syncingGroup = group;
+    openGroup = new WriteGroup();
+    writeExecutor.submitTask(
+        () -> writeAndSync(group.writes), locations -> finishSync(group, locations));
+  }
+
+  private List<RecordLocation> writeAndSync(List<Write> writes) throws IOException {
+    List<ByteSlice[]> records = new ArrayList<>(writes.size());
+    for (Write write : writes) {
+      records.add(new ByteSlice[] {write.record().key, write.payload()});
+    }
+    List<RecordLocation> locations = log.appendRecords(records);
+    log.sync();
+    return locations;
+  }
+
+  private void finishSync(WriteGroup group, List<RecordLocation> locations) {
+    for (int index = 0; index < locations.size(); index++) {
+      StoredBlob record = group.writes.get(index).record();
+      files.addCopy(record, locations.get(index));
+      writtenBytes.add(record.getStoredBytes());
+    }
+    syncCount.increment();
+    syncingGroup = new WriteGroup();
+    startSync();
+    group.callbacks.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,130 @@
+package io.tallystream.worker.blob;
+
+import io.tallystream.runtime.log.RecordLocation;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Tracks which live records each file of a log holds. The last file receives the appends. */
+public final class FileIndex {
+  private static final class FileUsage {
+    final Set<StoredBlob> liveRecords = new LinkedHashSet<>();
+    long liveBytes;
+    long writtenBytes;
+    boolean summarized;
+  }
+
+  private final NavigableMap<Long, FileUsage> filesById = new TreeMap<>();
+
+  void addFile(long fileId) {
+    filesById.computeIfAbsent(fileId, id -> new FileUsage());
+  }
+
+  /** Notes that a copy of {@code record} was synced at {@code location}, and makes it current. */
+  void addCopy(StoredBlob record, RecordLocation location) {
+    FileUsage file = filesById.computeIfAbsent(location.fileId(), id -> new FileUsage());
+    file.writtenBytes += record.getStoredBytes();
+    if (!record.deleted) {
+      removeCurrentCopy(record);
+      record.location = location;
+      file.liveRecords.add(record);
+      file.liveBytes += record.getStoredBytes();
+    }
+  }
+
+  void removeRecord(StoredBlob record) {
+    removeCurrentCopy(record);
+    record.location = null;
+  }
+
+  /** Forgets and returns the first file, other than the last, that has no live record. */
+  OptionalLong removeEmptyFile() {
+    for (Map.Entry<Long, FileUsage> entry : getSealedFiles().entrySet()) {
+      if (entry.getValue().liveRecords.isEmpty()) {
+        long fileId = entry.getKey();
+        filesById.remove(fileId);
+        return OptionalLong.of(fileId);
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Returns the bytes of deleted records that live records in the same file keep on disk. */
+  public long getPinnedBytes() {
+    return getSealedFiles().values().stream()
+        .filter(file -> !file.liveRecords.isEmpty())
+        .mapToLong(file -> file.writtenBytes - file.liveBytes)
+        .sum();
+  }
+
+  /** Returns the live records of the file with the least live share, if that is at most 3/4. */
+  public List<StoredBlob> listSparsestFileRecords() {
+    Set<StoredBlob> sparsest = Set.of();
+    double leastShare = 0.75;
+    for (FileUsage file : getSealedFiles().values()) {
+      double liveShare = (double) file.liveBytes / file.writtenBytes;
+      if (!file.liveRecords.isEmpty() && liveShare <= leastShare) {
+        leastShare = liveShare;
+        sparsest = file.liveRecords;
+      }
+    }
+    return List.copyOf(sparsest);
+  }
+
+  void markSummarized(long fileId, long writtenBytes) {
+    FileUsage file = filesById.computeIfAbsent(fileId, id -> new FileUsage());
+    file.writtenBytes = writtenBytes;
+    file.summarized = true;
+  }
+
+  /** Returns, by file id, the summaries of the finished files that were not summarized before. */
+  Map<Long, FileSummary> takeNewSummaries() {
+    Map<Long, FileSummary> summaries = new TreeMap<>();
+    getSealedFiles()
+        .forEach(
+            (fileId, file) -> {
+              if (!file.summarized && !file.liveRecords.isEmpty()) {
+                file.summarized = true;
+                summaries.put(fileId, summarizeFile(file));
+              }
+            });
+    return summaries;
+  }
+
+  public List<Long> listFileIds() {
+    return List.copyOf(filesById.keySet());
+  }
+
+  public List<StoredBlob> listRecords(long fileId) {
+    FileUsage file = filesById.get(fileId);
+    return file == null ? List.of() : List.copyOf(file.liveRecords);
+  }
+
+  private static FileSummary summarizeFile(FileUsage file) {
+    return new FileSummary(
+        file.writtenBytes,
+        file.liveRecords.stream()
+            .map(
+                record ->
+                    new FileSummary.Entry(record.key, Objects.requireNonNull(record.location)))
+            .toList());
+  }
+
+  private Map<Long, FileUsage> getSealedFiles() {
+    return filesById.headMap(filesById.lastKey());
+  }
+
+  private void removeCurrentCopy(StoredBlob record) {
+    RecordLocation location = record.location;
+    if (location != null) {
+      FileUsage file = Objects.requireNonNull(filesById.get(location.fileId()));
+      file.liveRecords.remove(record);
+      file.liveBytes -= record.getStoredBytes();
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.tallystream.worker.blob;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.runtime.log.AtomicFiles;
+import io.tallystream.runtime.log.CorruptDataException;
+import io.tallystream.runtime.log.RecordLocation;
+import io.tallystream.runtime.log.RecordLog;
+import io.tallystream.worker.context.WorkerContext;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fills a {@link FileIndex} from a log's summaries, and from the files that have none. */
+final class FileIndexRecovery implements RecordLog.Visitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileIndexRecovery.class);
+
+  private final Disk disk;
+  private final String logName;
+  private final int keyBytes;
+  private final FileIndex files;
+  private final Metric damageCount;
+  private final Metric summaryCount;
+  private final Set<String> usedSummaryNames = new TreeSet<>();
+
+  FileIndexRecovery(
+      WorkerContext context, String logName, int keyBytes, FileIndex files, Metric damageCount) {
+    this.logName = logName;
+    this.keyBytes = keyBytes;
+    this.files = files;
+    this.damageCount = damageCount;
+    disk = context.environment().getDisk();
+    summaryCount =
+        context.getMetric(
+            logName + "_log_summaries_loaded_total", "Files recovered without reading them.");
+  }
+
+  @Override
+  public boolean skipFile(long fileId) throws IOException {
+    String name = FileSummary.getNamePrefix(logName) + fileId;
+    Optional<ByteSlice> encoded;
+    try {
+      encoded = AtomicFiles.readFile(disk, name);
+    } catch (CorruptDataException damaged) {
+      return false;
+    }
+    if (encoded.isEmpty()) {
+      return false;
+    }
+    FileSummary summary = FileSummary.decodeSummary(encoded.get(), fileId, keyBytes);
+    summary.entries().forEach(entry -> addRecord(entry.key(), entry.location()));
+    files.markSummarized(fileId, summary.writtenBytes());
+    usedSummaryNames.add(name);
+    summaryCount.increment();
+    return true;
+  }
+
+  @Override
+  public void visitRecord(RecordLocation location, ByteSlice content) {
+    addRecord(content.slice(0, keyBytes), location);
+  }
+
+  @Override
+  public void handleDamage(RecordLog.Damage damage) {
+    damageCount.increment();
+    LOGGER.warn("The {} log lost {}; repair will restore it", logName, damage);
+  }
+
+  /** Durably deletes the summaries that are damaged or describe no finished file. */
+  void deleteUnusedSummaries() throws IOException {
+    for (String name : disk.listFiles()) {
+      if (name.startsWith(FileSummary.getNamePrefix(logName)) && !usedSummaryNames.contains(name)) {
+        disk.deleteFile(name);
+        disk.syncDirectory();
+      }
+    }
+  }
+
+  private void addRecord(ByteSlice key, RecordLocation location) {
+    files.addCopy(
+        new StoredBlob(ByteSlice.wrap(key.toByteArray()), location.length() - keyBytes), location);
+  }
+}

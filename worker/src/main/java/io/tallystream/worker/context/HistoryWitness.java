@@ -1,0 +1,135 @@
+package io.tallystream.worker.context;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.HistoryUpdate;
+import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.log.CorruptDataException;
+import io.tallystream.runtime.log.TwoSlotFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Remembers the latest point of the history that this worker has seen, so that a leader whose log
+ * lost entries is found out. The mark is replaced only by a leader that has compared it.
+ */
+public final class HistoryWitness {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryWitness.class);
+  private static final String FILE_NAME = "history";
+
+  /** Each write takes a sync, so the workers of one host make at most this many per second. */
+  private static final int MAX_HOST_WRITES_PER_SECOND = 100;
+
+  private static final long MIN_WRITE_INTERVAL_MILLIS = 500;
+
+  private final NodeEnvironment environment;
+  private final TwoSlotFile file;
+  private final TaskExecutor writeExecutor;
+  private final long writeIntervalMillis;
+
+  // Only the mark and the forked flag are set.
+  private HistoryUpdate current;
+  private HistoryUpdate stored;
+  private boolean writing;
+
+  HistoryWitness(NodeEnvironment environment, int hostWorkerCount) {
+    this.environment = environment;
+    writeIntervalMillis =
+        Math.max(MIN_WRITE_INTERVAL_MILLIS, 1_000L * hostWorkerCount / MAX_HOST_WRITES_PER_SECOND);
+    writeExecutor = environment.createSerialExecutor("history");
+    file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
+    stored = readFile();
+    current = stored;
+  }
+
+  public HistoryMark getMark() {
+    return current.getMark();
+  }
+
+  /** Returns whether the cluster has stopped at a fork, as far as this worker knows. */
+  public boolean isForked() {
+    return current.getForked();
+  }
+
+  /** Receives the update of a poll, and returns whether it shows that a fork was resolved. */
+  public boolean applyUpdate(HistoryUpdate update) {
+    HistoryMark previous = getMark();
+    HistoryMark next = update.getMark();
+    boolean extendsBranch =
+        next.getBranchId() == previous.getBranchId()
+            && next.getEntryCount() >= previous.getEntryCount()
+            && next.getBatch() >= previous.getBatch();
+    if (update.getForked()) {
+      setState(previous, true);
+    } else if (extendsBranch || update.getComparedMark().equals(previous)) {
+      setState(next, false);
+    }
+    return getMark().getHistoryNumber() != previous.getHistoryNumber();
+  }
+
+  /** Receives the update of a poll of a lower epoch, which is what a restored log sends. */
+  public void applyIgnoredUpdate(HistoryUpdate update) {
+    if (update.getForked() && update.getComparedMark().equals(getMark())) {
+      setState(getMark(), true);
+    }
+  }
+
+  /**
+   * Returns {@code orders}, without the deletions until the stored mark proves that the released
+   * batches existed. The leader repeats them.
+   */
+  public StorageOrders filterOrders(StorageOrders orders, HistoryUpdate update) {
+    return !isForked() && stored.getMark().getBatch() >= update.getReleasedBatch()
+        ? orders
+        : orders.toBuilder().clearReleasedBlocks().clearObsoleteCheckpoints().build();
+  }
+
+  private void setState(HistoryMark mark, boolean forked) {
+    if (forked != isForked() || !mark.equals(getMark())) {
+      current = HistoryUpdate.newBuilder().setMark(mark).setForked(forked).build();
+      writeIfChanged();
+    }
+  }
+
+  private void writeIfChanged() {
+    if (writing || current.equals(stored)) {
+      return;
+    }
+    writing = true;
+    HistoryUpdate state = current;
+    writeExecutor.submitTask(
+        () -> {
+          file.writeValue(ByteSlice.wrap(state.toByteArray()));
+          return state;
+        },
+        written -> {
+          stored = written;
+          environment
+              .getEventLoop()
+              .schedule(
+                  writeIntervalMillis,
+                  () -> {
+                    writing = false;
+                    writeIfChanged();
+                  });
+        });
+  }
+
+  private HistoryUpdate readFile() {
+    try {
+      return file.recoverValue()
+          .map(content -> ByteStrings.parseMessage(HistoryUpdate.parser(), content))
+          .orElse(HistoryUpdate.getDefaultInstance());
+    } catch (CorruptDataException damage) {
+      LOGGER.warn("Only the checkpoints identify this worker's history: {}", damage.getMessage());
+      return HistoryUpdate.getDefaultInstance();
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot read the file " + FILE_NAME, failure);
+    }
+  }
+}

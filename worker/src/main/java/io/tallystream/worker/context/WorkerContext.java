@@ -1,0 +1,103 @@
+package io.tallystream.worker.context;
+
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.MembershipTracker;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Setting;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.worker.admission.AdmissionState;
+import io.tallystream.worker.admission.InputRateLimiter;
+import io.tallystream.worker.admission.RefusedSiteSet;
+
+/**
+ * What the ingest and storage components of one worker share.
+ *
+ * @param hostWorkerCount the workers that share this worker's host, itself included
+ */
+public record WorkerContext(
+    NodeEnvironment environment,
+    ClusterSpec cluster,
+    NodeSpec node,
+    Messenger messenger,
+    WorkerMembership roster,
+    HistoryWitness history,
+    RefusedSiteSet refusedSites,
+    InputRateLimiter inputLimiter,
+    AdmissionState admission,
+    int hostWorkerCount) {
+  /** The number of workers per host for which the default memory and file sizes are chosen. */
+  private static final int NOMINAL_HOST_WORKER_COUNT = 8;
+
+  private static final int MAX_SCALE_DIVISOR = 16;
+
+  public static WorkerContext createContext(
+      NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
+    NodeSpec node =
+        cluster
+            .findNode(nodeName)
+            .filter(candidate -> candidate.role() == Role.WORKER)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "nodeName=%s is not a worker of the cluster".formatted(nodeName)));
+    long hostWorkerCount =
+        cluster.getNodes(Role.WORKER).stream()
+            .filter(worker -> isSameMachine(worker.host(), node.host()))
+            .count();
+    return new WorkerContext(
+        environment,
+        cluster,
+        node,
+        messenger,
+        new WorkerMembership(
+            cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger)),
+        new HistoryWitness(environment, (int) hostWorkerCount),
+        new RefusedSiteSet(),
+        new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
+        new AdmissionState(),
+        (int) hostWorkerCount);
+  }
+
+  public EventLoop getEventLoop() {
+    return environment.getEventLoop();
+  }
+
+  public long getMonotonicMillis() {
+    return getEventLoop().getMonotonicMillis();
+  }
+
+  public HostIntervals getHostIntervals() {
+    return new HostIntervals(hostWorkerCount);
+  }
+
+  public Metric getMetric(String name, String help) {
+    return environment.getMetrics().getMetric(name, help);
+  }
+
+  public long getSetting(Setting setting) {
+    return cluster.getSetting(setting);
+  }
+
+  /** Returns a size setting. Its default shrinks, to as little as 1/16, on a crowded host. */
+  public long getScaledSetting(Setting setting) {
+    if (cluster.settings().containsKey(setting.name())) {
+      return getSetting(setting);
+    }
+    int divisor = Math.max(1, hostWorkerCount / NOMINAL_HOST_WORKER_COUNT);
+    return setting.defaultValue() / Math.min(divisor, MAX_SCALE_DIVISOR);
+  }
+
+  private static boolean isSameMachine(String host, String otherHost) {
+    return host.equals(otherHost) || (host.startsWith("127.") && otherHost.startsWith("127."));
+  }
+
+  public void sendMessage(String nodeName, Messenger.Lane lane, StorageMessage.Builder message) {
+    messenger.sendMessage(nodeName, lane, Envelope.newBuilder().setStorage(message).build());
+  }
+}

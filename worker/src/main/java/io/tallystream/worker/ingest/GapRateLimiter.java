@@ -1,0 +1,231 @@
+package io.tallystream.worker.ingest;
+
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.worker.admission.AdmissionState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the rate at which a site opens streams and sequence gaps, each of which costs the
+ * coordinators an interval of the id index.
+ *
+ * <p>A receiver knows the intervals that it has admitted from each recent stream. Input that
+ * overlaps or touches one of them adds no interval, and is always admitted. Any other is an
+ * opening, and takes a token from its site's bucket. Intervals hold {@code sequence - 1}, so that
+ * the end of a frame at 2^63-1 does not overflow.
+ */
+final class GapRateLimiter {
+  private record StreamKey(long siteId, long streamId) implements Comparable<StreamKey> {
+    // The generated methods go through method handles, which only the C2 compiler inlines.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof StreamKey key && siteId == key.siteId && streamId == key.streamId;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Long.hashCode(siteId) + Long.hashCode(streamId);
+    }
+
+    // The order keeps lookups logarithmic when ids collide in the hash table.
+    @Override
+    public int compareTo(StreamKey other) {
+      int order = Long.compare(siteId, other.siteId);
+      return order != 0 ? order : Long.compare(streamId, other.streamId);
+    }
+  }
+
+  /**
+   * A connection's latest stream, which spares its next frame a lookup. A connection's state
+   * extends this class, because a separate object would be another cache miss.
+   */
+  static class StreamCache {
+    private @Nullable HighestInterval highest;
+  }
+
+  /** A stream's highest interval, which nearly every frame extends. */
+  private static final class HighestInterval {
+    final long siteId;
+    final long streamId;
+    long start;
+    long end;
+
+    /** Whether it has left the map, so that a {@link StreamCache} must not use it. */
+    boolean removed;
+
+    HighestInterval(StreamKey key, Interval interval) {
+      siteId = key.siteId();
+      streamId = key.streamId();
+      start = interval.start();
+      end = interval.end();
+    }
+
+    boolean extendIfTouching(long otherStart, long otherEnd) {
+      if (!touchesInterval(otherStart, otherEnd)) {
+        return false;
+      }
+      start = Math.min(start, otherStart);
+      end = Math.max(end, otherEnd);
+      return true;
+    }
+
+    boolean touchesInterval(long otherStart, long otherEnd) {
+      return otherStart <= end && otherEnd >= start;
+    }
+  }
+
+  private static final int MAX_TRACKED_ENTRIES = 65_536;
+  private static final double MILLIS_PER_HOUR = 3_600_000;
+
+  /** What every site keeps while the cluster is at its limit, so that it can open a stream. */
+  private static final long MIN_OPENINGS_PER_HOUR = 60;
+
+  private final long maxOpeningsPerHour;
+  private final AdmissionState admission;
+
+  // The maps forget entries when full. A forgotten interval costs its site one opening.
+  private final Map<StreamKey, HighestInterval> highestIntervals = new LinkedHashMap<>();
+  private final Map<StreamKey, IntervalSet> lowerIntervals = new HashMap<>();
+
+  /** The time at which each site's bucket is full again. */
+  private final Map<Long, Double> refillMillisBySite = new LinkedHashMap<>();
+
+  private int lowerAdditionCount;
+
+  GapRateLimiter(long maxOpeningsPerHour, AdmissionState admission) {
+    this.maxOpeningsPerHour = maxOpeningsPerHour;
+    this.admission = admission;
+  }
+
+  /** Admits {@code frame} and returns null, or says when its site may open a stream or gap. */
+  @Nullable Deferral admitFrame(ValidFrame frame, StreamCache cache, long nowMillis) {
+    HighestInterval highest = cache.highest;
+    if (highest == null
+        || highest.removed
+        || highest.siteId != frame.siteId()
+        || highest.streamId != frame.streamId()) {
+      highest = highestIntervals.get(new StreamKey(frame.siteId(), frame.streamId()));
+      cache.highest = highest;
+    }
+    return highest != null
+            && highest.extendIfTouching(frame.firstSequence() - 1, frame.getLastSequence())
+        ? null
+        : admitFrames(List.of(frame), nowMillis);
+  }
+
+  /** Admits all of {@code frames} or none. A full bucket admits any number, and goes into debt. */
+  @Nullable Deferral admitFrames(List<ValidFrame> frames, long nowMillis) {
+    Map<StreamKey, IntervalSet> added = new LinkedHashMap<>();
+    for (ValidFrame frame : frames) {
+      added
+          .computeIfAbsent(
+              new StreamKey(frame.siteId(), frame.streamId()), key -> new IntervalSet())
+          .addInterval(frame.firstSequence() - 1, frame.getLastSequence());
+    }
+    Map<Long, Long> openingCountsBySite = new LinkedHashMap<>();
+    added.forEach(
+        (key, intervals) -> {
+          for (Interval interval : intervals.listIntervals()) {
+            if (!touchesKnownInterval(key, interval)) {
+              openingCountsBySite.merge(key.siteId(), 1L, Long::sum);
+            }
+          }
+        });
+    Deferral deferral = chargeSites(openingCountsBySite, nowMillis);
+    if (deferral == null) {
+      added.forEach(
+          (key, intervals) ->
+              intervals.listIntervals().forEach(interval -> addInterval(key, interval)));
+    }
+    return deferral;
+  }
+
+  private @Nullable Deferral chargeSites(Map<Long, Long> openingCountsBySite, long nowMillis) {
+    long openingsPerHour = computeOpeningsPerHour();
+    Map<Long, Double> newRefillMillis = new LinkedHashMap<>();
+    for (Map.Entry<Long, Long> openings : openingCountsBySite.entrySet()) {
+      long siteId = openings.getKey();
+      double openingCount = openings.getValue();
+      double requiredMillis = MILLIS_PER_HOUR * Math.min(1, openingCount / openingsPerHour);
+      double debtMillis =
+          Math.max(0, refillMillisBySite.getOrDefault(siteId, (double) nowMillis) - nowMillis);
+      if (debtMillis + requiredMillis > MILLIS_PER_HOUR) {
+        String reason = describeLimit(siteId, openingsPerHour);
+        admission.recordLimitedSite(siteId, reason, nowMillis);
+        double delayMillis = debtMillis + requiredMillis - MILLIS_PER_HOUR;
+        return Deferral.createSiteLimit(
+            (int) Math.ceil(Math.min(MILLIS_PER_HOUR, delayMillis)), reason);
+      }
+      double chargeMillis =
+          Math.max(requiredMillis, MILLIS_PER_HOUR * openingCount / maxOpeningsPerHour);
+      newRefillMillis.put(siteId, nowMillis + debtMillis + chargeMillis);
+    }
+    newRefillMillis.forEach((siteId, millis) -> putBounded(refillMillisBySite, siteId, millis));
+    return null;
+  }
+
+  /** While the cluster is at its limit, the sites share this worker's part of it evenly. */
+  private long computeOpeningsPerHour() {
+    long workerLimit = admission.getOpeningsPerHour();
+    long share = workerLimit / Math.max(1, refillMillisBySite.size());
+    return workerLimit == 0
+        ? maxOpeningsPerHour
+        : Math.min(maxOpeningsPerHour, Math.max(MIN_OPENINGS_PER_HOUR, share));
+  }
+
+  private String describeLimit(long siteId, long openingsPerHour) {
+    return openingsPerHour == maxOpeningsPerHour
+        ? "site_id=%d opens more than max_site_openings_per_hour=%d streams and sequence gaps"
+            .formatted(siteId, maxOpeningsPerHour)
+        : "site_id=%d opens more than %d streams and sequence gaps per hour, its share while the cluster's id index is at a limit"
+            .formatted(siteId, openingsPerHour);
+  }
+
+  private boolean touchesKnownInterval(StreamKey key, Interval interval) {
+    HighestInterval highest = highestIntervals.get(key);
+    IntervalSet lower = lowerIntervals.get(key);
+    return (highest != null && highest.touchesInterval(interval.start(), interval.end()))
+        || (lower != null && lower.touchesInterval(interval.start(), interval.end()));
+  }
+
+  private void addInterval(StreamKey key, Interval interval) {
+    HighestInterval highest = highestIntervals.get(key);
+    if (highest == null) {
+      putHighestInterval(key, interval);
+    } else if (interval.start() > highest.end) {
+      addLowerInterval(key, highest.start, highest.end);
+      putHighestInterval(key, interval);
+    } else if (!highest.extendIfTouching(interval.start(), interval.end())) {
+      addLowerInterval(key, interval.start(), interval.end());
+    }
+  }
+
+  private void putHighestInterval(StreamKey key, Interval interval) {
+    HighestInterval previous =
+        putBounded(highestIntervals, key, new HighestInterval(key, interval));
+    if (previous != null) {
+      previous.removed = true;
+    }
+  }
+
+  private void addLowerInterval(StreamKey key, long start, long end) {
+    IntervalSet lower = lowerIntervals.get(key);
+    if ((lower == null || !lower.touchesInterval(start, end))
+        && ++lowerAdditionCount > MAX_TRACKED_ENTRIES) {
+      lowerIntervals.clear();
+      lowerAdditionCount = 1;
+    }
+    lowerIntervals.computeIfAbsent(key, absent -> new IntervalSet()).addInterval(start, end);
+  }
+
+  /** Returns the value that {@code value} replaces or evicts, if any. */
+  private static <K, V> @Nullable V putBounded(Map<K, V> map, K key, V value) {
+    V replaced = map.remove(key);
+    map.put(key, value);
+    return map.size() > MAX_TRACKED_ENTRIES ? map.remove(map.keySet().iterator().next()) : replaced;
+  }
+}

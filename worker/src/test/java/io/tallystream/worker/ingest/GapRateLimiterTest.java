@@ -1,0 +1,80 @@
+package io.tallystream.worker.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.Alarm;
+import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.worker.admission.AdmissionState;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class GapRateLimiterTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private final AdmissionState admission = new AdmissionState();
+  private final GapRateLimiter limiter = new GapRateLimiter(1_000, admission);
+  private final GapRateLimiter.StreamCache cache = new GapRateLimiter.StreamCache();
+
+  @Test
+  void chargesRandomSequencesAndNamesOnlyTheirSite() {
+    assertThat(countAdmitted(7, new Random(1).longs(5_000, 0, Long.MAX_VALUE), 0)).isEqualTo(1_000);
+    assertThat(countAdmitted(8, LongStream.range(0, 5_000), 0)).isEqualTo(5_000);
+    assertThat(admission.listAlarms(0)).map(Alarm::getSubject).containsExactly("7");
+    assertThat(admission.listAlarms(60_000)).isEmpty();
+  }
+
+  @Test
+  void chargesEveryGapOfRequestInsideTheSpanButNotFillingThem() {
+    assertThat(limiter.admitFrames(createFrames(LongStream.of(0, 1_000_000_000)), 0)).isNull();
+    List<ValidFrame> gaps = createFrames(LongStream.rangeClosed(1, 3_000).map(index -> 2 * index));
+    assertThat(limiter.admitFrames(gaps, 0)).isNotNull();
+    assertThat(limiter.admitFrames(gaps, HOUR_MILLIS)).isNull();
+    assertThat(countAdmitted(7, LongStream.of(9_000), 3 * HOUR_MILLIS)).isZero();
+    assertThat(countAdmitted(7, LongStream.range(0, 6_000), 3 * HOUR_MILLIS)).isEqualTo(6_000);
+    assertThat(countAdmitted(7, LongStream.of(9_000), 4 * HOUR_MILLIS)).isOne();
+  }
+
+  @Test
+  void countsUnorderedRequestAsItsIntervals() {
+    assertThat(countAdmitted(7, LongStream.of(Long.MAX_VALUE), 0)).isOne();
+    LongStream unordered = LongStream.range(0, 10_000).map(index -> index * 7 % 10_000);
+    assertThat(limiter.admitFrames(createFrames(unordered), 0)).isNull();
+  }
+
+  @Test
+  void leavesEverySiteAMinimumWhileTheClusterIsAtItsLimit() {
+    admission.handlePoll(WorkerPoll.newBuilder().setOpeningsPerHour(1).build());
+    assertThat(countAdmitted(7, LongStream.range(0, 500).map(index -> 2 * index), 0)).isEqualTo(60);
+    assertThat(countAdmitted(8, LongStream.of(0), 0)).isOne();
+    assertThat(countAdmitted(7, LongStream.of(2_000), 60_000)).isOne();
+  }
+
+  @Test
+  void doesNotExtendCachedIntervalThatWasReplaced() {
+    assertThat(countAdmitted(7, LongStream.of(0, 1, 5_000), 0)).isEqualTo(3);
+    assertThat(countAdmitted(7, LongStream.range(2, 1_000), 0)).isEqualTo(998);
+    assertThat(countAdmitted(7, LongStream.range(0, 999).map(index -> 10_000 + 2 * index), 0))
+        .isEqualTo(998);
+    // The bucket is empty, so only a frame that touches a tracked interval is admitted.
+    assertThat(countAdmitted(7, LongStream.of(1_000), 0)).isOne();
+    assertThat(countAdmitted(7, LongStream.of(1_002), 0)).isZero();
+  }
+
+  private long countAdmitted(long siteId, LongStream sequences, long nowMillis) {
+    return sequences
+        .filter(
+            sequence -> limiter.admitFrame(createFrame(siteId, sequence), cache, nowMillis) == null)
+        .count();
+  }
+
+  private static List<ValidFrame> createFrames(LongStream sequences) {
+    return sequences.mapToObj(sequence -> createFrame(7, sequence)).toList();
+  }
+
+  private static ValidFrame createFrame(long siteId, long sequence) {
+    return new ValidFrame(siteId, 1, sequence, 1, 0, ByteSlice.EMPTY);
+  }
+}
