@@ -51,8 +51,8 @@ class AuditIT extends SharedClusterTestBase {
     }
     cluster.sendFile(scratchDirectory.resolve("first.csv")).requireSuccess();
     cluster.sendFile(scratchDirectory.resolve("second.csv")).requireSuccess();
-    // The correction is billed once, and the conflicts are rejected again.
-    waitUpToTimeout().untilAsserted(() -> assertThat(reconcileSite(1)).isEqualTo("1,12,2,0,3,7,0"));
+    // The correction is billed once, and the conflicts are not counted again.
+    waitUpToTimeout().untilAsserted(() -> assertThat(reconcileSite(1)).isEqualTo("1,8,2,0,3,3,0"));
     assertThat(readRows("ledger", "rejects", "--site", 1).findValuesAsText("uplink_bytes"))
         .containsExactlyInAnyOrder("10", "100");
     assertThat(readRows("audit", "record", 1, 5, 1).at("/0/resolution").asText())
@@ -71,7 +71,7 @@ class AuditIT extends SharedClusterTestBase {
         .requireSuccess();
     cluster.sendFile(chosen).requireSuccess();
     cluster.sendFile(chosen).requireSuccess();
-    waitUpToTimeout().untilAsserted(() -> assertThat(reconcileSite(1)).isEqualTo("1,16,4,0,5,7,0"));
+    waitUpToTimeout().untilAsserted(() -> assertThat(reconcileSite(1)).isEqualTo("1,12,4,0,5,3,0"));
     assertThat(readRows("ledger", "rejects", "--site", 1)).isEmpty();
     assertThat(runCommand("ledger", "get", "011", "--format", "csv").requireSuccess().lines())
         .containsExactly("subscriber_id,uplink_bytes,downlink_bytes,record_count", "011,113,113,4");

@@ -1,5 +1,7 @@
 package io.tallystream.formats;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
 import static io.tallystream.formats.FieldNames.createLineError;
 
@@ -17,8 +19,9 @@ import java.util.List;
  *
  * @param fieldIndexes by column, the schema's field, or {@link FieldNames#UNKNOWN_FIELD}
  * @param namedColumnCount the number of columns up to the last one that has a name
+ * @param rejectedIdColumns by column, the names of the fields of a {@link RejectedId}
  */
-record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedColumnCount) {
+record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedColumnCount, Map<Integer, String> rejectedIdColumns) {
   /** The header must lie within this many bytes of the start. */
   static final int SEARCH_BYTES = 64 << 10;
 
@@ -95,6 +98,7 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
     boolean[] presentFields = new boolean[names.getSchema().getFieldCount()];
     String unknownName = null;
     int namedColumnCount = 0;
+ Map<Integer, String> rejectedIdColumns = new TreeMap<>();
     try {
       for (int columnIndex = 0; columnIndex < fieldIndexes.length; columnIndex++) {
         int fieldIndex = fieldIndexes[columnIndex];
@@ -105,6 +109,7 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
         if (fieldIndex == UNKNOWN_FIELD) {
           unknownName = header.getField(columnIndex);
           names.markUnknown(unknownName);
+ if (RejectedId.isFieldName(unknownName.strip())) { rejectedIdColumns.put(columnIndex, unknownName.strip()); }
         } else {
           names.markPresent(presentFields, fieldIndex);
         }
@@ -113,7 +118,7 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
     } catch (MalformedDataException invalid) {
       throw createLineError(header.getStartingLineNumber(), invalid.getMessage());
     }
-    return new CsvHeader(delimiter, header.getStartingLineNumber(), fieldIndexes, namedColumnCount);
+    return new CsvHeader(delimiter, header.getStartingLineNumber(), fieldIndexes, namedColumnCount, rejectedIdColumns);
   }
 
   /** Refuses a row with enough values to be a record, which would otherwise be skipped. */

@@ -101,15 +101,15 @@ final class CsvRowReader implements RowReader {
               .formatted(row.columnCount, header.namedColumnCount()));
     }
     for (int fieldIndex : absentFields) {
-      target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex));
-    }
-  }
+      target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex)); }
+if (names.isRejectExport()) {
+ header.rejectedIdColumns().forEach((columnIndex, name) -> names.getRejectedId().setField(name, row.getValue(columnIndex)));
+} }
 
   private void checkLineBreaks() {
     int columnCount = Math.min(row.columnCount, header.fieldIndexes().length);
     for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
-      int start = row.offsets[columnIndex];
-      String value = new String(row.text, start, row.offsets[columnIndex + 1] - start);
+      String value = row.getValue(columnIndex);
       if (EnclosedRows.containsRows(value, columnIndex, header, schema)) {
         throw new MalformedDataException(
             "the quote that opens column %d encloses later rows: %s; double each quote in a value, and quote that value"
@@ -154,8 +154,9 @@ final class CsvRowReader implements RowReader {
     private int valueColumnCount;
 
     RowBuffer(int headerColumnCount) {
-      offsets = new int[headerColumnCount + 1];
-    }
+      offsets = new int[headerColumnCount + 1]; }
+
+String getValue(int columnIndex) { return new String(text, offsets[columnIndex], offsets[columnIndex + 1] - offsets[columnIndex]); }
 
     @Override
     protected void beginRecord(long startingLineNumber) {

@@ -17,12 +17,13 @@ final class FieldNames {
   /** The cell of an omissible field that the input does not have. */
   static final long OMITTED = -1;
 
-  private static final String REJECT_EXPORT_FIELD = "rejected_batch";
+  
 
   private final Schema schema;
   private final int firstOmissibleField;
   private final Map<String, Integer> indexesByName = new HashMap<>();
-  private boolean rejectExport;
+  private final RejectedId rejectedId = new RejectedId();
+ private boolean rejectExport;
 
   /** The fields from {@code firstOmissibleField} on may be absent, but not empty. */
   FieldNames(Schema schema, int firstOmissibleField) {
@@ -58,7 +59,7 @@ final class FieldNames {
   }
 
   void markUnknown(String name) {
-    rejectExport |= name.strip().equalsIgnoreCase(REJECT_EXPORT_FIELD);
+    rejectExport |= name.strip().equalsIgnoreCase(FormulaEscape.REJECT_EXPORT_FIELD);
   }
 
   /** Returns whether the names so far show that the input is an export of rejected records. */
@@ -66,7 +67,9 @@ final class FieldNames {
     return rejectExport;
   }
 
-  void markPresent(boolean[] presentFields, int fieldIndex) {
+  RejectedId getRejectedId() { return rejectedId; }
+
+ void markPresent(boolean[] presentFields, int fieldIndex) {
     if (presentFields[fieldIndex]) {
       throw new MalformedDataException(schema.getField(fieldIndex).name() + " appears twice");
     }

@@ -33,12 +33,8 @@ public final class RecordReader {
   /** Records in the input schema, grouped by stream, and runs that cover each row once. */
   public record Chunk(Columns records, List<Run> runs) {}
 
-  /**
-   * Rows with their id fields in input order, and the line on which each starts.
-   *
-   * @param mayReuseIds true for an export of rejects, which lists conflicts under their own ids
-   */
-  public record Lines(Columns rows, LongList lineNumbers, boolean mayReuseIds) {}
+  /** Rows with their id fields in input order, and the line on which each starts. */
+  public record Lines(Columns rows, LongList lineNumbers) {}
 
   private final Schema inputSchema;
   private final FieldNames names;
@@ -50,7 +46,8 @@ public final class RecordReader {
   private final int[] stringFields;
   private @Nullable ContentHash contentHash;
   private long nextAssignedSequence;
-  private int previousRowCount;
+  private long skippedRejectCount;
+ private int previousRowCount;
 
   /** Reads the id fields and those of {@code inputSchema}. The caller closes {@code input}. */
   public RecordReader(TextFormat format, InputStream input, Schema inputSchema) throws IOException {
@@ -78,7 +75,10 @@ public final class RecordReader {
     return contentHash;
   }
 
-  /** Returns {@code inputSchema} followed by {@link #ID_FIELDS}. */
+  /** Returns how many rows were left out because they are rejects under their own ids. */
+public long getSkippedRejectCount() { return skippedRejectCount; }
+
+/** Returns {@code inputSchema} followed by {@link #ID_FIELDS}. */
   public static Schema appendIdFields(Schema inputSchema) {
     return new Schema(Stream.concat(inputSchema.fields().stream(), ID_FIELDS.stream()).toList());
   }
@@ -102,7 +102,12 @@ public final class RecordReader {
         && stringBytes < MAX_CHUNK_STRING_BYTES
         && reader.readRow(rows)) {
       int rowIndex = rows.getRowCount() - 1;
-      lineNumbers.add(reader.getLineNumber());
+      if (names.isRejectExport() && names.getRejectedId().matchAndClear(rows.getLong(streamField, rowIndex), rows.getLong(sequenceField, rowIndex))) {
+ rows.truncateRows(rowIndex);
+ skippedRejectCount++;
+ continue;
+}
+lineNumbers.add(reader.getLineNumber());
       if ((rows.getLong(siteField, rowIndex)
               | rows.getLong(streamField, rowIndex)
               | rows.getLong(sequenceField, rowIndex))
@@ -114,7 +119,7 @@ public final class RecordReader {
       }
     }
     previousRowCount = rows.getRowCount();
-    return new Lines(rows, lineNumbers, names.isRejectExport());
+    return new Lines(rows, lineNumbers);
   }
 
   private void handleMissingId(Columns rows, int rowIndex) {

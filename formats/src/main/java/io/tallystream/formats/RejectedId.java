@@ -1,0 +1,39 @@
+package io.tallystream.formats;
+
+import java.util.regex.Pattern;
+import java.util.Locale;
+/**
+ * The id under which a row of an export of rejects was rejected. A row that still has this id
+ * corrects nothing: the cluster would only store and count its reject a second time.
+ */
+final class RejectedId {
+  private static final Pattern FIELD_NAME =
+      Pattern.compile("rejected_(stream_id|sequence)_*", Pattern.CASE_INSENSITIVE);
+
+  private String streamId = "";
+  private String sequence = "";
+
+  /** An export appends underscores to a name that the job's input has too. */
+  static boolean isFieldName(String name) {
+    return name.regionMatches(true, 0, "rejected_", 0, "rejected_".length())
+        && FIELD_NAME.matcher(name).matches();
+  }
+
+  /** Stores the current row's {@code value} of a field for which {@link #isFieldName} holds. */
+  void setField(String name, String value) {
+    if (name.toLowerCase(Locale.ROOT).startsWith("rejected_stream_id")) {
+      streamId = value.strip();
+    } else {
+      sequence = value.strip();
+    }
+  }
+
+  /** Returns whether the current row was rejected under this id, and clears the fields. */
+  boolean matchAndClear(long rowStreamId, long rowSequence) {
+    boolean matches =
+        streamId.equals(Long.toString(rowStreamId)) && sequence.equals(Long.toString(rowSequence));
+    streamId = "";
+    sequence = "";
+    return matches;
+  }
+}
