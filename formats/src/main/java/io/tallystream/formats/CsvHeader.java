@@ -1,7 +1,5 @@
 package io.tallystream.formats;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
 import static io.tallystream.formats.FieldNames.createLineError;
 
@@ -13,6 +11,8 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import java.io.ByteArrayInputStream;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The header row of a CSV input.
@@ -21,7 +21,12 @@ import java.util.List;
  * @param namedColumnCount the number of columns up to the last one that has a name
  * @param rejectedIdColumns by column, the names of the fields of a {@link RejectedId}
  */
-record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedColumnCount, Map<Integer, String> rejectedIdColumns) {
+record CsvHeader(
+    char delimiter,
+    long lineNumber,
+    int[] fieldIndexes,
+    int namedColumnCount,
+    Map<Integer, String> rejectedIdColumns) {
   /** The header must lie within this many bytes of the start. */
   static final int SEARCH_BYTES = 64 << 10;
 
@@ -98,7 +103,7 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
     boolean[] presentFields = new boolean[names.getSchema().getFieldCount()];
     String unknownName = null;
     int namedColumnCount = 0;
- Map<Integer, String> rejectedIdColumns = new TreeMap<>();
+    Map<Integer, String> rejectedIdColumns = new TreeMap<>();
     try {
       for (int columnIndex = 0; columnIndex < fieldIndexes.length; columnIndex++) {
         int fieldIndex = fieldIndexes[columnIndex];
@@ -109,7 +114,9 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
         if (fieldIndex == UNKNOWN_FIELD) {
           unknownName = header.getField(columnIndex);
           names.markUnknown(unknownName);
- if (RejectedId.isFieldName(unknownName.strip())) { rejectedIdColumns.put(columnIndex, unknownName.strip()); }
+          if (RejectedId.isFieldName(unknownName.strip())) {
+            rejectedIdColumns.put(columnIndex, unknownName.strip());
+          }
         } else {
           names.markPresent(presentFields, fieldIndex);
         }
@@ -118,7 +125,12 @@ record CsvHeader(char delimiter, long lineNumber, int[] fieldIndexes, int namedC
     } catch (MalformedDataException invalid) {
       throw createLineError(header.getStartingLineNumber(), invalid.getMessage());
     }
-    return new CsvHeader(delimiter, header.getStartingLineNumber(), fieldIndexes, namedColumnCount, rejectedIdColumns);
+    return new CsvHeader(
+        delimiter,
+        header.getStartingLineNumber(),
+        fieldIndexes,
+        namedColumnCount,
+        rejectedIdColumns);
   }
 
   /** Refuses a row with enough values to be a record, which would otherwise be skipped. */

@@ -101,10 +101,16 @@ final class CsvRowReader implements RowReader {
               .formatted(row.columnCount, header.namedColumnCount()));
     }
     for (int fieldIndex : absentFields) {
-      target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex)); }
-if (names.isRejectExport()) {
- header.rejectedIdColumns().forEach((columnIndex, name) -> names.getRejectedId().setField(name, row.getValue(columnIndex)));
-} }
+      target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex));
+    }
+    if (names.isRejectExport()) {
+      header
+          .rejectedIdColumns()
+          .forEach(
+              (columnIndex, name) ->
+                  names.getRejectedId().setField(name, row.getValue(columnIndex)));
+    }
+  }
 
   private void checkLineBreaks() {
     int columnCount = Math.min(row.columnCount, header.fieldIndexes().length);
@@ -154,9 +160,13 @@ if (names.isRejectExport()) {
     private int valueColumnCount;
 
     RowBuffer(int headerColumnCount) {
-      offsets = new int[headerColumnCount + 1]; }
+      offsets = new int[headerColumnCount + 1];
+    }
 
-String getValue(int columnIndex) { return new String(text, offsets[columnIndex], offsets[columnIndex + 1] - offsets[columnIndex]); }
+    String getValue(int columnIndex) {
+      return new String(
+          text, offsets[columnIndex], offsets[columnIndex + 1] - offsets[columnIndex]);
+    }
 
     @Override
     protected void beginRecord(long startingLineNumber) {

@@ -17,13 +17,11 @@ final class FieldNames {
   /** The cell of an omissible field that the input does not have. */
   static final long OMITTED = -1;
 
-  
-
   private final Schema schema;
   private final int firstOmissibleField;
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final RejectedId rejectedId = new RejectedId();
- private boolean rejectExport;
+  private boolean rejectExport;
 
   /** The fields from {@code firstOmissibleField} on may be absent, but not empty. */
   FieldNames(Schema schema, int firstOmissibleField) {
@@ -67,9 +65,11 @@ final class FieldNames {
     return rejectExport;
   }
 
-  RejectedId getRejectedId() { return rejectedId; }
+  RejectedId getRejectedId() {
+    return rejectedId;
+  }
 
- void markPresent(boolean[] presentFields, int fieldIndex) {
+  void markPresent(boolean[] presentFields, int fieldIndex) {
     if (presentFields[fieldIndex]) {
       throw new MalformedDataException(schema.getField(fieldIndex).name() + " appears twice");
     }

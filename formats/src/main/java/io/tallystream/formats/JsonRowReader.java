@@ -127,7 +127,9 @@ final class JsonRowReader implements RowReader {
       if (fieldIndex == UNKNOWN_FIELD) {
         unknownName = parser.currentName();
         names.markUnknown(unknownName);
-if (RejectedId.isFieldName(unknownName)) { names.getRejectedId().setField(unknownName, parser.getText()); }
+        if (RejectedId.isFieldName(unknownName)) {
+          names.getRejectedId().setField(unknownName, parser.getText());
+        }
         parser.skipChildren();
       } else {
         successorFields[previousField] = fieldIndex;

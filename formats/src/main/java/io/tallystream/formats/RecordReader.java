@@ -47,7 +47,7 @@ public final class RecordReader {
   private @Nullable ContentHash contentHash;
   private long nextAssignedSequence;
   private long skippedRejectCount;
- private int previousRowCount;
+  private int previousRowCount;
 
   /** Reads the id fields and those of {@code inputSchema}. The caller closes {@code input}. */
   public RecordReader(TextFormat format, InputStream input, Schema inputSchema) throws IOException {
@@ -76,9 +76,11 @@ public final class RecordReader {
   }
 
   /** Returns how many rows were left out because they are rejects under their own ids. */
-public long getSkippedRejectCount() { return skippedRejectCount; }
+  public long getSkippedRejectCount() {
+    return skippedRejectCount;
+  }
 
-/** Returns {@code inputSchema} followed by {@link #ID_FIELDS}. */
+  /** Returns {@code inputSchema} followed by {@link #ID_FIELDS}. */
   public static Schema appendIdFields(Schema inputSchema) {
     return new Schema(Stream.concat(inputSchema.fields().stream(), ID_FIELDS.stream()).toList());
   }
@@ -102,12 +104,16 @@ public long getSkippedRejectCount() { return skippedRejectCount; }
         && stringBytes < MAX_CHUNK_STRING_BYTES
         && reader.readRow(rows)) {
       int rowIndex = rows.getRowCount() - 1;
-      if (names.isRejectExport() && names.getRejectedId().matchAndClear(rows.getLong(streamField, rowIndex), rows.getLong(sequenceField, rowIndex))) {
- rows.truncateRows(rowIndex);
- skippedRejectCount++;
- continue;
-}
-lineNumbers.add(reader.getLineNumber());
+      if (names.isRejectExport()
+          && names
+              .getRejectedId()
+              .matchAndClear(
+                  rows.getLong(streamField, rowIndex), rows.getLong(sequenceField, rowIndex))) {
+        rows.truncateRows(rowIndex);
+        skippedRejectCount++;
+        continue;
+      }
+      lineNumbers.add(reader.getLineNumber());
       if ((rows.getLong(siteField, rowIndex)
               | rows.getLong(streamField, rowIndex)
               | rows.getLong(sequenceField, rowIndex))

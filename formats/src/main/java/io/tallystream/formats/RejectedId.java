@@ -1,7 +1,8 @@
 package io.tallystream.formats;
 
-import java.util.regex.Pattern;
 import java.util.Locale;
+import java.util.regex.Pattern;
+
 /**
  * The id under which a row of an export of rejects was rejected. A row that still has this id
  * corrects nothing: the cluster would only store and count its reject a second time.

@@ -38,7 +38,7 @@ public final class RunGrouper {
   public static Chunk groupLines(Lines lines, Schema inputSchema, int maxRunLength) {
     RunGrouper grouper = new RunGrouper(lines.rows(), inputSchema.getFieldCount());
     int[] order = grouper.sortRowsById();
-    for (int index = 1;  index < order.length; index++) {
+    for (int index = 1; index < order.length; index++) {
       if (grouper.compareIds(order[index - 1], order[index]) == 0) {
         grouper.checkEqualValues(order[index - 1], order[index], lines.lineNumbers());
       }

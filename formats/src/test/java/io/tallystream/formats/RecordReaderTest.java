@@ -1,6 +1,5 @@
 package io.tallystream.formats;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RecordReaderTest {
@@ -76,22 +76,29 @@ class RecordReaderTest {
 
   @Test
   void skipsExportedRejectsThatKeepTheirOwnIds() throws IOException {
-    String csv = "site_id,stream_id,sequence,volume,rejected_batch,rejected_stream_id,rejected_sequence\n"
-        + "1,5,0,10,3,5,0\n1,5,0,20,4,5,0\n1,9,0,30,4,5,0\n1,5,2,40,4,5,1\n";
-    String json = """
+    String csv =
+        "site_id,stream_id,sequence,volume,rejected_batch,rejected_stream_id,rejected_sequence\n"
+            + "1,5,0,10,3,5,0\n1,5,0,20,4,5,0\n1,9,0,30,4,5,0\n1,5,2,40,4,5,1\n";
+    String json =
+        """
         {"site_id":1,"stream_id":5,"sequence":0,"volume":10,"rejected_batch":3,"rejected_stream_id":5,"rejected_sequence":0}
         {"site_id":1,"stream_id":"5","sequence":0,"volume":20,"rejected_batch":4,"rejected_stream_id":"5","rejected_sequence":0}
         {"site_id":1,"stream_id":9,"sequence":0,"volume":30,"rejected_batch":4,"rejected_stream_id":5,"rejected_sequence":0}
         {"site_id":1,"stream_id":5,"sequence":2,"volume":40}
         """;
-    for (RecordReader reader : List.of(openReader(csv),
-        new RecordReader(TextFormat.JSON_LINES, new ByteArrayInputStream(json.getBytes(UTF_8)), SCHEMA))) {
-      assertThat(reader.readChunk(10, 10).runs()).containsExactly(new Run(1, 5, 2, 0, 1), new Run(1, 9, 0, 1, 1));
+    for (RecordReader reader :
+        List.of(
+            openReader(csv),
+            new RecordReader(
+                TextFormat.JSON_LINES, new ByteArrayInputStream(json.getBytes(UTF_8)), SCHEMA))) {
+      assertThat(reader.readChunk(10, 10).runs())
+          .containsExactly(new Run(1, 5, 2, 0, 1), new Run(1, 9, 0, 1, 1));
       assertThat(reader.getSkippedRejectCount()).isEqualTo(2);
     }
   }
 
-  @Test void groupsInterleavedRecordsIntoBoundedRuns() throws IOException {
+  @Test
+  void groupsInterleavedRecordsIntoBoundedRuns() throws IOException {
     String file =
         """
         site_id,stream_id,sequence,volume

@@ -131,9 +131,15 @@ public final class SendCommand implements Callable<Integer> {
         progress.updateProgress(input.getReadBytes(), input.getSizeBytes(), recordCount);
       }
       writer.awaitWrite();
-if (reader.getSkippedRejectCount() > 0) {
-  command.commandLine().getErr().printf(Locale.ROOT, "Left out %,d rejects that keep their own ids and stay open. To bill them, export them with --bill-anyway.%n", reader.getSkippedRejectCount());
-}
+      if (reader.getSkippedRejectCount() > 0) {
+        command
+            .commandLine()
+            .getErr()
+            .printf(
+                Locale.ROOT,
+                "Left out %,d rejects that keep their own ids and stay open. To bill them, export them with --bill-anyway.%n",
+                reader.getSkippedRejectCount());
+      }
       return hash;
     } catch (MalformedDataException invalid) {
       throw createRefusal(String.valueOf(invalid.getMessage()), invalid);
