@@ -126,7 +126,7 @@ final class PendingFrames {
     for (Entry entry = unsent.poll(); entry != null; entry = unsent.poll()) {
       entry.sentMillis = nowMillis;
       inFlightByRequestId.put(entry.requestId, entry);
-      connection.sendMessage(entry.message);
+      connection.sendFrame(entry.message);
     }
   }
 

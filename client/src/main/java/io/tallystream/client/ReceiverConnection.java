@@ -2,13 +2,18 @@ package io.tallystream.client;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
+import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.NodeEnvironment;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A connection that starts with a hello and decodes answers. It is silent once closed. */
 final class ReceiverConnection implements ConnectionHandler {
@@ -24,7 +29,10 @@ final class ReceiverConnection implements ConnectionHandler {
   private final long openedMillis;
   private final Listener listener;
   private final Connection connection;
-  private boolean welcomed;
+
+  /** Present once the welcome has arrived. */
+  private @Nullable Schema schema;
+
   private boolean closed;
 
   ReceiverConnection(
@@ -52,7 +60,7 @@ final class ReceiverConnection implements ConnectionHandler {
   /** Returns whether a handshake is under way that may still succeed. */
   boolean isAwaitingWelcome(long nowMillis) {
     return isEstablished()
-        && !welcomed
+        && !isWelcomed()
         && nowMillis - openedMillis < AdaptiveTimeout.MAX_TIMEOUT_MILLIS;
   }
 
@@ -61,11 +69,32 @@ final class ReceiverConnection implements ConnectionHandler {
   }
 
   boolean isWelcomed() {
-    return welcomed;
+    return schema != null;
   }
 
-  void sendMessage(ByteSlice message) {
-    connection.sendMessage(message);
+  /** Sends an encoded {@link DataFrame}, after the welcome. */
+  void sendFrame(ByteSlice message) {
+    connection.sendMessage(version == SiteMessage.VERSION ? convertToVersion1(message) : message);
+  }
+
+  /** Replaces the length classes, which version 1 lacks. */
+  private ByteSlice convertToVersion1(ByteSlice message) {
+    DataFrame frame = (DataFrame) SiteCodec.decodeMessage(message);
+    PackedRows rows = new PackedRows(frame.recordCount(), frame.body());
+    try {
+      rows = rows.toPlainLayout(Objects.requireNonNull(schema));
+    } catch (MalformedDataException notColumns) {
+      // A placeholder, or an invalid body, which the receiver refuses with its reason.
+      return message;
+    }
+    return SiteCodec.encodeMessage(
+        new DataFrame(
+            frame.requestId(),
+            frame.siteId(),
+            frame.streamId(),
+            frame.firstSequence(),
+            frame.recordCount(),
+            rows.bytes()));
   }
 
   void close() {
@@ -86,7 +115,9 @@ final class ReceiverConnection implements ConnectionHandler {
       listener.handleDisconnect(this, "malformed answer: " + exception.getMessage());
       return;
     }
-    welcomed |= answer instanceof SiteMessage.Welcome;
+    if (answer instanceof SiteMessage.Welcome welcome) {
+      schema = welcome.schema();
+    }
     listener.handleAnswer(this, answer);
   }
 
@@ -104,7 +135,7 @@ final class ReceiverConnection implements ConnectionHandler {
   }
 
   private String describeClose() {
-    if (welcomed) {
+    if (isWelcomed()) {
       return "connection closed";
     }
     return isEstablished()

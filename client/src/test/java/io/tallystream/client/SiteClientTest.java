@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
@@ -13,11 +15,13 @@ import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
 import io.tallystream.protocol.site.SiteMessage.SiteLimited;
 import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.Network;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -286,6 +290,44 @@ class SiteClientTest {
   }
 
   @Test
+  void sendsLengthClassesOnlyInVersion2() {
+    Columns records = new Columns(FakeReceiver.SCHEMA, 0);
+    for (int index = records.addRows(500); index < 500; index++) {
+      records.setLong(0, index, 10_000 + index);
+      records.setLong(1, index, index == 7 ? 1_000 : index % 4);
+    }
+    Frame frame = Frame.encodeFrames(1, 1, 0, records).get(0);
+    Frame placeholder = Frame.createEmptyRange(1, 1, 500, 100);
+    receivers.get(1).maxVersion = 1;
+    for (int affinity = 0; affinity < 2; affinity++) {
+      SiteClient client = createClient(affinity, options -> options);
+      sendFrame(client, frame);
+      sendFrame(client, placeholder);
+    }
+    simulator.runFor(1_000);
+
+    byte[] plainBody = PackedRows.encodeRows(records).bytes().toByteArray();
+    assertThat(receivers.get(0).frames.get(0).body().length()).isLessThan(plainBody.length * 4 / 5);
+    assertThat(receivers.get(1).frames)
+        .map(received -> received.body().toByteArray())
+        .containsExactly(plainBody, placeholder.body().toByteArray());
+  }
+
+  @Test
+  void framesOfLargeInputAlsoFitWithoutLengthClasses() {
+    Schema schema =
+        new Schema(IntStream.range(0, 20).mapToObj(index -> Field.ofInteger("f" + index)).toList());
+    Columns records = new Columns(schema, 0);
+    records.addRows(SiteMessage.MAX_FRAME_RECORDS);
+    IntStream.range(0, 20).forEach(field -> records.setLong(field, 1, 1L << 50));
+
+    for (Frame frame : Frame.encodeFrames(1, 1, 0, records)) {
+      PackedRows plain = new PackedRows(frame.recordCount(), frame.body()).toPlainLayout(schema);
+      assertThat(plain.bytes().length()).isLessThan(Network.Audience.SITES.getMaxMessageBytes());
+    }
+  }
+
+  @Test
   void servesOtherSitesWhileOneIsLimited() {
     FakeReceiver receiver = receivers.get(0);
     long[] nextTokenMillis = {0};
@@ -403,6 +445,10 @@ class SiteClientTest {
   }
 
   private void sendFrame(SiteClient client, long siteId) {
+    sendFrame(client, new Frame(siteId, 1, nextSequence++, 1, ByteSlice.EMPTY));
+  }
+
+  private void sendFrame(SiteClient client, Frame frame) {
     long startMillis = simulator.getNowMillis();
     FrameListener listener =
         new FrameListener() {
@@ -418,7 +464,7 @@ class SiteClientTest {
         };
     site.callOnEventLoop(
         () -> {
-          client.sendFrame(new Frame(siteId, 1, nextSequence++, 1, ByteSlice.EMPTY), listener);
+          client.sendFrame(frame, listener);
           return true;
         });
   }

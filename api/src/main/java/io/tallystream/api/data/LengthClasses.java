@@ -94,9 +94,15 @@ final class LengthClasses {
     ByteSlice body = format.readBody(input, count);
     long[] table = format.buildTable();
     long bitCount = 0;
-    long classBit = 8L * body.offset();
-    for (int index = 0; index < count; index++, classBit += format.classWidth) {
-      bitCount += table[(int) loadBits(body.array(), classBit) & format.getLastClass()] & 63;
+    int lastClass = format.getLastClass();
+    int classPosition = body.offset();
+    for (int first = 0; first < count; first += CLASSES_PER_WORD) {
+      long classWord = (long) ByteWriter.LONG_VIEW.get(body.array(), classPosition);
+      classPosition += 2 * format.classWidth;
+      int end = Math.min(count, first + CLASSES_PER_WORD);
+      for (int index = first; index < end; index++, classWord >>>= format.classWidth) {
+        bitCount += table[(int) classWord & lastClass & CLASS_MASK] & 63;
+      }
     }
     format.checkLength(body, count, bitCount);
     return BitPacking.computeBounds(base, format.maxWidth);
@@ -256,10 +262,6 @@ final class LengthClasses {
 
   private int getClassBytes(int count) {
     return (int) ((count + CLASSES_PER_WORD - 1L) / CLASSES_PER_WORD) * 2 * classWidth;
-  }
-
-  private static long loadBits(byte[] source, long bitIndex) {
-    return (long) ByteWriter.LONG_VIEW.get(source, (int) (bitIndex >>> 3)) >>> (bitIndex & 7);
   }
 
   private static int getBitLength(long value) {

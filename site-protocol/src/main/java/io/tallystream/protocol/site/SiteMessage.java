@@ -10,7 +10,7 @@ public sealed interface SiteMessage {
   /** The protocol version that every receiver speaks. */
   int VERSION = 1;
 
-  /** Adds {@link WorkerList}, {@link SiteLimited} and {@link Busy}. */
+  /** Adds {@link WorkerList}, {@link SiteLimited}, {@link Busy} and length classes. */
   int LATEST_VERSION = 2;
 
   /** The request id of an answer that concerns the connection, which the receiver then closes. */

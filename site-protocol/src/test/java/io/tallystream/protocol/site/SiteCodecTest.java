@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.BitPacking;
+import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Digits;
@@ -117,12 +118,23 @@ class SiteCodecTest {
       stream.writeBytes(encoded);
     }
 
-    String documentedHex =
-        Pattern.compile("```hex(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Path.of("..", "docs", "protocol.md")))
-            .results()
-            .map(block -> block.group(1).replaceAll("#.*|\\s", ""))
-            .collect(Collectors.joining());
-    assertThat(HexFormat.of().formatHex(stream.asSlice().toByteArray())).isEqualTo(documentedHex);
+    assertThat(HexFormat.of().formatHex(stream.asSlice().toByteArray()))
+        .isEqualTo(readDocumentedHex("hex"));
+  }
+
+  @Test
+  void decodesDocumentedLengthClasses() throws IOException {
+    byte[] column = HexFormat.of().parseHex(readDocumentedHex("column"));
+    long[] values = new long[4];
+    BitPacking.readColumn(new ByteReader(ByteSlice.wrap(column)), values, 0, values.length);
+    assertThat(values).containsExactly(6, 8, 10, 65_540);
+  }
+
+  private static String readDocumentedHex(String blockLanguage) throws IOException {
+    return Pattern.compile("```" + blockLanguage + "(.*?)```", Pattern.DOTALL)
+        .matcher(Files.readString(Path.of("..", "docs", "protocol.md")))
+        .results()
+        .map(block -> block.group(1).replaceAll("#.*|\\s", ""))
+        .collect(Collectors.joining());
   }
 }

@@ -85,7 +85,7 @@ public final class TextIngest {
       }
       for (RecordReader.Run run : chunk.runs()) {
         body.clear();
-        chunk.records().writeRows(run.firstRow(), run.rowCount(), body);
+        chunk.records().writeRows(run.firstRow(), run.rowCount(), /* compact= */ true, body);
         frames.add(
             validator.validateFrame(
                 run.siteId(),
