@@ -10,7 +10,7 @@ Its jobs used no `flatMap`, `process`, expiry or sliding window.
 
 ## What catches each
 
-Each bug was applied alone, and only the named tests were run.
+Each bug was applied alone to `5eb8b31`, and only the named test was run; it failed every time. Two lines had changed since the review, and got the equivalent bug.
 
 | Bug | Test |
 |---|---|
@@ -19,7 +19,7 @@ Each bug was applied alone, and only the named tests were run.
 | String keys with equal hash tags merge | `TableModelTest` |
 | A log accepts an append, or a sync, after a failed sync | `RecordLogModelTest` |
 | Recovery drops the index changes made during an image | `FileSinkModelTest` |
-| Functions see batch 0; required outputs go unchecked; a dropped table keeps its rows; the output hash ignores strings; filtered records are charged to the wrong site; a reseed keeps one chunk | `KeyedStageTest` |
+| Functions see batch 0; required outputs go unchecked; a table that a plan of 0.1 drops keeps its rows; the output hash ignores strings; filtered records are charged to the wrong site; a reseed keeps one chunk | `KeyedStageTest` |
 
 ## What failed
 
