@@ -173,12 +173,15 @@ public final class BatchHistory {
     output.getRejects().addAll(exclusionOutputs.get(index).getRejects());
     List<SentRecord> accepted = acceptedRecords.get(index);
     List<SentRecord> jobInput = new ArrayList<>();
+    long maxEventTimeMillis = plan.getManifest().getHeader().getTimes().getMaxEventTimeMillis();
     for (SentRecord record : accepted) {
       Placeholder placeholder = record.getPlaceholder();
       if (placeholder == null && record.getUsage().eventTime() < YEAR_2001_MILLIS) {
         output.addReject(
             record,
             "implausible_time: epoch seconds instead of milliseconds, or a clock reset to 1970");
+      } else if (placeholder == null && record.getUsage().eventTime() > maxEventTimeMillis) {
+        output.addReject(record, "implausible_time: over a day ahead; a wrong clock or unit");
       } else if (placeholder == null) {
         jobInput.add(record);
       } else if (!placeholder.reason().isEmpty()) {
