@@ -34,11 +34,6 @@ public final class SimulationRun {
   private static final long MAX_FAULT_PHASE_MILLIS = 90_000;
   private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
   private static final long WATERMARK_PAUSE_MILLIS = 1_500;
-
-  /** Poison records in 100 batches may take 5 minutes, on top of the liveness timeout. */
-  private static final long REPLAN_MILLIS = 3_000;
-
-  private static final int MAX_REPLAN_COUNT = 100;
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final double LEDGER_LOSS_PROBABILITY = 0.3;
   private static final double FORK_PROBABILITY = 0.1;
@@ -109,7 +104,7 @@ public final class SimulationRun {
       new LedgerLossPhase(this).runPhase();
     }
     stopInput();
-    simulator.runFor(WATERMARK_PAUSE_MILLIS + 4 * cluster.getSpec().batchIntervalMillis());
+    waitUntil("a pause without batches", this::runWithoutBatch);
     long batchAfterPause = history.getPlannedBatch() + 1;
     finishRun();
     simulator.schedule(
@@ -140,11 +135,8 @@ public final class SimulationRun {
   /** Runs until {@code condition} holds; a timeout is a violation of liveness. */
   public void waitUntil(String description, BooleanSupplier condition) {
     long deadlineMillis = simulator.getNowMillis() + LIVENESS_TIMEOUT_MILLIS;
-    int initialReplanCount = checker.getReplanCount();
     while (!condition.getAsBoolean()) {
-      long replanMillis =
-          REPLAN_MILLIS * Math.min(MAX_REPLAN_COUNT, checker.getReplanCount() - initialReplanCount);
-      if (simulator.getNowMillis() > deadlineMillis + replanMillis) {
+      if (simulator.getNowMillis() > deadlineMillis) {
         simulator.reportFailure(
             new AssertionError(
                 "Liveness: timed out waiting for %s; %s".formatted(description, describeState())));
@@ -201,6 +193,13 @@ public final class SimulationRun {
     operator.stopCommands();
     workload.setProducing(false);
     waitUntilDrained();
+  }
+
+  /** Runs for one pause, and returns false if a backlog of resends was planned meanwhile. */
+  private boolean runWithoutBatch() {
+    long plannedBatch = history.getPlannedBatch();
+    simulator.runFor(WATERMARK_PAUSE_MILLIS + 4 * cluster.getSpec().batchIntervalMillis());
+    return history.getPlannedBatch() == plannedBatch;
   }
 
   private void waitUntilDrained() {

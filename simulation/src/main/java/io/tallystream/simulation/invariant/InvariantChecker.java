@@ -74,10 +74,6 @@ public final class InvariantChecker {
     return publications.getPublishedBatch();
   }
 
-  public int getReplanCount() {
-    return replanCount;
-  }
-
   public void checkLedgerRead(LedgerRead read) {
     checkAll(invariant -> invariant.checkLedgerRead(read));
   }

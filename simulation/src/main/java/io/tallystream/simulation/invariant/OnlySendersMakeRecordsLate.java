@@ -1,16 +1,14 @@
 package io.tallystream.simulation.invariant;
 
-import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.time.InputProgress;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.Manifest;
-import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.simulation.cluster.SimulatedCluster;
-import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.model.BatchHistory;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.workload.RecordHistory;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.HashMap;
@@ -34,21 +32,27 @@ final class OnlySendersMakeRecordsLate implements Invariant {
 
   private final SimulatedCluster cluster;
   private final RecordHistory records;
+  private final RemovedHolders removedHolders;
   private final Map<SentRecord.Id, Long> acknowledgementTimes = new HashMap<>();
   private final Map<StreamId, ActiveStream> activeStreams = new HashMap<>();
   private long latestEventTimeMillis = Long.MIN_VALUE;
-  private boolean removedPair;
   private long firstPlanMillis = Long.MAX_VALUE;
 
   OnlySendersMakeRecordsLate(SimulatedCluster cluster, RecordHistory records) {
     this.cluster = cluster;
     this.records = records;
+    removedHolders = new RemovedHolders(cluster);
     records.addAcknowledgementListener(
         acknowledged -> {
           long nowMillis = PlanTimeFollowsTrueTime.getTrueTimeMillis(cluster);
           acknowledged.forEach(
               record -> acknowledgementTimes.putIfAbsent(record.getId(), nowMillis));
         });
+  }
+
+  @Override
+  public void checkDeliveredMessage(Message message) {
+    removedHolders.handleDeliveredMessage(message);
   }
 
   @Override
@@ -62,7 +66,8 @@ final class OnlySendersMakeRecordsLate implements Invariant {
         .removeIf(stream -> nowMillis - stream.eventTimeMillis >= IDLE_TIMEOUT_MILLIS);
     activeStreams.forEach((id, stream) -> checkStream(header, id, stream));
     long earlierTimeMillis = latestEventTimeMillis;
-    boolean checksBacklog = !hasLostCopies() && !hasRemovedPairThatRuns();
+    boolean checksBacklog = !hasLostCopies();
+    removedHolders.readRemovals();
     checkRunTimes(plan);
     BatchHistory.visitIds(
         plan.getManifest().getAcceptedRuns(),
@@ -127,13 +132,17 @@ final class OnlySendersMakeRecordsLate implements Invariant {
     }
   }
 
-  /** No event time is after true time, so a later watermark comes from later records. */
+  /**
+   * No event time is after true time, so a later watermark comes from later records. Removing
+   * unreachable workers ends the wait for the input that only they have acknowledged.
+   */
   private void checkAcknowledgement(BatchHeader header, SentRecord.Id id) {
     Long acknowledgedMillis = acknowledgementTimes.get(id);
     if (acknowledgedMillis == null) {
       return;
     }
-    if (header.getWatermarkMillis() > acknowledgedMillis + InputProgress.CONCURRENCY_MILLIS) {
+    if (header.getWatermarkMillis() > acknowledgedMillis + InputProgress.CONCURRENCY_MILLIS
+        && !removedHolders.isHeldByRemovedPair(id)) {
       throw createViolation(
           "watermarkMillis=%d of batch=%d passed %s, which has waited since acknowledgedMillis=%d"
               .formatted(header.getWatermarkMillis(), header.getBatch(), id, acknowledgedMillis));
@@ -141,26 +150,12 @@ final class OnlySendersMakeRecordsLate implements Invariant {
     long arrivalMillis = header.getTimes().getEarliestArrivalMillis();
     if (arrivalMillis > acknowledgedMillis + PlanTimeFollowsTrueTime.MAX_ERROR_MILLIS
         && acknowledgedMillis > firstPlanMillis
-        && PlanTimeFollowsTrueTime.hasRightMajority(cluster)) {
+        && PlanTimeFollowsTrueTime.hasRightMajority(cluster)
+        && !removedHolders.isHeldByRemovedPair(id)) {
       throw createViolation(
           "earliestArrivalMillis=%d of batch=%d is after acknowledgedMillis=%d of %s"
               .formatted(arrivalMillis, header.getBatch(), acknowledgedMillis, id));
     }
-  }
-
-  /** Removing unreachable workers ends the wait for the input that only they have acknowledged. */
-  private boolean hasRemovedPairThatRuns() {
-    for (SimulatedNode node : cluster.listNodes(Role.COORDINATOR)) {
-      Coordinator coordinator = node.findCoordinator();
-      removedPair |=
-          coordinator != null
-              && coordinator.getMetadata().getMembership().getWorkersList().stream()
-                      .filter(member -> member.getState() != WorkerMember.State.ACTIVE)
-                      .filter(member -> cluster.getNode(member.getName()).getHost().isRunning())
-                      .count()
-                  > 1;
-    }
-    return removedPair;
   }
 
   /** The leader cannot know of a block whose only reachable holder has lost it. */

@@ -1,0 +1,64 @@
+package io.tallystream.simulation.invariant;
+
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.protocol.Block;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ReplicateBlock;
+import io.tallystream.protocol.proto.WorkerMember;
+import io.tallystream.simulation.cluster.SimulatedCluster;
+import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.model.BatchHistory;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
+import io.tallystream.simulation.workload.SentRecord;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds the records whose acknowledgement may rest on removed workers alone. */
+final class RemovedHolders {
+  private final SimulatedCluster cluster;
+  private final Map<ReplicateBlock, Set<String>> holdersByBlock = new HashMap<>();
+  private final Set<String> removedWorkers = new HashSet<>();
+
+  RemovedHolders(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void handleDeliveredMessage(Message message) {
+    if (message.envelope().getStorage().hasReplicateBlock()) {
+      Set<String> holders =
+          holdersByBlock.computeIfAbsent(
+              message.envelope().getStorage().getReplicateBlock(), block -> new HashSet<>());
+      holders.add(message.sender());
+      holders.add(message.recipient());
+    }
+  }
+
+  void readRemovals() {
+    for (SimulatedNode node : cluster.listNodes(Role.COORDINATOR)) {
+      Coordinator coordinator = node.findCoordinator();
+      if (coordinator != null) {
+        coordinator.getMetadata().getMembership().getWorkersList().stream()
+            .filter(member -> member.getState() == WorkerMember.State.REMOVED)
+            .forEach(member -> removedWorkers.add(member.getName()));
+      }
+    }
+  }
+
+  /** Returns whether two removed workers hold the same block with the record {@code id}. */
+  boolean isHeldByRemovedPair(SentRecord.Id id) {
+    Set<SentRecord.Id> heldIds = new HashSet<>();
+    holdersByBlock.forEach(
+        (message, holders) -> {
+          if (holders.stream().filter(removedWorkers::contains).count() > 1) {
+            Block block = Block.decodeBlock(ByteStrings.toSlice(message.getBlock()));
+            BatchHistory.visitIds(
+                ByteStrings.wrapSlice(block.encodedRuns()),
+                (heldId, timeMillis) -> heldIds.add(heldId));
+          }
+        });
+    return heldIds.contains(id);
+  }
+}
