@@ -240,6 +240,21 @@ class PartialFaultsTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void blamesNoLinkForWorkerThatKeepsLosingPower(long seed) {
+    startCluster(seed);
+    for (int round = 0; round < 12; round++) {
+      ActiveFault outage = faults.cutPower(List.of(getWorker(0)));
+      simulator.runFor(1_700);
+      outage.endFault();
+      waitForMessage(
+          message -> message.sender().equals("worker-0") && message.envelope().hasWorkerReport());
+      simulator.runFor(10);
+    }
+    assertThat(getCount("worker_degradations_total")).isZero();
+    run.finishRun();
+  }
+
+  @SeededTest
   void reportsStalledRelease(long seed) {
     startCluster(seed);
     ActiveFault fault =

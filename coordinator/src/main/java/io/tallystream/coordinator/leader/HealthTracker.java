@@ -181,7 +181,7 @@ final class HealthTracker {
             && !(suspected && peer.suspicion.isDegraded())) {
           // The time for which the peer was silent or paused is the failure detector's subject.
           long waitMillis = wait.getWaitMillis() - (nowMillis - peer.heardMillis);
-          waitMillis = Math.min(waitMillis, nowMillis - peer.resumedMillis);
+          waitMillis = Math.min(waitMillis, peer.heardMillis - peer.resumedMillis);
           links.add(new Link(worker.name, wait.getPeer(), Math.max(0, waitMillis)));
         }
       }
