@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -221,6 +222,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   @Override
+  public Optional<Runnable> prepareEntry(ByteSlice entry) {
+    return metadata.prepareEntry(entry);
+  }
+
+  @Override
   public void applyEntry(ByteSlice entry) {
     int historyNumber = metadata.getHistory().getResolution().getHistoryNumber();
     metadata.applyEntry(entry);
@@ -233,15 +239,18 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   @Override
-  public List<ByteSlice> writeSnapshot() {
-    return metadata.writeSnapshot();
+  public Supplier<List<ByteSlice>> captureSnapshot() {
+    return metadata.captureSnapshot();
   }
 
   @Override
-  public void restoreSnapshot(List<ByteSlice> chunks) {
-    stopLeading();
-    metadata = Metadata.readSnapshot(chunks);
-    membership.applyMembership(metadata.getMembership());
+  public Runnable loadSnapshot(List<ByteSlice> chunks) {
+    Metadata loaded = Metadata.readSnapshot(chunks);
+    return () -> {
+      stopLeading();
+      metadata = loaded;
+      membership.applyMembership(metadata.getMembership());
+    };
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
 import java.util.List;
 import java.util.SortedMap;
@@ -10,7 +11,8 @@ import java.util.TreeMap;
  * The stored records, resends included, that the leader knows of and that no batch up to {@code
  * publishedBatch} covers. Immutable, so it can be counted off the event loop.
  */
-public record PendingRecords(long publishedBatch, List<ByteString> encodedRuns) {
+public record PendingRecords(
+    long publishedBatch, List<ByteString> encodedRuns, List<FrameRange> resends) {
   public SortedMap<Long, Long> countBySite() {
     SortedMap<Long, Long> counts = new TreeMap<>();
     for (ByteString encoded : encodedRuns) {
@@ -19,6 +21,7 @@ public record PendingRecords(long publishedBatch, List<ByteString> encodedRuns) 
         counts.merge(runs.getSiteId(run), runs.getCount(run), Long::sum);
       }
     }
+    resends.forEach(records -> counts.merge(records.siteId(), (long) records.count(), Long::sum));
     return counts;
   }
 }

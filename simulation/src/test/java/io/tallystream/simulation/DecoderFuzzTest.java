@@ -144,7 +144,7 @@ class DecoderFuzzTest {
   void fuzzesMetadataSnapshots() {
     Metadata metadata = new Metadata();
     metadata.applyEntry(createCutEntry());
-    List<ByteSlice> chunks = metadata.writeSnapshot();
+    List<ByteSlice> chunks = metadata.captureSnapshot().get();
     for (ByteSlice chunk : chunks) {
       fuzzDecoder(
           chunk,

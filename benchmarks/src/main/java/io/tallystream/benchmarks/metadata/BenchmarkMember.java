@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One process of {@link MetadataLogBenchmark}. It prints a line for each entry that it commits. */
@@ -83,16 +85,23 @@ public final class BenchmarkMember implements MetadataLog.StateMachine {
   }
 
   @Override
-  public void applyEntry(ByteSlice appliedEntry) {}
-
-  @Override
-  public List<ByteSlice> writeSnapshot() {
-    return Collections.nCopies(
-        SNAPSHOT_CHUNK_COUNT, ByteSlice.wrap(new byte[SNAPSHOT_CHUNK_BYTES]));
+  public Optional<Runnable> prepareEntry(ByteSlice committedEntry) {
+    return Optional.empty();
   }
 
   @Override
-  public void restoreSnapshot(List<ByteSlice> chunks) {}
+  public void applyEntry(ByteSlice appliedEntry) {}
+
+  @Override
+  public Supplier<List<ByteSlice>> captureSnapshot() {
+    return () ->
+        Collections.nCopies(SNAPSHOT_CHUNK_COUNT, ByteSlice.wrap(new byte[SNAPSHOT_CHUNK_BYTES]));
+  }
+
+  @Override
+  public Runnable loadSnapshot(List<ByteSlice> chunks) {
+    return () -> {};
+  }
 
   @Override
   public void startLeading(long newEpoch) {

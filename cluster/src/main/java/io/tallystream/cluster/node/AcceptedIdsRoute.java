@@ -4,8 +4,10 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.RunList;
 
@@ -13,7 +15,7 @@ import io.tallystream.protocol.RunList;
 public final class AcceptedIdsRoute {
   public static final String PATH = "/v1/accepted-ids";
 
-  /** Bounds the time that one request takes from the leader's event loop. */
+  /** Bounds the time that one request takes from the leader. */
   public static final int MAX_RUN_COUNT = 10_000;
 
   /** The response. */
@@ -32,13 +34,28 @@ public final class AcceptedIdsRoute {
                 context
                     .environment()
                     .getEventLoop()
-                    .execute(() -> responder.sendResponse(countIds(coordinator, request))));
+                    .execute(() -> answerRequest(context, coordinator, request, responder)));
   }
 
-  private static HttpResponse countIds(Coordinator coordinator, HttpRequest request) {
+  private static void answerRequest(
+      NodeContext context, Coordinator coordinator, HttpRequest request, HttpResponder responder) {
     if (!coordinator.isLeading()) {
-      return HttpResponse.createUnavailable("this coordinator is not the leader");
+      responder.sendResponse(HttpResponse.createUnavailable("this coordinator is not the leader"));
+      return;
     }
+    Metadata metadata = coordinator.getMetadata();
+    context
+        .environment()
+        .getComputeExecutor()
+        .submitTask(
+            () -> countIds(metadata, request),
+            responder::sendResponse,
+            failure ->
+                responder.sendResponse(
+                    HttpResponse.createError(500, "cannot count the accepted ids: " + failure)));
+  }
+
+  private static HttpResponse countIds(Metadata metadata, HttpRequest request) {
     RunList runs = new RunList();
     try {
       new ByteReader(request.body()).readCount(MAX_RUN_COUNT);
@@ -59,9 +76,7 @@ public final class AcceptedIdsRoute {
             400, "first_sequence=%s and count=%s are not a run".formatted(firstSequence, count));
       }
       acceptedCount +=
-          coordinator
-              .getMetadata()
-              .countAcceptedIds(siteId, runs.getStreamId(index), firstSequence, count);
+          metadata.countAcceptedIds(siteId, runs.getStreamId(index), firstSequence, count);
     }
     return HttpResponse.createJson(200, Json.formatJson(new Body(acceptedCount)));
   }

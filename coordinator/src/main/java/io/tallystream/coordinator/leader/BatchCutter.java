@@ -92,6 +92,11 @@ final class BatchCutter {
   }
 
   private void commitCut(long startMillis, Runnable onFinished) {
+    // The previous epoch of this term, before a fork's resolution, may have left a cut in the log.
+    if (context.metadata.isPreparingCut()) {
+      onFinished.run();
+      return;
+    }
     BatchLimits limits = BatchLimits.computeLimits(context, workers);
     CutBuilder.Selection selection =
         cutBuilder.selectBlocks(

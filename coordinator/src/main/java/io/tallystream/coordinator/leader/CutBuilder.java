@@ -39,8 +39,8 @@ final class CutBuilder {
   }
 
   /**
-   * The intervals of the id index that one cut may add or overlap. It keeps applying the cut well
-   * below the leader timeout, and bounds the plan's exclusions; see journal/id-index.md.
+   * The intervals of the id index that one cut may add or overlap. It bounds the exclusions, which
+   * the main loop records, and the delay of the next cut; see journal/id-index.md.
    */
   private static final long MAX_INDEX_INTERVALS = 45_000;
 

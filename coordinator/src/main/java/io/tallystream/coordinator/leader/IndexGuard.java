@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.CoordinatorSettings;
-import io.tallystream.coordinator.metadata.SequenceIndex;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.WorkerPoll;
 
 /** Reports the size of the id index, and passes the decisions of {@link IndexPolicy} on. */
@@ -18,22 +18,21 @@ final class IndexGuard {
         new IndexPolicy(
             context.getSetting(CoordinatorSettings.MAX_OPENINGS_PER_HOUR),
             context.environment.getMaxHeapBytes(),
-            context.metadata.getSequenceIndex().getIntervalCount(),
+            context.metadata.getIndexSize().intervalCount(),
             context.getMonotonicMillis());
     checkIndex();
   }
 
   void checkIndex() {
-    SequenceIndex index = context.metadata.getSequenceIndex();
+    Metadata.IndexSize index = context.metadata.getIndexSize();
     context
         .getMetric("id_index_intervals", "Streams and sequence gaps in the id index.")
-        .set(index.getIntervalCount());
+        .set(index.intervalCount());
     context
         .getMetric("id_index_bytes", "Heap that the id index takes on each coordinator.")
-        .set(index.getRetainedBytes());
+        .set(index.byteCount());
     IndexPolicy.Decision decision =
-        policy.checkIndex(
-            index.getIntervalCount(), index.getRetainedBytes(), context.getMonotonicMillis());
+        policy.checkIndex(index.intervalCount(), index.byteCount(), context.getMonotonicMillis());
     decision.alarm().ifPresent(context.alarms::raiseAlarm);
     workerOpeningsPerHour =
         decision.openingsPerHour() == 0

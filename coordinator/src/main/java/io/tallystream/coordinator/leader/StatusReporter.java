@@ -88,8 +88,10 @@ record StatusReporter(
       encodedRuns.add(manifest.getAcceptedRuns());
       encodedRuns.add(manifest.getExcludedRuns());
     }
-    encodedRuns.add(context.metadata.getExcludedRecords().listPendingIds().encodeRuns());
-    return new PendingRecords(publishedBatch, encodedRuns);
+    return new PendingRecords(
+        publishedBatch,
+        encodedRuns,
+        List.copyOf(context.metadata.getExcludedRecords().getPending().getRanges()));
   }
 
   private boolean hasAllPartitions() {

@@ -23,7 +23,6 @@ import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.time.StreamTimes;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -202,15 +201,7 @@ final class TimePlanner {
       return "input that is not yet planned"
           + (unreachable.isEmpty() ? "" : ", with unreachable workers " + unreachable);
     }
-    return slowestStream
-        .map(
-            stream ->
-                "site_id=%d stream_id=%d, at %s"
-                    .formatted(
-                        stream.siteId(),
-                        stream.streamId(),
-                        Instant.ofEpochMilli(stream.eventTimeMillis())))
-        .orElse("");
+    return slowestStream.map(StreamTimes.Stream::formatStream).orElse("");
   }
 
   private PlanClock.Reading readClock() {

@@ -13,7 +13,7 @@ final class LogMetrics {
   final Metric blockedVotes;
   final Metric snapshotsTaken;
   final Metric snapshotsInstalled;
-  final Metric replayYields;
+  final Metric preparations;
   final Metric damagedRecoveries;
   final Metric suppressedPings;
   final Metric droppedMessages;
@@ -38,9 +38,9 @@ final class LogMetrics {
     snapshotsTaken = metrics.getMetric("metadata_snapshots_taken_total", "Snapshots taken");
     snapshotsInstalled =
         metrics.getMetric("metadata_snapshots_installed_total", "Snapshots received from a leader");
-    replayYields =
+    preparations =
         metrics.getMetric(
-            "metadata_replay_yields_total", "Interruptions of a replay to handle messages");
+            "metadata_preparations_total", "Entries and snapshots prepared off the main loop");
     damagedRecoveries =
         metrics.getMetric(
             "metadata_damaged_recoveries_total", "Starts that lost entries to damaged files");

@@ -5,21 +5,36 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A replicated log of opaque entries. All calls and callbacks happen on the main event loop. */
 public interface MetadataLog {
   /**
    * The replicated state. It starts empty in every process and changes only through these calls.
+   * The work that they return runs on the state thread, one at a time and in the order of the
+   * calls.
    */
   interface StateMachine {
+    /**
+     * Returns the slow part of applying the next committed entry, if it has one. That work must
+     * change nothing that the main loop reads before {@link #applyEntry}, which follows it.
+     */
+    Optional<Runnable> prepareEntry(ByteSlice entry);
+
     /** Applies the next committed entry. */
     void applyEntry(ByteSlice entry);
 
-    /** Returns an image of the state after the last applied entry, in chunks of a few MiB. */
-    List<ByteSlice> writeSnapshot();
+    /**
+     * Returns the work that encodes the state after the last applied entry, in chunks of a few MiB.
+     * Entries without a preparation may be applied while it runs.
+     */
+    Supplier<List<ByteSlice>> captureSnapshot();
 
-    /** Replaces the state by an image from {@link #writeSnapshot}. */
-    void restoreSnapshot(List<ByteSlice> chunks);
+    /**
+     * Decodes an image from {@link #captureSnapshot} on the state thread, and returns the action
+     * that replaces the state by it.
+     */
+    Runnable loadSnapshot(List<ByteSlice> chunks);
 
     /** This node leads term {@code epoch} and has applied every entry of earlier terms. */
     void startLeading(long epoch);

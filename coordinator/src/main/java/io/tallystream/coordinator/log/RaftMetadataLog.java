@@ -331,10 +331,9 @@ public final class RaftMetadataLog implements MetadataLog {
 
   private final class ReplicaListener implements RaftReplica.Listener {
     @Override
-    public void completeStep(ReplicaView newView, Runnable runEffects) {
+    public void updateView(ReplicaView newView) {
       view = newView;
       gate.recordLastEntry(view.lastEntry());
-      getDriver().completeStep(view, runEffects);
     }
 
     @Override

@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,13 +59,10 @@ final class RaftReplica {
   /** Survivors start their elections this many times per heartbeat period, one after another. */
   private static final int ELECTION_SLOTS_PER_HEARTBEAT = 4;
 
-  /** The replay of one snapshot interval has about this many yield points. */
-  private static final int YIELDS_PER_SNAPSHOT_INTERVAL = 16;
-
   /** Receives the results of each step on the main loop. */
   interface Listener {
-    /** Called before the step's other effects, which {@code runEffects} runs. */
-    void completeStep(ReplicaView view, Runnable runEffects);
+    /** Called before the step's messages are sent. */
+    void updateView(ReplicaView view);
 
     void sendMessage(String peerName, RaftMessage message);
   }
@@ -72,12 +70,13 @@ final class RaftReplica {
   private final RaftGroup group;
   private final EventLoop mainLoop;
   private final EventLoop raftLoop;
+  private final TaskExecutor stateExecutor;
   private final TaskExecutor snapshotWriter;
   private final Listener listener;
   private final StateMachineDriver driver;
   private final LogMetrics metrics;
   private final long maxAppendBytes;
-  private final long yieldIntervalBytes;
+
   private final StepQueue stepQueue;
   private final LogStore store;
   private final RaftCodec codec;
@@ -91,8 +90,12 @@ final class RaftReplica {
   /** Bypasses the task queue, so that a timeout which expired during an fsync sees the contact. */
   private final ConcurrentSkipListMap<String, Integer> contactTerms = new ConcurrentSkipListMap<>();
 
-  private final List<Runnable> effects = new ArrayList<>();
-  private long appliedBytesSinceYield;
+  /** The current step's effects that keep their order relative to the applied entries. */
+  private final List<StepQueue.Effect> effects = new ArrayList<>();
+
+  /** Those that do not wait for the state machine, so that a slow entry causes no election. */
+  private final List<Runnable> immediateEffects = new ArrayList<>();
+
   private @Nullable ReplicaView publishedView;
   private int failedElectionCount;
 
@@ -113,9 +116,8 @@ final class RaftReplica {
     snapshotWriter = environment.createSerialExecutor("raft-snapshot");
     metrics = new LogMetrics(environment.getMetrics());
     maxAppendBytes = spec.getSetting(MetadataLogSettings.MAX_APPEND_BYTES);
-    yieldIntervalBytes =
-        spec.getSetting(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES) / YIELDS_PER_SNAPSHOT_INTERVAL;
-    stepQueue = new StepQueue(mainLoop, driver, listener, metrics);
+    stateExecutor = environment.createSerialExecutor("raft-state");
+    stepQueue = new StepQueue(driver, stateExecutor, metrics);
     store = recovered.store();
     codec = new RaftCodec(group);
     compactor = new LogCompactor(spec, group, codec);
@@ -148,13 +150,13 @@ final class RaftReplica {
     submitStep(
         () -> {
           node.handle(codec.decodeMessage(sender, fixes.prepareMessage(sender, message)));
-          effects.add(onHandled);
+          effects.add(onHandled::run);
         });
   }
 
   /** Calls {@code onResponse} once the Raft loop has run its queued tasks. */
   void checkResponsiveness(Runnable onResponse) {
-    submitStep(() -> effects.add(onResponse));
+    submitStep(() -> immediateEffects.add(onResponse));
   }
 
   /** Records a ping or pong of {@code term}. At most one step per peer is queued for this. */
@@ -259,13 +261,17 @@ final class RaftReplica {
 
   /** Runs on the main loop, directly after the entry at {@code position} was applied. */
   private void takeSnapshot(RaftPosition position) {
-    Snapshot snapshot = new Snapshot(position, driver.writeSnapshot());
+    Supplier<List<ByteString>> image = driver.captureSnapshot();
+    stateExecutor.submitTask(() -> new Snapshot(position, image.get()), this::storeSnapshot);
+  }
+
+  private void storeSnapshot(Snapshot snapshot) {
     metrics.snapshotsTaken.increment();
     submitStep(() -> compactor.recordImage(state.log(), snapshot));
     snapshotWriter.submitTask(
         () -> {
           store.getSnapshotStore().writeSnapshot(snapshot);
-          return position.getIndex();
+          return snapshot.getIndex();
         },
         index ->
             submitStep(
@@ -310,14 +316,20 @@ final class RaftReplica {
       failedElectionCount = 0;
     }
     ReplicaView view = createView();
-    if (effects.isEmpty() && view.equals(publishedView)) {
+    if (effects.isEmpty() && immediateEffects.isEmpty() && view.equals(publishedView)) {
       return;
     }
     publishedView = view;
-    List<Runnable> stepEffects = List.copyOf(effects);
+    List<StepQueue.Effect> stepEffects = List.copyOf(effects);
+    List<Runnable> stepImmediateEffects = List.copyOf(immediateEffects);
     effects.clear();
-    appliedBytesSinceYield = 0;
-    mainLoop.execute(() -> stepQueue.addStep(view, stepEffects));
+    immediateEffects.clear();
+    mainLoop.execute(
+        () -> {
+          listener.updateView(view);
+          stepImmediateEffects.forEach(Runnable::run);
+          stepQueue.addStep(view, stepEffects);
+        });
   }
 
   private ReplicaView createView() {
@@ -379,9 +391,9 @@ final class RaftReplica {
           RaftCodec.encodeMessage(message, state.log().lastLogOrSnapshotIndex(), maxAppendBytes);
       if (encoded.getVoteResponse()) {
         // Refuses other candidates for one timeout, until this one can send its first append.
-        effects.add(() -> submitStep(node::leaderHeartbeatReceived));
+        immediateEffects.add(() -> submitStep(node::leaderHeartbeatReceived));
       }
-      effects.add(() -> listener.sendMessage(RaftGroup.getName(target), encoded));
+      immediateEffects.add(() -> listener.sendMessage(RaftGroup.getName(target), encoded));
     }
 
     @Override
@@ -400,14 +412,7 @@ final class RaftReplica {
     @Override
     public Object runOperation(long index, Object operation) {
       if (operation instanceof ByteString payload) {
-        if (appliedBytesSinceYield >= yieldIntervalBytes) {
-          effects.add(StepQueue.YIELD_POINT);
-          appliedBytesSinceYield = 0;
-        } else if (appliedBytesSinceYield > 0) {
-          effects.add(StepQueue.OPTIONAL_YIELD_POINT);
-        }
-        appliedBytesSinceYield += payload.size();
-        effects.add(() -> driver.applyEntry(payload));
+        effects.add(driver.createApplyEffect(payload));
       }
       compactor
           .recordAppliedEntry(state.log(), index)
@@ -431,7 +436,7 @@ final class RaftReplica {
         store.installSnapshot(snapshot);
         metrics.snapshotsInstalled.increment();
       }
-      effects.add(() -> driver.restoreSnapshot(snapshot.chunks()));
+      effects.add(driver.createRestoreEffect(snapshot.chunks()));
     }
 
     @Override

@@ -10,10 +10,6 @@ import java.util.Optional;
  */
 record ReplicaView(
     int term, Optional<String> leader, RaftPosition lastEntry, long commitIndex, int leadingEpoch) {
-  ReplicaView withoutLeadingEpoch() {
-    return new ReplicaView(term, leader, lastEntry, commitIndex, 0);
-  }
-
   boolean isLedBy(String memberName) {
     return leader.filter(memberName::equals).isPresent();
   }

@@ -1,12 +1,17 @@
 package io.tallystream.coordinator.log;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the state machine in the order that {@link MetadataLog} promises, on the main loop. */
 final class StateMachineDriver {
@@ -38,14 +43,17 @@ final class StateMachineDriver {
     };
   }
 
-  /** Runs a step's effects after any end of leadership and before any start. */
-  void completeStep(ReplicaView view, Runnable runEffects) {
-    if (view.leadingEpoch() != leadingEpoch) {
+  /** Ends a leadership of any epoch but {@code epoch}. */
+  void stopUnlessLeading(int epoch) {
+    if (epoch != leadingEpoch) {
       stopLeading();
     }
-    runEffects.run();
-    if (leadingEpoch == 0 && view.leadingEpoch() > 0 && view.leadingEpoch() >= highestTerm) {
-      leadingEpoch = view.leadingEpoch();
+  }
+
+  /** Starts to lead {@code epoch}, unless it is 0, already led, or older than a known leader's. */
+  void startIfLeading(int epoch) {
+    if (leadingEpoch == 0 && epoch > 0 && epoch >= highestTerm) {
+      leadingEpoch = epoch;
       metrics.leaderTerms.increment();
       stateMachine.startLeading(leadingEpoch);
     }
@@ -59,21 +67,45 @@ final class StateMachineDriver {
     }
   }
 
-  void applyEntry(ByteString payload) {
-    stateMachine.applyEntry(ByteStrings.toSlice(payload));
+  StepQueue.Effect createApplyEffect(ByteString payload) {
+    ByteSlice entry = ByteStrings.toSlice(payload);
+    return new StepQueue.Effect() {
+      @Override
+      public Optional<Runnable> findPreparation() {
+        return stateMachine.prepareEntry(entry);
+      }
+
+      @Override
+      public void run() {
+        stateMachine.applyEntry(entry);
+      }
+    };
   }
 
-  /** Returns the image's chunks and an empty terminator, since Raft needs at least one chunk. */
-  List<ByteString> writeSnapshot() {
-    List<ByteString> chunks = new ArrayList<>();
-    stateMachine.writeSnapshot().forEach(chunk -> chunks.add(ByteStrings.wrapSlice(chunk)));
-    chunks.add(ByteString.EMPTY);
-    return chunks;
+  /** The work yields the image's chunks and an empty terminator, since Raft needs a chunk. */
+  Supplier<List<ByteString>> captureSnapshot() {
+    Supplier<List<ByteSlice>> image = stateMachine.captureSnapshot();
+    return () ->
+        Stream.concat(image.get().stream().map(ByteStrings::wrapSlice), Stream.of(ByteString.EMPTY))
+            .toList();
   }
 
-  void restoreSnapshot(List<ByteString> chunks) {
-    stateMachine.restoreSnapshot(
-        chunks.subList(0, chunks.size() - 1).stream().map(ByteStrings::toSlice).toList());
+  StepQueue.Effect createRestoreEffect(List<ByteString> chunks) {
+    List<ByteSlice> image =
+        chunks.subList(0, chunks.size() - 1).stream().map(ByteStrings::toSlice).toList();
+    return new StepQueue.Effect() {
+      private @Nullable Runnable replaceState;
+
+      @Override
+      public Optional<Runnable> findPreparation() {
+        return Optional.of(() -> replaceState = stateMachine.loadSnapshot(image));
+      }
+
+      @Override
+      public void run() {
+        Objects.requireNonNull(replaceState).run();
+      }
+    };
   }
 
   private void stopLeading() {

@@ -1,84 +1,63 @@
 package io.tallystream.coordinator.log;
 
-import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.TaskExecutor;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
 
 /**
- * Runs the effects of Raft steps in order on the main loop. A member that does not lead yet applies
- * a long run of entries in several events, so that its pings and pongs prevent another election.
- * See journal/restart-of-all-nodes.md.
+ * Runs the state machine's share of Raft steps in order on the main loop. While the state thread
+ * prepares an effect, later effects wait and the main loop stays free for heartbeats. See
+ * journal/id-index.md.
  */
 final class StepQueue {
-  /** An effect that marks where a step may be interrupted. */
-  static final Runnable YIELD_POINT = () -> {};
+  /** An action on the main loop. */
+  interface Effect extends Runnable {
+    /** Returns the work that must first run on the state thread. Earlier effects have run. */
+    default Optional<Runnable> findPreparation() {
+      return Optional.empty();
+    }
+  }
 
-  /** Marks where a step is interrupted only if it has been slow, as a small cut can be. */
-  static final Runnable OPTIONAL_YIELD_POINT = () -> {};
-
-  private static final long MAX_EVENT_MILLIS = 20;
-
-  /** A timer, unlike a task, lets the loop read its sockets first. */
-  private static final long YIELD_MILLIS = 1;
-
-  private record PendingStep(ReplicaView view, List<Runnable> effects) {}
-
-  private final EventLoop mainLoop;
   private final StateMachineDriver driver;
-  private final RaftReplica.Listener listener;
+  private final TaskExecutor stateExecutor;
   private final LogMetrics metrics;
-  private final Deque<PendingStep> steps = new ArrayDeque<>();
+  private final Deque<Effect> effects = new ArrayDeque<>();
+  private boolean preparing;
 
-  StepQueue(
-      EventLoop mainLoop,
-      StateMachineDriver driver,
-      RaftReplica.Listener listener,
-      LogMetrics metrics) {
-    this.mainLoop = mainLoop;
+  StepQueue(StateMachineDriver driver, TaskExecutor stateExecutor, LogMetrics metrics) {
     this.driver = driver;
-    this.listener = listener;
+    this.stateExecutor = stateExecutor;
     this.metrics = metrics;
   }
 
-  void addStep(ReplicaView view, List<Runnable> effects) {
-    steps.add(new PendingStep(view, effects));
-    if (steps.size() == 1) {
-      runSteps();
+  /** Runs a step's effects after any end of leadership and before any start. */
+  void addStep(ReplicaView view, List<Effect> stepEffects) {
+    effects.add(() -> driver.stopUnlessLeading(view.leadingEpoch()));
+    effects.addAll(stepEffects);
+    effects.add(() -> driver.startIfLeading(view.leadingEpoch()));
+    runEffects();
+  }
+
+  /** An entry and the callback of its request are adjacent, so a leader never runs between them. */
+  private void runEffects() {
+    while (!preparing && !effects.isEmpty()) {
+      Effect effect = effects.remove();
+      effect.findPreparation().ifPresentOrElse(work -> prepareEffect(work, effect), effect);
     }
   }
 
-  private void runSteps() {
-    long startMillis = mainLoop.getMonotonicMillis();
-    for (PendingStep step = steps.poll(); step != null; step = steps.poll()) {
-      List<Runnable> effects = step.effects();
-      // A leader must not run between an applied entry and the callback of its request.
-      int yieldIndex = driver.getLeadingEpoch() == 0 ? findYieldPoint(effects) : -1;
-      if (yieldIndex < 0) {
-        runEffects(step.view(), effects);
-        continue;
-      }
-      runEffects(step.view().withoutLeadingEpoch(), effects.subList(0, yieldIndex));
-      steps.addFirst(new PendingStep(step.view(), effects.subList(yieldIndex + 1, effects.size())));
-      if (effects.get(yieldIndex) == YIELD_POINT
-          || mainLoop.getMonotonicMillis() - startMillis >= MAX_EVENT_MILLIS) {
-        metrics.replayYields.increment();
-        mainLoop.schedule(YIELD_MILLIS, this::runSteps);
-        return;
-      }
-    }
-  }
-
-  private static int findYieldPoint(List<Runnable> effects) {
-    for (int index = 0; index < effects.size(); index++) {
-      if (effects.get(index) == YIELD_POINT || effects.get(index) == OPTIONAL_YIELD_POINT) {
-        return index;
-      }
-    }
-    return -1;
-  }
-
-  private void runEffects(ReplicaView view, List<Runnable> effects) {
-    listener.completeStep(view, () -> effects.forEach(Runnable::run));
+  private void prepareEffect(Runnable work, Effect effect) {
+    preparing = true;
+    metrics.preparations.increment();
+    stateExecutor.submitTask(
+        Executors.callable(work, effect),
+        prepared -> {
+          preparing = false;
+          prepared.run();
+          runEffects();
+        });
   }
 }

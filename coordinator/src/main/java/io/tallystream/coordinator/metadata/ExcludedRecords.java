@@ -6,7 +6,6 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
-import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
@@ -70,15 +69,6 @@ public final class ExcludedRecords {
     return Math.max(0, MAX_PENDING_RANGE_COUNT - pending.getRangeCount());
   }
 
-  public RunList listPendingIds() {
-    RunList runs = new RunList();
-    for (FrameRange records : pending.getRanges()) {
-      runs.addRun(
-          records.siteId(), records.streamId(), records.firstSequence(), records.count(), 0);
-    }
-    return runs;
-  }
-
   /**
    * Returns the parts of a stored frame that a plan accepted, or that were proven equal to accepted
    * records. A resend may be compared with nothing else.
@@ -132,13 +122,7 @@ public final class ExcludedRecords {
   void releaseBlocks(
       List<BatchPlan> releasedPlans, List<BatchPlan> laterPlans, SegmentBlocks releasedBlocks) {
     SegmentBlocks neededBlocks = new SegmentBlocks();
-    FrameRange previous = null;
-    for (FrameRange records : pending.getRanges()) {
-      if (previous == null || !previous.isInSameBlock(records)) {
-        neededBlocks.addBlocks(records.toBlockInterval());
-      }
-      previous = records;
-    }
+    pending.listBlocks().forEach(neededBlocks::addBlocks);
     streamRanges(laterPlans)
         .filter(PlanRange::getRejectsOnly)
         .forEach(range -> neededBlocks.addBlocks(range.getBlocks()));
@@ -157,16 +141,11 @@ public final class ExcludedRecords {
     }
   }
 
-  /** Appends the pending records to {@code chunks}, and returns the rest of the state. */
-  ExclusionSnapshot writeSnapshot(List<ByteSlice> chunks) {
-    int initialChunkCount = chunks.size();
-    List<FrameRange> ranges = new ArrayList<>(pending.getRanges());
-    for (int start = 0; start < ranges.size(); start += SNAPSHOT_RANGES_PER_CHUNK) {
-      int end = Math.min(ranges.size(), start + SNAPSHOT_RANGES_PER_CHUNK);
-      chunks.add(ByteSlice.wrap(FrameRange.encodeRanges(ranges.subList(start, end)).toByteArray()));
-    }
+  /** Returns the state apart from the pending records, which {@link #encodePending} encodes. */
+  ExclusionSnapshot writeSnapshot() {
     return ExclusionSnapshot.newBuilder()
-        .setPendingChunkCount(chunks.size() - initialChunkCount)
+        .setPendingChunkCount(
+            Math.floorDiv(pending.getRangeCount() - 1, SNAPSHOT_RANGES_PER_CHUNK) + 1)
         .setUnequalCopies(FrameRange.encodeRanges(unequalCopiesByAge))
         .addAllUntrustedBlocks(untrustedBlocks.listBlocks())
         .addAllHeldBlocks(heldBlocks.listBlocks())
@@ -174,6 +153,14 @@ public final class ExcludedRecords {
         .setConflictCount(conflictCount)
         .setUnverifiedCount(unverifiedCount)
         .build();
+  }
+
+  /** Appends a copy of the pending records to {@code chunks}. */
+  static void encodePending(List<FrameRange> ranges, List<ByteSlice> chunks) {
+    for (int start = 0; start < ranges.size(); start += SNAPSHOT_RANGES_PER_CHUNK) {
+      int end = Math.min(ranges.size(), start + SNAPSHOT_RANGES_PER_CHUNK);
+      chunks.add(ByteSlice.wrap(FrameRange.encodeRanges(ranges.subList(start, end)).toByteArray()));
+    }
   }
 
   /** Reads the pending records from the last of {@code chunks}, and returns the other chunks. */

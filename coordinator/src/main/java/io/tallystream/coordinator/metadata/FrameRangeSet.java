@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.metadata;
 
 import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.proto.BlockInterval;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +25,17 @@ public final class FrameRangeSet {
   /** Returns a read-only view, ordered by position. */
   public NavigableSet<FrameRange> getRanges() {
     return Collections.unmodifiableNavigableSet(ranges);
+  }
+
+  /** Returns the blocks that have a range, without visiting each range. */
+  List<BlockInterval> listBlocks() {
+    List<BlockInterval> blocks = new ArrayList<>();
+    FrameRange range = ranges.isEmpty() ? null : ranges.first();
+    while (range != null) {
+      blocks.add(range.toBlockInterval());
+      range = ranges.higher(range.sliceRecords(Integer.MAX_VALUE - range.recordIndex(), 0));
+    }
+    return blocks;
   }
 
   /** Adds a range that overlaps none in the set. */

@@ -52,17 +52,24 @@ public final class HistoryChain {
         .build();
   }
 
+  /** Returns what {@link #applyLink} would return, and changes nothing. */
+  boolean isNextEntry(MetadataEntry entry) {
+    HistoryBranch last = getLastBranch();
+    return !diverged
+        && (!entry.hasLink()
+            || (entry.getLink().getPreviousBranchId() == last.getId()
+                && entry.getLink().getPreviousEntryCount() == last.getEntryCount()));
+  }
+
   /** Counts an entry, and returns false if it must not be applied. */
   boolean applyLink(MetadataEntry entry) {
-    if (entry.hasLink()) {
+    diverged = !isNextEntry(entry);
+    if (!diverged && entry.hasLink()) {
       HistoryLink link = entry.getLink();
       HistoryBranch last = getLastBranch();
-      diverged |=
-          link.getPreviousBranchId() != last.getId()
-              || link.getPreviousEntryCount() != last.getEntryCount();
-      if (!diverged && link.getBranchId() == last.getId()) {
+      if (link.getBranchId() == last.getId()) {
         replaceLastBranch(last.toBuilder().setEntryCount(last.getEntryCount() + 1));
-      } else if (!diverged) {
+      } else {
         branches.add(last.toBuilder().setId(link.getBranchId()).setEntryCount(1).build());
       }
     }

@@ -3,6 +3,7 @@ package io.tallystream.coordinator.metadata;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.RunList;
@@ -29,12 +30,18 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the metadata log says: plans, the publish intent and the release. Leader and followers apply
  * the same entries.
+ *
+ * <p>The sequence index and the stream times change only in the work that {@link #prepareEntry}
+ * returns, which may run on another thread. All else belongs to the caller's thread.
  */
 public final class Metadata {
   private static final int FORMAT_VERSION = 2;
@@ -44,6 +51,9 @@ public final class Metadata {
 
   /** A plan, its encoding, and the records of all retained plans up to and including it. */
   private record RetainedPlan(BatchPlan plan, ByteSlice encoded, long cumulativeRecordCount) {}
+
+  /** The number of intervals in the sequence index, and the heap that they take. */
+  public record IndexSize(long intervalCount, long byteCount) {}
 
   private final SequenceIndex sequenceIndex = new SequenceIndex();
   private final JobRegistry jobRegistry = new JobRegistry();
@@ -64,6 +74,10 @@ public final class Metadata {
   private long releasedBatch;
   private long intentBatch;
   private int replanCount;
+  private IndexSize indexSize = new IndexSize(0, 0);
+
+  /** Set from {@link #prepareEntry} until the cut is applied. */
+  private @Nullable PlanBuilder preparedPlan;
 
   /** The watermark for a cut of release 0.1, which has no times. */
   private OptionalLong watermarkMillis = OptionalLong.empty();
@@ -78,9 +92,29 @@ public final class Metadata {
         && ByteStrings.parseMessage(MetadataEntry.parser(), encoded).hasShardHolder();
   }
 
-  public void applyEntry(ByteSlice encoded) {
+  /** Returns the slow part of applying a cut, which must finish before {@link #applyEntry}. */
+  public Optional<Runnable> prepareEntry(ByteSlice encoded) {
     MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
     checkVersion(entry.getFormatVersion());
+    if (!entry.hasCut() || !history.isNextEntry(entry) || !isNextCut(entry.getCut())) {
+      return Optional.empty();
+    }
+    PlanBuilder builder = new PlanBuilder(sequenceIndex, entry.getFormatVersion() == 1);
+    preparedPlan = builder;
+    return Optional.of(() -> indexCut(entry.getCut(), entry.getFormatVersion(), builder));
+  }
+
+  /** Returns whether a cut is being prepared, so that the index and times must not be read. */
+  public boolean isPreparingCut() {
+    return preparedPlan != null;
+  }
+
+  /** Applies an entry, and first prepares it if the caller has not. */
+  public void applyEntry(ByteSlice encoded) {
+    if (preparedPlan == null) {
+      prepareEntry(encoded).ifPresent(Runnable::run);
+    }
+    MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
     if (!history.applyLink(entry)) {
       return;
     }
@@ -181,20 +215,31 @@ public final class Metadata {
   }
 
   public StreamTimes getStreamTimes() {
+    checkNotPreparing();
     return streamTimes;
   }
 
   public SequenceIndex getSequenceIndex() {
+    checkNotPreparing();
     return sequenceIndex;
+  }
+
+  public IndexSize getIndexSize() {
+    return indexSize;
   }
 
   public ExcludedRecords getExcludedRecords() {
     return excludedRecords;
   }
 
-  /** Returns how many of {@code count} ids from {@code firstSequence} plans have accepted. */
+  /**
+   * Returns how many of {@code count} ids from {@code firstSequence} committed cuts have accepted.
+   * It may wait for a preparation, so call it off the main loop.
+   */
   public long countAcceptedIds(long siteId, long streamId, long firstSequence, long count) {
-    return sequenceIndex.countIds(siteId, streamId, firstSequence, count);
+    synchronized (sequenceIndex) {
+      return sequenceIndex.countIds(siteId, streamId, firstSequence, count);
+    }
   }
 
   public SegmentBlocks getPlannedBlocks() {
@@ -211,7 +256,8 @@ public final class Metadata {
     return batch == null ? OptionalLong.empty() : OptionalLong.of(batch);
   }
 
-  public List<ByteSlice> writeSnapshot() {
+  /** Returns the work that encodes the present state. It must precede the next preparation. */
+  public Supplier<List<ByteSlice>> captureSnapshot() {
     MetadataSnapshot.Builder snapshot =
         MetadataSnapshot.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
@@ -225,7 +271,7 @@ public final class Metadata {
             .addAllPlannedBlocks(plannedBlocks.listBlocks())
             .addAllReleasedBlocks(releasedBlocks.listBlocks())
             .setJobRegistry(jobRegistry.writeSnapshot())
-            .setStreamTimes(streamTimes.writeSnapshot())
+            .setExclusions(excludedRecords.writeSnapshot())
             .setPlanCount(plans.size());
     watermarkMillis.ifPresent(snapshot::setWatermarkMillis);
     batchesByCommandId.forEach(
@@ -234,13 +280,17 @@ public final class Metadata {
                 MetadataSnapshot.PlannedCommand.newBuilder().setId(id).setBatch(batch)));
     List<ByteSlice> chunks = new ArrayList<>();
     plans.values().forEach(retained -> chunks.add(retained.encoded()));
-    snapshot.addAllIndexLayerCounts(sequenceIndex.getPackedIds().exportLayers(chunks));
-    for (RunList page : sequenceIndex.exportIntervals(SNAPSHOT_RUNS_PER_CHUNK)) {
-      chunks.add(ByteStrings.toSlice(page.encodeRuns()));
-    }
-    snapshot.setExclusions(excludedRecords.writeSnapshot(chunks));
-    chunks.add(0, ByteSlice.wrap(snapshot.build().toByteArray()));
-    return chunks;
+    List<FrameRange> pending = new ArrayList<>(excludedRecords.getPending().getRanges());
+    return () -> {
+      snapshot.setStreamTimes(streamTimes.writeSnapshot());
+      snapshot.addAllIndexLayerCounts(sequenceIndex.getPackedIds().exportLayers(chunks));
+      for (RunList page : sequenceIndex.exportIntervals(SNAPSHOT_RUNS_PER_CHUNK)) {
+        chunks.add(ByteStrings.toSlice(page.encodeRuns()));
+      }
+      ExcludedRecords.encodePending(pending, chunks);
+      chunks.add(0, ByteSlice.wrap(snapshot.build().toByteArray()));
+      return chunks;
+    };
   }
 
   public static Metadata readSnapshot(List<ByteSlice> chunks) {
@@ -291,14 +341,44 @@ public final class Metadata {
           RunList.decodeRuns(ByteStrings.wrapSlice(indexPages.next())));
     }
     metadata.history.readSnapshot(snapshot.getHistory(), metadata.getPlannedBatch());
+    metadata.updateIndexSize();
     return metadata;
   }
 
+  private boolean isNextCut(BatchCut cut) {
+    return cut.getPreviousPlanHash() == getLastHeader().getPlanHash();
+  }
+
+  private void indexCut(BatchCut cut, int formatVersion, PlanBuilder builder) {
+    synchronized (sequenceIndex) {
+      builder.planRanges(cut);
+      if (formatVersion > 1) {
+        sequenceIndex.packIdsIfDue();
+      }
+    }
+    if (cut.hasTimes()) {
+      streamTimes.addBatch(cut.getCutTimeMillis(), cut.getTimes(), builder.getAcceptedRuns());
+    }
+  }
+
+  private void updateIndexSize() {
+    indexSize = new IndexSize(sequenceIndex.getIntervalCount(), sequenceIndex.getRetainedBytes());
+  }
+
+  private void checkNotPreparing() {
+    if (isPreparingCut()) {
+      throw new IllegalStateException(
+          "the cut of batch=%d is being prepared".formatted(getPlannedBatch() + 1));
+    }
+  }
+
   private void applyCut(BatchCut cut, int formatVersion, long planHash) {
-    BatchHeader previous = getLastHeader();
-    if (cut.getPreviousPlanHash() != previous.getPlanHash()) {
+    PlanBuilder builder = preparedPlan;
+    if (builder == null) {
       return;
     }
+    preparedPlan = null;
+    BatchHeader previous = getLastHeader();
     BatchHeader.Builder header =
         BatchHeader.newBuilder()
             .setBatch(previous.getBatch() + 1)
@@ -319,16 +399,13 @@ public final class Metadata {
     watermarkMillis.ifPresent(header::setWatermarkMillis);
     cut.getCommandsList().forEach(command -> planCommand(command, header));
     jobRegistry.completeHeader(header);
-    PlanBuilder builder = new PlanBuilder(sequenceIndex, excludedRecords);
-    retainPlan(ByteSlice.wrap(builder.buildPlan(cut, header.build()).toByteArray()));
+
+    retainPlan(
+        ByteSlice.wrap(builder.buildPlan(cut, header.build(), excludedRecords).toByteArray()));
     cut.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
-    if (formatVersion > 1) {
-      sequenceIndex.packIdsIfDue();
-    }
+    updateIndexSize();
     long eventTimeMillis = Math.min(builder.getMaxAcceptedEventTime(), header.getCutTimeMillis());
-    if (cut.hasTimes()) {
-      streamTimes.addBatch(header.build(), builder.getAcceptedRuns());
-    } else if (eventTimeMillis > watermarkMillis.orElse(Long.MIN_VALUE)) {
+    if (!cut.hasTimes() && eventTimeMillis > watermarkMillis.orElse(Long.MIN_VALUE)) {
       watermarkMillis = OptionalLong.of(eventTimeMillis);
     }
   }

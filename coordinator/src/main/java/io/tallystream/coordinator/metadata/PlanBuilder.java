@@ -13,16 +13,24 @@ import io.tallystream.protocol.proto.CutRange;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PlanRange;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Derives one plan from a cut: adds its runs to the sequence index and excludes the known ids. */
+/**
+ * Derives one plan from a cut. The first step adds its runs to the sequence index and excludes the
+ * known ids; it touches nothing else, so that it can run on the state thread.
+ */
 final class PlanBuilder implements SequenceIndex.RunVisitor {
   private final SequenceIndex index;
-  private final ExcludedRecords excludedRecords;
+  private final boolean version1;
+  private final BatchPlan.Builder plan = BatchPlan.newBuilder();
+  private final Manifest.Builder manifest = Manifest.newBuilder();
+  private final List<FrameRange> exclusions = new ArrayList<>();
   private final RunList acceptedRuns = new RunList();
   private final RunList excludedRuns = new RunList();
   private final RunList blockRuns = new RunList();
   private PlanRange.Builder range = PlanRange.newBuilder();
-  private BatchHeader header = BatchHeader.getDefaultInstance();
+
   private long blockIndex;
   private int blockStartIndex;
   private int runIndex;
@@ -31,9 +39,9 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private long excludedCount;
   private long maxAcceptedEventTime = Long.MIN_VALUE;
 
-  PlanBuilder(SequenceIndex index, ExcludedRecords excludedRecords) {
+  PlanBuilder(SequenceIndex index, boolean version1) {
     this.index = index;
-    this.excludedRecords = excludedRecords;
+    this.version1 = version1;
   }
 
   /** Returns the latest event time of the accepted runs, or {@link Long#MIN_VALUE}. */
@@ -45,18 +53,18 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     return acceptedRuns;
   }
 
-  BatchPlan buildPlan(BatchCut cut, BatchHeader header) {
-    this.header = header;
-    BatchPlan.Builder plan = BatchPlan.newBuilder();
+  void planRanges(BatchCut cut) {
     for (CutRange cutRange : cut.getRangesList()) {
       plan.addRanges(planRange(cutRange).setRangeIndex(plan.getRangesCount()));
     }
-    Manifest.Builder manifest =
-        Manifest.newBuilder()
-            .setHeader(header)
-            .setAcceptedRuns(acceptedRuns.encodeRuns())
-            .setRecordCount(acceptedCount);
-    if (header.getPlanVersion() == 0) {
+    manifest.setAcceptedRuns(acceptedRuns.encodeRuns()).setRecordCount(acceptedCount);
+  }
+
+  /** Completes the plan after {@link #planRanges}, with the exclusions and the cut's verdicts. */
+  BatchPlan buildPlan(BatchCut cut, BatchHeader header, ExcludedRecords excludedRecords) {
+    exclusions.forEach(records -> excludedRecords.addExclusion(records, header));
+    manifest.setHeader(header);
+    if (version1) {
       manifest.setExcludedRuns(excludedRuns.encodeRuns()).setDuplicateCount(excludedCount);
     } else {
       VerdictPlanner.planVerdicts(cut.getVerdictsList(), excludedRecords, manifest, plan);
@@ -94,7 +102,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
         Exclusion.newBuilder()
             .setFirstRecordIndex(rangeRecordCount)
             .setRecordCount(Math.toIntExact(count));
-    excludedRecords.addExclusion(
+    exclusions.add(
         new FrameRange(
             SegmentId.fromProto(range.getBlocks().getSegment()),
             blockIndex,
@@ -102,9 +110,8 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
             exclusion.getRecordCount(),
             blockRuns.getSiteId(runIndex),
             blockRuns.getStreamId(runIndex),
-            firstSequence),
-        header);
-    if (header.getPlanVersion() == 0 && blockRuns.getMaxEventTime(runIndex) > maxEventTime) {
+            firstSequence));
+    if (version1 && blockRuns.getMaxEventTime(runIndex) > maxEventTime) {
       exclusion.setConflictAfterMillis(maxEventTime);
     }
     range.addExclusions(exclusion);

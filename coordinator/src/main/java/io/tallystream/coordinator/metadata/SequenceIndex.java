@@ -34,9 +34,6 @@ public final class SequenceIndex {
 
   private static final int DEFAULT_PACKING_INTERVAL_COUNT = 1 << 15;
 
-  /** Searching the packed ids for a stream takes as long as adding this many recent intervals. */
-  private static final int PACKED_SEARCH_WORK = 6;
-
   /** The heap that an entry of {@link #lowerIntervalsByRow} takes. */
   private static final int LOWER_INTERVAL_BYTES = 104;
 
@@ -205,8 +202,7 @@ public final class SequenceIndex {
               run.first() == run.last()
                   ? 1
                   : findOverlaps(siteId, streamId, run.first(), run.last()).listIntervals().size();
-          boolean searchesPacked = row == StreamTable.NO_ROW && packedIds.getSegmentCount() > 0;
-          intervalCount += Math.max(searchesPacked ? PACKED_SEARCH_WORK : 1, overlapCount);
+          intervalCount += Math.max(1, overlapCount);
         } else {
           long last = lastSequencesByRow.getOrDefault(row, streams.getCell(row, Column.LAST));
           lastSequencesByRow.put(row, run.last());

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Keeps the group's one history, and checks every member's state machine calls against it. */
 final class HistoryChecker {
@@ -40,6 +42,7 @@ final class HistoryChecker {
     private long appendedSequence;
     private long appliedSequence;
     private int pendingCount;
+    private boolean preparationPending;
 
     Member(MetadataLog log) {
       this.log = log;
@@ -84,8 +87,25 @@ final class HistoryChecker {
           confirmed -> assertThat(confirmed && deposed).as("confirmed when deposed").isFalse());
     }
 
+    /** Two thirds of the entries have a preparation. */
+    @Override
+    public Optional<Runnable> prepareEntry(ByteSlice entry) {
+      int expectedCount = appliedCount;
+      preparationPending = appliedCount % 3 != 0;
+      return preparationPending
+          ? Optional.of(
+              () -> {
+                assertThat(appliedCount)
+                    .as("entries before a preparation")
+                    .isEqualTo(expectedCount);
+                preparationPending = false;
+              })
+          : Optional.empty();
+    }
+
     @Override
     public void applyEntry(ByteSlice entry) {
+      assertThat(preparationPending).as("applied before its preparation").isFalse();
       ByteBuffer fields = ByteBuffer.wrap(entry.toByteArray());
       long entryEpoch = fields.getLong();
       appliedSequence = fields.getLong();
@@ -107,7 +127,7 @@ final class HistoryChecker {
 
     /** Each process divides the image differently, so mixed chunks fail the restore. */
     @Override
-    public List<ByteSlice> writeSnapshot() {
+    public Supplier<List<ByteSlice>> captureSnapshot() {
       List<ByteSlice> chunks = new ArrayList<>();
       for (int chunkIndex = 0; chunkIndex < SNAPSHOT_CHUNK_COUNT; chunkIndex++) {
         ByteBuffer chunk =
@@ -115,11 +135,15 @@ final class HistoryChecker {
         chunk.put((byte) chunkIndex).putInt(appliedCount).putLong(hash);
         chunks.add(ByteSlice.wrap(chunk.array()));
       }
-      return chunks;
+      return () -> chunks;
     }
 
     @Override
-    public void restoreSnapshot(List<ByteSlice> chunks) {
+    public Runnable loadSnapshot(List<ByteSlice> chunks) {
+      return () -> restoreSnapshot(chunks);
+    }
+
+    private void restoreSnapshot(List<ByteSlice> chunks) {
       assertThat(isLeading()).as("leading during a restore").isFalse();
       assertThat(chunks).hasSize(SNAPSHOT_CHUNK_COUNT);
       byte[] expected = chunks.get(0).toByteArray();

@@ -39,7 +39,7 @@ class RandomFaultsTest {
               "metadata_gate_blocked_votes_total",
               "metadata_follower_rewinds_total",
               "metadata_snapshots_installed_total",
-              "metadata_replay_yields_total",
+              "metadata_preparations_total",
               "metadata_damaged_recoveries_total")) {
         assertThat(counts.get(name)).as(name).isPositive();
       }

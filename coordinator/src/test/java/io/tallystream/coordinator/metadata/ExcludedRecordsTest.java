@@ -130,7 +130,7 @@ class ExcludedRecordsTest {
   }
 
   private void restoreSnapshot() {
-    metadata = Metadata.readSnapshot(metadata.writeSnapshot());
+    metadata = Metadata.readSnapshot(metadata.captureSnapshot().get());
   }
 
   private void planFrame(FrameRange frame) {

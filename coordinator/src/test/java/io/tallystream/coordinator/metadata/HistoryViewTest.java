@@ -18,7 +18,7 @@ class HistoryViewTest {
   @Test
   void tellsReleasedBatchesOfTwoBranchesApartAfterSnapshot() {
     appendCut(metadata, 1, 0, 0);
-    Metadata other = Metadata.readSnapshot(metadata.writeSnapshot());
+    Metadata other = Metadata.readSnapshot(metadata.captureSnapshot().get());
     HistoryMark common = view.getMark();
     appendCut(other, 1, 1, 1);
     appendCut(metadata, 2, 1, 1);
@@ -28,7 +28,7 @@ class HistoryViewTest {
         Metadata.encodeEntry(
             MetadataEntry.newBuilder().setRelease(Release.newBuilder().addCheckpointBatches(3))));
 
-    HistoryView restored = new HistoryView(Metadata.readSnapshot(metadata.writeSnapshot()));
+    HistoryView restored = new HistoryView(Metadata.readSnapshot(metadata.captureSnapshot().get()));
     assertThat(restored.containsEntry(common)).isTrue();
     assertThat(restored.containsEntry(new HistoryView(other).getMark())).isFalse();
     assertThat(restored.containsPublishedBatch(HistoryMarks.createMark(other.getLastHeader())))

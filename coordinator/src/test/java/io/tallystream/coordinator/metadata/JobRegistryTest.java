@@ -56,7 +56,7 @@ class JobRegistryTest {
             .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
             .addAllCommands(List.of(commands));
     metadata.applyEntry(Metadata.encodeEntry(MetadataEntry.newBuilder().setCut(cut)));
-    metadata = Metadata.readSnapshot(metadata.writeSnapshot());
+    metadata = Metadata.readSnapshot(metadata.captureSnapshot().get());
     return cut.getCommandsList().stream()
         .map(command -> metadata.findCommandBatch(command.getId()).orElseThrow())
         .toList();

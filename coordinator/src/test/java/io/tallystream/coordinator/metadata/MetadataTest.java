@@ -67,7 +67,7 @@ class MetadataTest {
     metadata.applyEntry(createCut(0, 10, 0));
     metadata.applyEntry(createCut(10, 10, 0));
     metadata.applyEntry(createRelease(2, 2));
-    Metadata restored = Metadata.readSnapshot(metadata.writeSnapshot());
+    Metadata restored = Metadata.readSnapshot(metadata.captureSnapshot().get());
     ByteSlice resend = createCut(0, 25, 0);
     metadata.applyEntry(resend);
     restored.applyEntry(resend);

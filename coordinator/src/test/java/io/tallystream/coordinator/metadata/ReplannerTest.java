@@ -197,6 +197,6 @@ class ReplannerTest {
   /** Applies {@code entry}, and continues from a snapshot. */
   private void applyEntry(MetadataEntry.Builder entry) {
     metadata.applyEntry(Metadata.encodeEntry(entry));
-    metadata = Metadata.readSnapshot(metadata.writeSnapshot());
+    metadata = Metadata.readSnapshot(metadata.captureSnapshot().get());
   }
 }

@@ -92,7 +92,7 @@ class SequenceIndexTest {
     }
     RunList newStream = new RunList();
     newStream.addRun(1, 1, 0, 1, 0);
-    assertThat(index.createWorkEstimator().applyAsLong(newStream)).isEqualTo(6);
+    assertThat(index.createWorkEstimator().applyAsLong(newStream)).isOne();
   }
 
   @Example

@@ -149,7 +149,7 @@ public final class JobTester {
     TestRange range = TestRange.encodeRange(0, 0, nextSequence, pendingRecords, FRAME_RECORD_COUNT);
     BatchHeader header = createHeader();
     List<PartitionOutput> outputs = runner.runBatch(header, List.of(range));
-    streamTimes.addBatch(header, listRuns());
+    streamTimes.addBatch(header.getCutTimeMillis(), header.getTimes(), listRuns());
     nextHeader.setBatch(nextHeader.getBatch() + 1).clearCommands();
     nextSequence += pendingRecords.getRowCount();
     pendingRecords.clear();

@@ -51,6 +51,9 @@ final class AuditState {
   private static final int PACKING_MARKER = 0;
   private static final int DEFAULT_MAX_RECENT_COUNT = 1 << 19;
 
+  /** Summaries of this share of the packed streams' size separate two checkpoints. */
+  private static final int CHECKPOINT_SIZE_DIVISOR = 4;
+
   /** Counting gaps visits every stream, so it is done once in this many batches. */
   private static final int GAP_COUNT_INTERVAL = 64;
 
@@ -67,6 +70,7 @@ final class AuditState {
   private long processedCount;
   private long unverifiedCount;
   private long lastResolutionBatch;
+  private long summaryBytesSinceCheckpoint;
 
   /** {@code hashSalt} is a random value, which affects no result. */
   AuditState(long hashSalt) {
@@ -80,6 +84,7 @@ final class AuditState {
     dictionary = new StreamDictionary(hashSalt);
   }
 
+  /** The caller then adds the segments of {@link #getPackedStreams}. */
   static AuditState decodeCheckpoint(long batch, ByteSlice encoded, long hashSalt) {
     AuditState state = new AuditState(hashSalt);
     state.batch = batch;
@@ -107,7 +112,7 @@ final class AuditState {
     }
     state.lastResolutionBatch = batch;
     if (input.getRemaining() > 0) { // Format version 1 ends here.
-      state.packed.readStreams(input);
+
       for (int count = input.readCount(input.getRemaining()); count > 0; count--) {
         state.correctingSites.add(input.readVarLong());
       }
@@ -119,7 +124,18 @@ final class AuditState {
     return state;
   }
 
+  PackedStreams getPackedStreams() {
+    return packed;
+  }
+
+  /** Returns whether a checkpoint is worth its size, which grows with the packed streams. */
+  boolean isCheckpointDue() {
+    return summaryBytesSinceCheckpoint >= packed.getByteCount() / CHECKPOINT_SIZE_DIVISOR;
+  }
+
+  /** Encodes all but the packed streams. */
   ByteSlice encodeCheckpoint() {
+    summaryBytesSinceCheckpoint = 0;
     Columns streamRows = new Columns(STREAMS, streams.size());
     Columns intervals = new Columns(INTERVALS, streams.size());
     for (int index = 0; index < streams.size(); index++) {
@@ -130,18 +146,13 @@ final class AuditState {
       }
     }
     ByteWriter output =
-        new ByteWriter(
-            Math.toIntExact(
-                64
-                    + 40L * streams.size()
-                    + 80L * sites.getRowCount()
-                    + packed.getMaxEncodedBytes()));
+        new ByteWriter(Math.toIntExact(64 + 40L * streams.size() + 80L * sites.getRowCount()));
     output.writeVarLong(processedCount);
     for (Columns table : List.of(sites, streamRows, intervals)) {
       output.writeVarLong(table.getRowCount());
       table.writeRows(0, table.getRowCount(), output);
     }
-    packed.writeStreams(output);
+
     output.writeVarLong(correctingSites.size());
     Arrays.stream(correctingSites.toLongArray()).sorted().forEach(output::writeVarLong);
     output.writeBytes(
@@ -237,6 +248,7 @@ final class AuditState {
   /** Advances to the next batch, and replaces the rows of {@code runs} with its accepted runs. */
   void applySummary(BatchSummary summary, Columns runs) {
     runs.clear();
+    summaryBytesSinceCheckpoint += summary.getSerializedSize();
     ByteReader input = new ByteReader(ByteStrings.toSlice(summary.getCompactedRuns()));
     if (input.getRemaining() > 0 && input.peekByte() == PACKING_MARKER) {
       input.skip(1);

@@ -94,7 +94,15 @@ public final class AuditTrail {
       if (batch == storedBatch + 1) {
         rejects.carryRejects(writerState, batch);
       }
-      if (batch % checkpointInterval == 0) {
+      if (batch % checkpointInterval == 0 && writerState.isCheckpointDue()) {
+        writerState
+            .getPackedStreams()
+            .writeSegments(
+                segment ->
+                    store.appendItem(
+                        batch,
+                        AuditItem.Kind.PACKED_STREAMS_VALUE,
+                        ByteStrings.wrapSlice(segment)));
         ByteSlice checkpoint = writerState.encodeCheckpoint();
         for (int offset = 0; offset < checkpoint.length(); offset += pageBytes) {
           ByteSlice part =
@@ -285,6 +293,8 @@ public final class AuditTrail {
                   checkpointBatch,
                   concatenateItems(store, checkpointBatch, AuditItem.Kind.CHECKPOINT),
                   store.getRandomSeed());
+      store.readItems(
+          checkpointBatch, AuditItem.Kind.PACKED_STREAMS, state.getPackedStreams()::readSegment);
     }
     while (state.getBatch() < batch) {
       state.applySummary(readSummary(store, state.getBatch() + 1), runs);

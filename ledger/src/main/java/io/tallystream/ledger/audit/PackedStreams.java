@@ -9,19 +9,18 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 
 /**
- * The accepted sequences that have left an {@link AuditState}'s dictionary. Encoded, they are the
- * segment count and each segment's layer count as varints, and then each layer behind its length.
+ * The accepted sequences that have left an {@link AuditState}'s dictionary. An encoded segment is
+ * its layer count as a varint, and then each layer behind its length.
  */
 final class PackedStreams {
   /** Bounds the time of a query that finds few gaps. */
   private static final int MAX_SEGMENTS_PER_PAGE = 256;
-
-  private static final int MAX_SEGMENT_OVERHEAD_BYTES = 64;
 
   private final PackedIdSet ids = new PackedIdSet();
 
@@ -29,8 +28,8 @@ final class PackedStreams {
     return ids.getSegmentCount();
   }
 
-  long getMaxEncodedBytes() {
-    return ids.getByteCount() + MAX_SEGMENT_OVERHEAD_BYTES * (ids.getSegmentCount() + 1L);
+  long getByteCount() {
+    return ids.getByteCount();
   }
 
   void addStreams(List<StreamCoverage> streams) {
@@ -84,32 +83,29 @@ final class PackedStreams {
     return segment;
   }
 
-  void writeStreams(ByteWriter output) {
+  /** Encodes one segment at a time, so that a checkpoint needs no copy of all of them. */
+  void writeSegments(AuditStore.PayloadVisitor output) throws IOException {
     List<ByteSlice> layers = new ArrayList<>();
-    List<Integer> layerCounts = ids.exportLayers(layers);
-    output.writeVarLong(layerCounts.size());
-    for (int layerCount : layerCounts) {
-      output.writeVarLong(layerCount);
-    }
-    for (ByteSlice layer : layers) {
-      output.writeVarLong(layer.length());
-      output.writeBytes(layer);
+    int start = 0;
+    for (int layerCount : ids.exportLayers(layers)) {
+      ByteWriter segment = new ByteWriter(layers.get(start).length());
+      segment.writeVarLong(layerCount);
+      for (ByteSlice layer : layers.subList(start, start + layerCount)) {
+        segment.writeVarLong(layer.length());
+        segment.writeBytes(layer);
+      }
+      output.visitPayload(segment.asSlice());
+      start += layerCount;
     }
   }
 
-  void readStreams(ByteReader input) {
-    List<Integer> layerCounts = new ArrayList<>();
-    for (int count = input.readCount(input.getRemaining()); count > 0; count--) {
-      layerCounts.add(input.readCount(input.getRemaining()));
-    }
+  /** Appends the next segment of {@link #writeSegments}. */
+  void readSegment(ByteSlice encoded) {
+    ByteReader input = new ByteReader(encoded);
     List<ByteSlice> layers = new ArrayList<>();
-    for (long count = layerCounts.stream().mapToLong(Integer::longValue).sum();
-        count > 0;
-        count--) {
-      // A slice would retain the whole checkpoint.
-      layers.add(
-          ByteSlice.wrap(input.readSlice(input.readCount(input.getRemaining())).toByteArray()));
+    for (int count = input.readCount(input.getRemaining()); count > 0; count--) {
+      layers.add(input.readSlice(input.readCount(input.getRemaining())));
     }
-    ids.importLayers(layerCounts, layers.iterator());
+    ids.importLayers(List.of(layers.size()), layers.iterator());
   }
 }

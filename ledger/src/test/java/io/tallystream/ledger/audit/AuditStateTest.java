@@ -10,6 +10,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchSummary;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -24,7 +25,8 @@ class AuditStateTest {
   private final Columns decoded = new Columns(AuditSchemas.RUNS, 0);
 
   @Property(tries = 200, seed = "1")
-  void compactedRunsDecodeFromACheckpoint(@ForAll long seed, @ForAll boolean packing) {
+  void compactedRunsDecodeFromACheckpoint(@ForAll long seed, @ForAll boolean packing)
+      throws IOException {
     Random random = new Random(seed);
     long[] bases = {0, 1L << 40, Long.MAX_VALUE - 199};
     Set<List<Long>> acceptedIds = new HashSet<>();
@@ -51,7 +53,7 @@ class AuditStateTest {
       writer.applySummary(summary, decoded);
       reader.applySummary(summary, decoded);
       assertThat(listRows(decoded)).containsExactlyInAnyOrderElementsOf(expected);
-      reader = AuditState.decodeCheckpoint(batch, reader.encodeCheckpoint(), batch);
+      reader = restoreCheckpoint(reader);
     }
     for (long base : bases) {
       for (long offset = 0; offset < 200; offset++) {
@@ -73,7 +75,7 @@ class AuditStateTest {
   }
 
   @Test
-  void listsEachGapOnceWhetherItsStreamIsPackedOrRecent() {
+  void listsEachGapOnceWhetherItsStreamIsPackedOrRecent() throws IOException {
     AuditState packed = new AuditState(1, 2);
     AuditState unpacked = new AuditState(1);
     for (int batch = 0; batch < 3; batch++) {
@@ -92,7 +94,7 @@ class AuditStateTest {
             BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs)).build(), decoded);
       }
     }
-    AuditState restored = AuditState.decodeCheckpoint(3, packed.encodeCheckpoint(), 1);
+    AuditState restored = restoreCheckpoint(packed);
     List<List<Long>> rows = new ArrayList<>();
     int position = 0;
     do {
@@ -101,12 +103,16 @@ class AuditStateTest {
       rows.addAll(listRows(page));
     } while (position != 0);
     assertThat(rows).hasSize(59_999 + 9).isEqualTo(listRows(listGaps(unpacked)));
-    assertThat(packed.encodeCheckpoint().length())
-        .isNotEqualTo(unpacked.encodeCheckpoint().length());
+    assertThat(restored.getPackedStreams().getSegmentCount()).isGreaterThan(1);
+
+    assertThat(restored.isCheckpointDue())
+        .as("right after a checkpoint with packed streams")
+        .isFalse();
+    assertThat(restoreCheckpoint(unpacked).isCheckpointDue()).isTrue();
   }
 
   @Property(tries = 3000, seed = "2")
-  void decodersRefuseMutatedInputCleanly(@ForAll long seed) {
+  void decodersRefuseMutatedInputCleanly(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
     AuditState state = new AuditState(1, 2);
     RunList runs = new RunList();
@@ -126,11 +132,21 @@ class AuditStateTest {
         BatchSummary.newBuilder()
             .setCompactedRuns(ByteString.copyFrom(mutateBytes(compacted.toByteArray(), random)))
             .build();
+    List<ByteSlice> segments = new ArrayList<>();
+    state
+        .getPackedStreams()
+        .writeSegments(
+            segment -> segments.add(ByteSlice.wrap(mutateBytes(segment.toByteArray(), random))));
     List<Runnable> decoders =
         List.of(
             () ->
                 AuditState.decodeCheckpoint(1, checkpoint, 1)
                     .listGaps(0, 100, new Columns(AuditSchemas.RUNS, 0)),
+            () -> {
+              AuditState restored = new AuditState(1);
+              segments.forEach(restored.getPackedStreams()::readSegment);
+              restored.listGaps(0, 100, new Columns(AuditSchemas.RUNS, 0));
+            },
             () -> new AuditState(1).applySummary(summary, decoded),
             () -> new PackedRows(random.nextInt() >> random.nextInt(32), rows).decodeInto(decoded));
     for (Runnable decoder : decoders) {
@@ -139,6 +155,13 @@ class AuditStateTest {
         assertThat(thrown).isInstanceOf(MalformedDataException.class);
       }
     }
+  }
+
+  private static AuditState restoreCheckpoint(AuditState state) throws IOException {
+    AuditState restored =
+        AuditState.decodeCheckpoint(state.getBatch(), state.encodeCheckpoint(), state.getBatch());
+    state.getPackedStreams().writeSegments(restored.getPackedStreams()::readSegment);
+    return restored;
   }
 
   /** Returns the size of the compacted run. */

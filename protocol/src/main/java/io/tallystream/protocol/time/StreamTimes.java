@@ -5,20 +5,33 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.StreamTimesSnapshot;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
+import java.time.Instant;
 import java.util.Optional;
 
 /**
  * The event time that each active stream has reached, and the rule that derives a watermark from
  * them: that of the slowest stream, but at most a limit behind the latest event time.
+ *
+ * <p>The number of tracked streams is bounded. Those of a batch that find no room share one row
+ * with the least of their times, which holds the watermark until it is idle. That can delay the
+ * watermark, and never advances it.
  */
 public final class StreamTimes {
   /** An active stream, and the latest event time of its accepted records. */
-  public record Stream(long siteId, long streamId, long eventTimeMillis) {}
+  public record Stream(long siteId, long streamId, long eventTimeMillis) {
+    /** Names the stream and its time for an operator. */
+    public String formatStream() {
+      String name =
+          siteId == UNTRACKED_SITE_ID
+              ? "one of over %d active streams".formatted(MAX_STREAM_COUNT)
+              : "site_id=%d stream_id=%d".formatted(siteId, streamId);
+      return name + ", at " + Instant.ofEpochMilli(eventTimeMillis);
+    }
+  }
 
   /**
    * The watermark that the planned records allow.
@@ -26,6 +39,11 @@ public final class StreamTimes {
    * @param slowestStream present if an active stream is behind the latest event time
    */
   public record Watermark(long timeMillis, Optional<Stream> slowestStream) {}
+
+  static final int MAX_STREAM_COUNT = 1 << 17;
+
+  /** The site of a shared row, whose stream id is the time at which it was active. */
+  private static final long UNTRACKED_SITE_ID = -1;
 
   private static final int SITE_ID = 0;
   private static final int STREAM_ID = 1;
@@ -43,10 +61,9 @@ public final class StreamTimes {
   private int[] rowIndexes = new int[0];
   private long latestEventTimeMillis = Long.MIN_VALUE;
 
-  /** Adds the accepted runs of the batch of {@code header}, and drops the idle streams. */
-  public void addBatch(BatchHeader header, RunList acceptedRuns) {
-    BatchTimes times = header.getTimes();
-    removeStreams(header);
+  /** Adds the accepted runs of a batch, and drops the idle streams. */
+  public void addBatch(long cutTimeMillis, BatchTimes times, RunList acceptedRuns) {
+    removeStreams(cutTimeMillis, times);
     updates.clear();
     for (int runIndex = 0; runIndex < acceptedRuns.getRunCount(); runIndex++) {
       long timeMillis = acceptedRuns.getMaxEventTime(runIndex);
@@ -56,9 +73,12 @@ public final class StreamTimes {
         addUpdate(
             acceptedRuns.getSiteId(runIndex),
             acceptedRuns.getStreamId(runIndex),
-            Math.min(timeMillis, header.getCutTimeMillis()),
+            Math.min(timeMillis, cutTimeMillis),
             times.getExpiryTimeMillis());
       }
+    }
+    if (streams.getRowCount() + updates.getRowCount() > MAX_STREAM_COUNT) {
+      redirectUntrackedUpdates();
     }
     applyUpdates();
   }
@@ -128,14 +148,13 @@ public final class StreamTimes {
   }
 
   /** Removes the idle streams, and the times after a plan time that was reset. */
-  private void removeStreams(BatchHeader header) {
-    BatchTimes times = header.getTimes();
-    if (latestEventTimeMillis > header.getCutTimeMillis()) {
+  private void removeStreams(long cutTimeMillis, BatchTimes times) {
+    if (latestEventTimeMillis > cutTimeMillis) {
       latestEventTimeMillis = Long.MIN_VALUE;
     }
     for (int row = streams.getRowCount() - 1; row >= 0; row--) {
       if (isIdle(row, times.getExpiryTimeMillis(), times.getIdleTimeoutMillis())
-          || streams.getRows().getLong(EVENT_TIME, row) > header.getCutTimeMillis()) {
+          || streams.getRows().getLong(EVENT_TIME, row) > cutTimeMillis) {
         streams.removeRow(row);
       }
     }
@@ -153,18 +172,38 @@ public final class StreamTimes {
     updates.setLong(LAST_ACTIVE, index, activeMillis);
   }
 
-  private void applyUpdates() {
+  /** Gives the updates of the new streams that do not fit the key of their batch's shared row. */
+  private void redirectUntrackedUpdates() {
+    reserveRowIndexes();
+    streams.findRows(updates, rowIndexes);
+    int freeRowCount = MAX_STREAM_COUNT - streams.getRowCount();
+    for (int index = 0; index < updates.getRowCount(); index++) {
+      if (rowIndexes[index] == RowHashTable.ABSENT && freeRowCount-- <= 0) {
+        updates.setLong(SITE_ID, index, UNTRACKED_SITE_ID);
+        updates.setLong(STREAM_ID, index, updates.getLong(LAST_ACTIVE, index));
+      }
+    }
+  }
+
+  private void reserveRowIndexes() {
     if (rowIndexes.length < updates.getRowCount()) {
       rowIndexes = new int[2 * updates.getRowCount()];
     }
+  }
+
+  private void applyUpdates() {
+    reserveRowIndexes();
     streams.findOrAddRows(updates, rowIndexes);
     RowStore rows = streams.getRows();
     for (int index = 0; index < updates.getRowCount(); index++) {
       int row = rowIndexes[index];
       long timeMillis = updates.getLong(EVENT_TIME, index);
       long previousMillis = rows.getLong(EVENT_TIME, row);
+
+      boolean shared = updates.getLong(SITE_ID, index) == UNTRACKED_SITE_ID;
       // A new row has the time 0.
-      if (previousMillis == 0 || timeMillis > previousMillis) {
+      if (previousMillis == 0
+          || (shared ? timeMillis < previousMillis : timeMillis > previousMillis)) {
         rows.setLong(EVENT_TIME, row, timeMillis);
       }
       rows.setLong(LAST_ACTIVE, row, updates.getLong(LAST_ACTIVE, index));

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class StreamTimesTest {
@@ -50,6 +50,23 @@ class StreamTimesTest {
     assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 1);
   }
 
+  @Test
+  void boundsItsRowsAndStillFollowsAnUntrackedStream() {
+    long[] eventTimes = new long[3 * StreamTimes.MAX_STREAM_COUNT];
+    Arrays.fill(eventTimes, NOW_MILLIS - 1);
+    eventTimes[2 * StreamTimes.MAX_STREAM_COUNT] = NOW_MILLIS - 9;
+    addBatch(NOW_MILLIS, eventTimes);
+    StreamTimes restored = new StreamTimes();
+    restored.readSnapshot(streams.writeSnapshot());
+
+    assertThat(streams.writeSnapshot().getSiteIdsCount())
+        .isEqualTo(StreamTimes.MAX_STREAM_COUNT + 1);
+    assertThat(computeWatermark(restored, 0).timeMillis()).isEqualTo(NOW_MILLIS - 9);
+    assertThat(computeWatermark(restored, 0).slowestStream().orElseThrow().formatStream())
+        .startsWith("one of over 131072 active streams");
+    assertThat(computeWatermark(restored, MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS - 1);
+  }
+
   /** Adds one run for each of {@code eventTimes}, whose index is its site, at expiry time 0. */
   private void addBatch(long planTimeMillis, long... eventTimes) {
     RunList runs = new RunList();
@@ -58,11 +75,7 @@ class StreamTimesTest {
     }
     BatchTimes.Builder times = BatchTimes.newBuilder().setLatestArrivalMillis(planTimeMillis);
     streams.addBatch(
-        BatchHeader.newBuilder()
-            .setCutTimeMillis(planTimeMillis)
-            .setTimes(EventTimeLimits.applyOptions(times, TimeOptions.DEFAULTS))
-            .build(),
-        runs);
+        planTimeMillis, EventTimeLimits.applyOptions(times, TimeOptions.DEFAULTS).build(), runs);
   }
 
   private static StreamTimes.Watermark computeWatermark(

@@ -53,7 +53,9 @@ class SequenceIndexModelTest {
             listIds(RunList.decodeRuns(plan.getManifest().getAcceptedRuns())),
             "seed=" + seed);
         metadata =
-            random.nextInt(4) == 0 ? Metadata.readSnapshot(metadata.writeSnapshot()) : metadata;
+            random.nextInt(4) == 0
+                ? Metadata.readSnapshot(metadata.captureSnapshot().get())
+                : metadata;
       }
     }
   }

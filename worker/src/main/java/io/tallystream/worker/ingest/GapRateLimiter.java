@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * overlaps or touches one of them adds no interval, and is always admitted. Any other is an
  * opening, and takes a token from its site's bucket. Intervals hold {@code sequence - 1}, so that
  * the end of a frame at 2^63-1 does not overflow.
+ *
+ * <p>While the cluster is at its limit, sites that are new to this receiver also share a bucket, so
+ * that a sender cannot escape the limit with new site ids.
  */
 final class GapRateLimiter {
   private record StreamKey(long siteId, long streamId) implements Comparable<StreamKey> {
@@ -47,6 +50,11 @@ final class GapRateLimiter {
     private @Nullable HighestInterval highest;
   }
 
+  /** The two buckets of new sites. A request for one site does not wait behind those for many. */
+  private static final int SINGLE_SITE_BUCKET = 0;
+
+  private static final int MULTIPLE_SITE_BUCKET = 1;
+
   /** A stream's highest interval, which nearly every frame extends. */
   private static final class HighestInterval {
     final long siteId;
@@ -56,6 +64,9 @@ final class GapRateLimiter {
 
     /** Whether it has left the map, so that a {@link StreamCache} must not use it. */
     boolean removed;
+
+    /** Whether a later frame has extended it. */
+    boolean continued;
 
     HighestInterval(StreamKey key, Interval interval) {
       siteId = key.siteId();
@@ -94,6 +105,11 @@ final class GapRateLimiter {
   /** The time at which each site's bucket is full again. */
   private final Map<Long, Double> refillMillisBySite = new LinkedHashMap<>();
 
+  private final double[] newSiteRefillMillis = {Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY};
+
+  /** The sites that have continued a stream, which a flood of other site ids does not evict. */
+  private final Map<Long, Boolean> continuingSites = new LinkedHashMap<>();
+
   private int lowerAdditionCount;
 
   GapRateLimiter(long maxOpeningsPerHour, AdmissionState admission) {
@@ -111,10 +127,12 @@ final class GapRateLimiter {
       highest = highestIntervals.get(new StreamKey(frame.siteId(), frame.streamId()));
       cache.highest = highest;
     }
-    return highest != null
-            && highest.extendIfTouching(frame.firstSequence() - 1, frame.getLastSequence())
-        ? null
-        : admitFrames(List.of(frame), nowMillis);
+    if (highest == null
+        || !highest.extendIfTouching(frame.firstSequence() - 1, frame.getLastSequence())) {
+      return admitFrames(List.of(frame), nowMillis);
+    }
+    recordContinuation(highest);
+    return null;
   }
 
   /** Admits all of {@code frames} or none. A full bucket admits any number, and goes into debt. */
@@ -164,8 +182,50 @@ final class GapRateLimiter {
           Math.max(requiredMillis, MILLIS_PER_HOUR * openingCount / maxOpeningsPerHour);
       newRefillMillis.put(siteId, nowMillis + debtMillis + chargeMillis);
     }
-    newRefillMillis.forEach((siteId, millis) -> putBounded(refillMillisBySite, siteId, millis));
+    Deferral deferral = chargeNewSites(openingCountsBySite, nowMillis);
+    if (deferral == null) {
+      newRefillMillis.forEach((siteId, millis) -> putBounded(refillMillisBySite, siteId, millis));
+    }
+    return deferral;
+  }
+
+  /** The least rate lets all the sites that a receiver can track connect after its restart. */
+  private @Nullable Deferral chargeNewSites(Map<Long, Long> openingCountsBySite, long nowMillis) {
+    if (admission.getOpeningsPerHour() == 0) {
+      return null;
+    }
+    List<Long> newSiteIds =
+        openingCountsBySite.keySet().stream()
+            .filter(id -> !refillMillisBySite.containsKey(id) && !continuingSites.containsKey(id))
+            .toList();
+    if (newSiteIds.isEmpty()) {
+      return null;
+    }
+    long openingsPerHour = Math.max(MAX_TRACKED_ENTRIES, admission.getOpeningsPerHour());
+    double chargeMillis =
+        MILLIS_PER_HOUR
+            * newSiteIds.stream().mapToLong(openingCountsBySite::get).sum()
+            / openingsPerHour;
+    int bucket = newSiteIds.size() == 1 ? SINGLE_SITE_BUCKET : MULTIPLE_SITE_BUCKET;
+    double debtMillis = Math.max(0, newSiteRefillMillis[bucket] - nowMillis);
+    double delayMillis = debtMillis + Math.min(MILLIS_PER_HOUR, chargeMillis) - MILLIS_PER_HOUR;
+    if (delayMillis > 0) {
+      String reason =
+          "site_id=%d is one of the new sites that together open more than %d streams per hour while the cluster's id index is at a limit"
+              .formatted(newSiteIds.get(0), openingsPerHour);
+      admission.recordLimitedSite(newSiteIds.get(0), reason, nowMillis);
+      return Deferral.createSiteLimit(
+          (int) Math.ceil(Math.min(MILLIS_PER_HOUR, delayMillis)), reason);
+    }
+    newSiteRefillMillis[bucket] = nowMillis + debtMillis + chargeMillis;
     return null;
+  }
+
+  private void recordContinuation(HighestInterval highest) {
+    if (!highest.continued) {
+      highest.continued = true;
+      putBounded(continuingSites, highest.siteId, true);
+    }
   }
 
   /** While the cluster is at its limit, the sites share this worker's part of it evenly. */
@@ -199,7 +259,9 @@ final class GapRateLimiter {
     } else if (interval.start() > highest.end) {
       addLowerInterval(key, highest.start, highest.end);
       putHighestInterval(key, interval);
-    } else if (!highest.extendIfTouching(interval.start(), interval.end())) {
+    } else if (highest.extendIfTouching(interval.start(), interval.end())) {
+      recordContinuation(highest);
+    } else {
       addLowerInterval(key, interval.start(), interval.end());
     }
   }

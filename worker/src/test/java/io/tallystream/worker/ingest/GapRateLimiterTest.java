@@ -53,6 +53,22 @@ class GapRateLimiterTest {
   }
 
   @Test
+  void limitsAFloodOfNewSiteIdsButNoSiteThatContinuedAStream() {
+    assertThat(countAdmitted(7, LongStream.of(0, 1), 0)).isEqualTo(2);
+    admission.handlePoll(WorkerPoll.newBuilder().setOpeningsPerHour(100_000).build());
+
+    long admittedCount =
+        LongStream.range(1_000, 501_000)
+            .map(siteId -> countAdmitted(siteId, LongStream.of(0), 0))
+            .sum();
+
+    assertThat(admittedCount).isEqualTo(100_000);
+    assertThat(countAdmitted(7, LongStream.of(2, 3, 100), 0)).isEqualTo(3);
+    assertThat(countAdmitted(8, LongStream.of(0), 0)).isZero();
+    assertThat(countAdmitted(8, LongStream.of(0), 36)).isOne();
+  }
+
+  @Test
   void doesNotExtendCachedIntervalThatWasReplaced() {
     assertThat(countAdmitted(7, LongStream.of(0, 1, 5_000), 0)).isEqualTo(3);
     assertThat(countAdmitted(7, LongStream.range(2, 1_000), 0)).isEqualTo(998);
