@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.job.BatchContext;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 
 /** Tracks the rows that a batch touches, collects its output, and evicts the keys that are done. */
 final class BatchChanges {
+private static final String STEP_NAME = "finalizeWhen";
   /**
    * A sweep is spread over batches, so that closing a period does not write a whole table at once.
    * Each batch visits this many rows at least, and more than it touched.
@@ -35,10 +37,12 @@ final class BatchChanges {
   private final Columns finalOutput;
   private final StateRow stateRow;
 
-  /** The output rows that expiry or {@code clearState} overwrote in this batch. */
+  /** The output rows that expiry or a function overwrote in this batch. */
   private final Columns resetOutput;
 
-  private int[] resetRows = new int[0];
+  private int firstNewRow;
+private boolean keepsFinalOutput;
+private int[] resetRows = new int[0];
   private int[] selection = new int[0];
   private Expiry expiry = new Expiry(0, Long.MIN_VALUE, false);
 
@@ -82,21 +86,40 @@ final class BatchChanges {
     }
   }
 
-  /**
-   * Fills the outputs and evicts rows.
-   *
-   * @param firstNewRow the table's row count before the batch
-   */
-  void finishBatch(
-      StateTables state, int firstNewRow, OperatorContext operatorContext, Expiry batchExpiry) {
-    BatchContext context = operatorContext.getBatchContext();
-    expiry = batchExpiry;
+  void startBatch(StateTables state, OperatorContext context, Expiry batchExpiry) {
+  firstNewRow = state.table.getRowCount();
+  expiry = batchExpiry;
+  keepsFinalOutput = pipeline.finalPredicate().isPresent() && !pipeline.restartsFinalKeys() && context.getPlanRules() != PlanRules.VERSION_1;
+  stateRow.setRows(state.table.getRows());
+  stateRow.setContext(context);
+}
+
+/** Adds those of the first {@code count} of {@code rowIndexes} that were final before the batch. */
+void findFinalRows(RowStore rows, int[] rowIndexes, int count, OperatorContext context, RowSet finalRows) {
+  if (!keepsFinalOutput) { return; }
+  finalRows.reserveRows(rows.getRowCount(), count);
+  CallMonitor monitor = CallMonitor.getCurrent();
+  monitor.startStep(STEP_NAME, stateRow, null, context);
+  try {
+    for (int index = 0; index < count; index++) {
+      int rowIndex = rowIndexes[index];
+      if (rowIndex < firstNewRow && !touchedRows.containsRow(rowIndex) && !hasNoState(rows, rowIndex) && matchesPredicate(rowIndex)) {
+        finalRows.addRow(rowIndex);
+      }
+    }
+  } finally {
+    monitor.finishStep();
+  }
+}
+
+/** Fills the outputs and evicts rows. */
+void finishBatch(StateTables state, OperatorContext operatorContext) {
+BatchContext context = operatorContext.getBatchContext();
     RowHashTable table = state.table;
     RowStore rows = table.getRows();
     changedOutput.clear();
     finalOutput.clear();
-    stateRow.setRows(rows);
-    stateRow.setContext(operatorContext);
+    
     collectResetRows(rows);
     // A new row is untouched if every record for it was rejected.
     for (int rowIndex = firstNewRow; rowIndex < rows.getRowCount(); rowIndex++) {
@@ -105,7 +128,7 @@ final class BatchChanges {
       }
     }
     CallMonitor monitor = CallMonitor.getCurrent();
-    monitor.startStep("finalizeWhen", stateRow, null, operatorContext);
+    monitor.startStep(STEP_NAME, stateRow, null, operatorContext);
     try {
       collectTouchedRows(rows, context);
       state.imageChanges.markRows(touchedRows, rows.getRowCount());
@@ -213,20 +236,25 @@ final class BatchChanges {
   }
 
   private boolean isFinal(RowStore rows, int rowIndex, BatchContext context) {
-    if (layout.hasStatus) {
-      long status = rows.getLong(layout.statusField, rowIndex);
-      if (status == 0 || (expiry.isExpired(status) && !expiry.keepsRow(status))) {
-        return true;
-      }
-    }
+    if (hasNoState(rows, rowIndex)) { return true; }
     if (pipeline.window().isPresent()) {
       long startMillis = rows.getLong(layout.keyFieldCount - 1, rowIndex);
       if (pipeline.window().get().isClosed(startMillis, context.watermarkMillis())) {
         return true;
       }
     }
-    try {
-      return pipeline.finalPredicate().isPresent()
+    // FinalKeyGuard recognizes a key that has left only by its key fields.
+return matchesPredicate(rowIndex) && (!keepsFinalOutput || stateRow.wasOnlyKeyRead() || !layout.hasOutput(rows, rowIndex));
+}
+
+private boolean hasNoState(RowStore rows, int rowIndex) {
+  if (!layout.hasStatus) { return false; }
+  long status = rows.getLong(layout.statusField, rowIndex);
+  return status == 0 || (expiry.isExpired(status) && !expiry.keepsRow(status));
+}
+
+private boolean matchesPredicate(int rowIndex) {
+try { return pipeline.finalPredicate().isPresent()
           && pipeline.finalPredicate().get().test(stateRow.moveTo(rowIndex));
     } catch (Exception | AssertionError exception) {
       // No record is at fault, and keeping the key loses nothing.

@@ -22,7 +22,9 @@ record Expiry(long nowMillis, long horizonMillis, boolean keepsOutput) {
     Pipeline pipeline = program.pipeline;
     long nowMillis = context.getBatchContext().expiryTimeMillis();
     long timeToLiveMillis = pipeline.timeToLive().map(Duration::toMillis).orElse(0L);
-    long horizonMillis = computeHorizon(nowMillis, timeToLiveMillis);
+    // A record that was acknowledged before its key's time to live ended must find the key's state.
+long plannedUntilMillis = nowMillis - context.getHeader().getTimes().getExpiryDelayMillis();
+long horizonMillis = computeHorizon(plannedUntilMillis, timeToLiveMillis);
     if (context.getPlanRules() == PlanRules.VERSION_1) {
       return new Expiry(nowMillis, horizonMillis, false);
     }
@@ -39,7 +41,7 @@ record Expiry(long nowMillis, long horizonMillis, boolean keepsOutput) {
               horizonMillis,
               Math.max(
                   previous.getHorizonMillis(),
-                  computeHorizon(nowMillis, previous.getTimeToLiveMillis())));
+                  computeHorizon(plannedUntilMillis, previous.getTimeToLiveMillis())));
     }
     state.expiry =
         horizonMillis == Long.MIN_VALUE
@@ -56,8 +58,7 @@ record Expiry(long nowMillis, long horizonMillis, boolean keepsOutput) {
   }
 
   boolean isExpired(long status) {
-    return (status & StateLayout.HAS_STATE) != 0
-        && status >> StateLayout.FLAG_BIT_COUNT <= horizonMillis;
+    return ((status & StateLayout.HAS_STATE) != 0 || (StateLayout.isOutputFinal(status) && !keepsOutput)) && StateLayout.getUpdateMillis(status) <= horizonMillis;
   }
 
   /**

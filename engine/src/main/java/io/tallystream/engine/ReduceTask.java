@@ -65,7 +65,7 @@ final class ReduceTask {
   PendingOutput reduceBatch(
       StateTables state, BatchHeader header, List<ByteSlice> sections, boolean encodeRows) {
     Reduction reduction = new Reduction(state, header);
-    int firstNewRow = state.table.getRowCount();
+    changes.startBatch(state, reduction, reduction.expiry);
     for (int rangeIndex = 0; rangeIndex < sections.size(); rangeIndex++) {
       ByteSlice section = sections.get(rangeIndex);
       if (section.length() > 0) {
@@ -76,7 +76,7 @@ final class ReduceTask {
       }
     }
     reduction.reduceChunk();
-    changes.finishBatch(state, firstNewRow, reduction, reduction.expiry);
+    changes.finishBatch(state, reduction);
     long hash = KeyHash.combineHash(state.outputHash, header.getBatch());
     hash = KeyHash.combineHash(hash, RowDigest.computeDigest(changes.getChangedOutput()));
     hash = KeyHash.combineHash(hash, RowDigest.computeDigest(changes.getFinalOutput()));

@@ -78,9 +78,10 @@ final class SampleTask implements OperatorContext {
     StateTables state = StateTables.createEmpty(program, 0);
     Expiry expiry = Expiry.advanceExpiry(state, program, this);
     BatchChanges changes = new BatchChanges(program);
+changes.startBatch(state, this, expiry);
     new StateUpdater(program, reduceChain.getOutput(), changes)
         .updateState(state.table, this, expiry, rejections);
-    changes.finishBatch(state, 0, this, expiry);
+    changes.finishBatch(state, this);
     Columns stateRows = new Columns(program.layout.tableSchema, 0);
     state.table.getRows().exportRows(0, state.table.getRowCount(), stateRows);
     digest = KeyHash.combineHash(digest, RowDigest.computeDigest(stateRows));

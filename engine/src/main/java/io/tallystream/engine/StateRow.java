@@ -9,12 +9,20 @@ import io.tallystream.table.RowStore;
 
 /** A movable view of one key's state, which records what a function did to it. */
 final class StateRow extends RowView implements KeyedState {
-  private final StateLayout layout;
+  private static final int KEY_FIELD = 1;
+private static final int OUTPUT_FIELD = 2;
+private static final int PRIVATE_FIELD = 4;
+
+private final StateLayout layout;
   private final int outputFieldCount;
   private RowStore rows;
   private int rowIndex;
   private boolean outputSet;
   private boolean cleared;
+private boolean restarted;
+
+/** Bits for the kinds of field that were read. */
+private int readKinds;
 
   StateRow(StateLayout layout, RowStore rows) {
     super(layout.stateSchema);
@@ -31,7 +39,7 @@ final class StateRow extends RowView implements KeyedState {
   StateRow moveTo(int rowIndex) {
     this.rowIndex = rowIndex;
     outputSet = false;
-    cleared = false;
+    cleared = false; restarted = false; readKinds = 0;
     return this;
   }
 
@@ -43,15 +51,20 @@ final class StateRow extends RowView implements KeyedState {
     return cleared;
   }
 
-  @Override
-  public boolean isNew() {
-    return (getCell(layout.statusField) & StateLayout.HAS_STATE) == 0;
+  boolean wasRestarted() { return restarted; }
+
+boolean wasOutputRead() { return (readKinds & OUTPUT_FIELD) != 0; }
+
+boolean wasOnlyKeyRead() { return readKinds == KEY_FIELD; }
+
+@Override public boolean isNew() { return (rows.getLong(layout.statusField, rowIndex) & StateLayout.HAS_STATE) == 0;
   }
 
   @Override
   public void clearState() {
-    cleared = true;
-  }
+    cleared = true; }
+
+@Override public void restartState() { restarted = true; }
 
   @Override
   public long addLong(Field field, long amount) {
@@ -68,7 +81,7 @@ final class StateRow extends RowView implements KeyedState {
 
   @Override
   protected long getCell(int fieldIndex) {
-    return rows.getLong(fieldIndex, rowIndex);
+    recordRead(fieldIndex); return rows.getLong(fieldIndex, rowIndex);
   }
 
   @Override
@@ -79,7 +92,7 @@ final class StateRow extends RowView implements KeyedState {
 
   @Override
   protected ByteSlice getUtf8(int fieldIndex) {
-    return rows.getUtf8(fieldIndex, rowIndex);
+    recordRead(fieldIndex); return rows.getUtf8(fieldIndex, rowIndex);
   }
 
   @Override
@@ -88,7 +101,11 @@ final class StateRow extends RowView implements KeyedState {
     rows.setUtf8(fieldIndex, rowIndex, text);
   }
 
-  private void recordWrite(int fieldIndex) {
+  private void recordRead(int fieldIndex) {
+ if (fieldIndex < layout.keyFieldCount) { readKinds |= KEY_FIELD; } else { readKinds |= fieldIndex < outputFieldCount ? OUTPUT_FIELD : PRIVATE_FIELD; }
+}
+
+private void recordWrite(int fieldIndex) {
     if (fieldIndex < layout.keyFieldCount) {
       throw new RecordRejectedException("job_error: a key field is read-only");
     }

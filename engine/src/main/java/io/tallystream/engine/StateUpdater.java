@@ -1,5 +1,7 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.job.RecordRejectedException;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
@@ -38,10 +40,13 @@ final class StateUpdater {
   private final Columns probeRow;
   private final BatchChanges changes;
   private final int rowWidth;
+private final boolean hasBuiltIns;
+private final RowSet finalRows = new RowSet();
   private int[] rowIndexes = new int[0];
   private long[] undoLog = new long[0];
   private RowStore rows;
   private long updatedStatus;
+private boolean clearsOutput;
 
   StateUpdater(Program program, RowBatch input, BatchChanges changes) {
     layout = program.layout;
@@ -56,7 +61,8 @@ final class StateUpdater {
             .filter(Aggregate.UserDefined.class::isInstance)
             .map(aggregate -> ((Aggregate.UserDefined) aggregate).function())
             .toList();
-    inputRow = new ColumnsRow(input.getColumns());
+    hasBuiltIns = functions.size() < pipeline.aggregates().size();
+inputRow = new ColumnsRow(input.getColumns());
     rows = new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows();
     stateRow = new StateRow(layout, rows);
     probeRow = new Columns(layout.tableSchema, 1);
@@ -77,7 +83,9 @@ final class StateUpdater {
     }
     RowSet touchedRows = changes.getTouchedRows();
     touchedRows.reserveRows(table.getRowCount(), rowCount);
-    if (!layout.hasStatus && builtIns.tryUpdateAll(rows, rowIndexes)) {
+    finalRows.clear();
+changes.findFinalRows(rows, rowIndexes, rowCount, context, finalRows);
+if (!layout.hasStatus && finalRows.getSize() == 0 && builtIns.tryUpdateAll(rows, rowIndexes)) {
       for (int index = 0; index < rowCount; index++) {
         touchedRows.addRow(rowIndexes[index]);
       }
@@ -96,6 +104,7 @@ final class StateUpdater {
     inputRow.setContext(context);
     stateRow.setContext(context);
     stateRow.setRows(rows);
+clearsOutput = context.getPlanRules() == PlanRules.VERSION_1;
     updatedStatus = expiry.nowMillis() << StateLayout.FLAG_BIT_COUNT | StateLayout.HAS_STATE;
     if (expiry.isActive()) {
       resetExpiredRows(expiry);
@@ -132,7 +141,11 @@ final class StateUpdater {
     int rowIndex = rowIndexes[index];
     long[] page = rows.getPage(rowIndex);
     int offset = rows.getOffset(rowIndex);
-    builtIns.updateRow(page, offset, index);
+    boolean outputFinal = layout.hasStatus && StateLayout.isOutputFinal(page[offset + layout.statusField]);
+if ((outputFinal && hasBuiltIns) || (finalRows.getSize() > 0 && finalRows.containsRow(rowIndex))) {
+  throw new RecordRejectedException(Rejections.KEY_FINALIZED);
+}
+builtIns.updateRow(page, offset, index);
     if (!layout.hasStatus) {
       return;
     }
@@ -141,16 +154,20 @@ final class StateUpdater {
     for (int functionIndex = 0; functionIndex < functions.size(); functionIndex++) {
       functions.get(functionIndex).accept(inputRow, stateRow);
     }
-    long outputFlags = StateLayout.HAS_OUTPUT | StateLayout.OUTPUT_CHANGED;
+    if (outputFinal && stateRow.wasOutputRead()) { throw new RecordRejectedException(Rejections.KEY_FINALIZED); }
+long outputFlags = StateLayout.HAS_OUTPUT | StateLayout.OUTPUT_CHANGED;
     if (!pipeline.explicitOutput() || stateRow.wasOutputSet()) {
       stateRow.checkRequiredFields(layout.keyFieldCount, layout.outputSchema.getFieldCount());
     } else {
       outputFlags &= page[offset + layout.statusField];
     }
-    page[offset + layout.statusField] = updatedStatus | outputFlags;
-    if (stateRow.wasCleared()) {
-      resetRow(rowIndex);
-    }
+    long status = updatedStatus | outputFlags | (outputFinal ? StateLayout.OUTPUT_FINAL : 0);
+page[offset + layout.statusField] = status;
+if (stateRow.wasRestarted() || (stateRow.wasCleared() && (clearsOutput || outputFlags == 0))) { resetRow(rowIndex); }
+else if (stateRow.wasCleared()) {
+  layout.clearPrivateFields(rows, rowIndex);
+  page[offset + layout.statusField] = (status & ~StateLayout.HAS_STATE) | StateLayout.OUTPUT_FINAL;
+}
   }
 
   private boolean isFirstRowReproducible() {

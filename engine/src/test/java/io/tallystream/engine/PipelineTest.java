@@ -1,5 +1,9 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.job.KeyedState;
+import io.tallystream.api.job.Row;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -223,7 +227,7 @@ class PipelineTest {
   }
 
   @Test
-  void writesOutputOnlyWhenSetAndKeepsItWhenStateIsCleared() {
+  void writesOutputOnlyWhenSetAndKeepsItWhenStateIsRestarted() {
     Field pending = Field.ofInteger("pending");
     JobTester tester =
         createTester(
@@ -234,8 +238,7 @@ class PipelineTest {
                     List.of(pending),
                     (row, state) -> {
                       if (state.addLong(pending, row.getLong(AMOUNT)) >= 10) {
-                        state.setLong(RESULT, state.getLong(pending));
-                        state.clearState();
+                        state.setLong(RESULT, state.getLong(pending)); state.restartState();
                       }
                     }));
 
@@ -265,16 +268,58 @@ class PipelineTest {
   }
 
   @Test
-  void rejectsNothingUnlessTheKeyAloneFinalizes() {
-    for (Pipeline pipeline :
-        List.of(
-            sumByName(INPUT).restartWhen(row -> row.getString(NAME).equals("a")),
-            sumByName(INPUT).finalizeWhen(row -> true),
-            sumByName(INPUT)
-                .finalizeWhen(row -> row.getString(NAME).equals("a") && row.getLong(AMOUNT) < 9))) {
-      BatchResult result = createTester(pipeline).addRecord("a", START, 5).runBatch();
-      assertThat(result.finalRows()).containsExactly(createRow("a", 5));
+  void restartWhenRejectsNothing() {
+    JobTester tester = createTester(sumByName(INPUT).restartWhen(row -> row.getString(NAME).equals("a")));
+    assertThat(tester.addRecord("a", START, 100).runBatch().finalRows()).containsExactly(createRow("a", 100));
+    assertThat(tester.addRecord("a", START, 5).runBatch().finalRows()).containsExactly(createRow("a", 5));
+  }
+
+  @Test
+  void keepsTheTotalOfAKeyThatItsStateFinalizes() {
+    for (Predicate<Row> predicate : List.<Predicate<Row>>of(row -> true, row -> row.getLong(AMOUNT) >= 100,
+        row -> row.getString(NAME).equals("a") && row.getLong(AMOUNT) != 0)) {
+      JobTester tester = createTester(sumByName(INPUT).finalizeWhen(predicate));
+      assertThat(tester.addRecord("a", START, 100).addRecord("a", START, 1).runBatch().rejects()).isEmpty();
+
+      BatchResult late = tester.addRecord("a", START, 5).addRecord("b", START, 2).runBatch();
+      assertThat(late.getRejectReasons()).containsExactly("key_finalized");
+      assertThat(tester.getLedgerRows()).containsExactlyInAnyOrder(createRow("a", 101), createRow("b", 2));
     }
+  }
+
+  @Test
+  void rejectsARecordThatWouldRestartAClearedTotalUntilTheKeyRestarts() {
+    BiConsumer<Row, KeyedState> addAndClear = (row, state) -> { state.addLong(RESULT, row.getLong(AMOUNT)); state.clearState(); };
+    for (Pipeline pipeline : List.of(
+        INPUT.keyBy(NAME).process(List.of(RESULT), List.of(), addAndClear),
+        INPUT.keyBy(NAME).aggregate(Aggregate.sum(AMOUNT), Aggregate.ofFunction(List.of(), List.of(RESULT), addAndClear)))) {
+      JobTester tester = createTester(pipeline.restartAfter(MINUTE));
+      BatchResult first = tester.addRecord("a", START, 100).addRecord("a", START, 4).runBatch();
+      assertThat(first.getRejectReasons()).containsExactly("key_finalized");
+      assertThat(tester.addRecord("a", START, 5).runBatch().getRejectReasons()).containsExactly("key_finalized");
+      assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 100));
+
+      assertThat(tester.advanceTime(MINUTE).runBatch().finalRows()).containsExactly(createRow("a", 100));
+      assertThat(tester.getKeyCount()).isZero();
+    }
+  }
+
+  @Test
+  void clearedKeyStartsFromEmptyPrivateFieldsAndMayOverwriteItsOutput() {
+    Field pending = Field.ofInteger("pending");
+    JobTester tester = createTester(INPUT.keyBy(NAME).process(List.of(RESULT), List.of(pending),
+        (row, state) -> {
+          if (state.addLong(pending, row.getLong(AMOUNT)) >= 10) {
+            state.setLong(RESULT, row.getLong(AMOUNT));
+            state.clearState();
+          } else if (row.getLong(AMOUNT) == 0) {
+            state.clearState();
+          }
+        }));
+    tester.addRecord("a", START, 11).addRecord("a", START, 6).addRecord("b", START, 0).runBatch();
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 11));
+    assertThat(tester.addRecord("a", START, 4).runBatch().changedRows()).containsExactly(createRow("a", 4));
+    assertThat(tester.getKeyCount()).isEqualTo(1);
   }
 
   @Test

@@ -55,20 +55,19 @@ public record Pipeline(
   }
 
   /**
-   * Moves the keys whose state row matches out of the workers; the ledger keeps their output rows.
-   * The predicate is tested after each batch that changes the key, and on all keys after the job's
-   * code or parameters change.
+   * Makes the output of the keys whose state row matches final: their later records are rejected as
+   * {@code key_finalized}. The predicate is tested after each batch that changes the key, and on all
+   * keys after the job's code or parameters change.
    *
-   * <p>If the predicate matches a key by its key fields alone, later records for that key are
-   * rejected as {@code key_finalized}, so that its total stays. A key that matched by its state is
-   * not remembered, so the job must send it no later rows.
+   * <p>Such a key leaves the workers if the predicate matches it by its key fields alone, or if it
+   * has no output. Any other key stays, because only its state shows that it is final.
    */
   public Pipeline finalizeWhen(Predicate<Row> predicate) {
     return withRetention(timeToLive, restartsOutput, Optional.of(predicate), false);
   }
 
   /**
-   * Like {@link #finalizeWhen}, but rejects nothing: a later record starts from empty state, and
+   * Moves every matching key out of the workers, and rejects nothing: a later record starts from empty state, and
    * its output row replaces the key's last one. That suits a key that only one batch writes.
    */
   public Pipeline restartWhen(Predicate<Row> predicate) {

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  * key's total may have left the workers, and a new one would replace it in the ledger.
  */
 final class FinalKeyGuard extends Operator {
-  private static final String REASON = "key_finalized";
+  
 
   private final Predicate<Row> predicate;
   private final KeyRow keyRow;
@@ -32,7 +32,7 @@ final class FinalKeyGuard extends Operator {
       inputRow.moveTo(rowIndex);
       try {
         if (isFinalKey(rowIndex)) {
-          rejections.rejectOrigin(origins[rowIndex], REASON);
+          rejections.rejectOrigin(origins[rowIndex], Rejections.KEY_FINALIZED);
         }
       } catch (Error error) {
         rejections.rejectOrigin(origins[rowIndex], stepName, error);

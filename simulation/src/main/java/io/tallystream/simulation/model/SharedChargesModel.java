@@ -55,6 +55,7 @@ public final class SharedChargesModel implements JobModel {
   private long versionNumber;
   private long watermarkMillis;
   private long expiryTimeMillis;
+private long expiryDelayMillis;
 
   public SharedChargesModel(boolean windowed, int partitionCount) {
     this.windowed = windowed;
@@ -82,7 +83,8 @@ public final class SharedChargesModel implements JobModel {
     watermarkMillis = header.hasWatermarkMillis() ? header.getWatermarkMillis() : Long.MIN_VALUE;
     expiryTimeMillis =
         header.hasTimes() ? header.getTimes().getExpiryTimeMillis() : header.getCutTimeMillis();
-    // The previous version's time to live holds up to this batch.
+    expiryDelayMillis = header.getTimes().getExpiryDelayMillis();
+// The previous version's time to live holds up to this batch.
     expireSessions();
     versionNumber = header.getJobVersion().getNumber();
     expireSessions();
@@ -141,7 +143,7 @@ public final class SharedChargesModel implements JobModel {
         .values()
         .removeIf(
             session ->
-                expiryTimeMillis - session.lastUpdateMillis()
+                expiryTimeMillis - expiryDelayMillis - session.lastUpdateMillis()
                     >= getTimeToLiveMillis(versionNumber));
   }
 
