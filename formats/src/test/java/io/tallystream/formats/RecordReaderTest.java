@@ -76,9 +76,13 @@ class RecordReaderTest {
 
   @Test
   void skipsExportedRejectsThatKeepTheirOwnIds() throws IOException {
-    String csv =
-        "site_id,stream_id,sequence,volume,rejected_batch,rejected_stream_id,rejected_sequence\n"
-            + "1,5,0,10,3,5,0\n1,5,0,20,4,5,0\n1,9,0,30,4,5,0\n1,5,2,40,4,5,1\n";
+    String csv = """
+        site_id,stream_id,sequence,volume,rejected_batch,rejected_stream_id,rejected_sequence
+        1,5,0,10,3,5,0
+        1,5,0,20,4,5,0
+        1,9,0,30,4,5,0
+        1,5,2,40,4,5,1
+        """;
     String json =
         """
         {"site_id":1,"stream_id":5,"sequence":0,"volume":10,"rejected_batch":3,"rejected_stream_id":5,"rejected_sequence":0}
