@@ -145,8 +145,14 @@ final class JobCommand {
 
     @Option(
         names = "--allow-shrink",
-        description = "Replace the table even if the file has fewer rows, or none.")
+        description = "Replace the table even if the file lacks some of its keys, or has no rows.")
     private boolean allowShrink;
+
+    @Option(
+        names = "--retroactive",
+        description =
+            "For cycle_days: let a row without an effective_date correct a listed subscriber's day.")
+    private boolean retroactive;
 
     @Override
     public Integer call() throws IOException {
@@ -168,7 +174,7 @@ final class JobCommand {
                       input
                           .detectFormat()
                           .openReader(input.getContent(), CycleDayUpload.FILE_SCHEMA))
-                  .uploadRows(mode);
+                  .uploadRows(mode, retroactive);
         } else {
           LookupTableUpload upload = new LookupTableUpload(client, tableName);
           result =

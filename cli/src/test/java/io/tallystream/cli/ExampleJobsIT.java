@@ -78,8 +78,9 @@ class ExampleJobsIT {
 
       Tally.Result repeated = loadLimits(cluster, "sensor,limit\nboiler,1\npump,2\nboiler,3\n");
       assertThat(repeated.errors()).contains("row 3 repeats the key sensor=boiler");
-      for (String fewerRows : List.of("sensor,limit\n", "sensor,limit\nfan,5\n")) {
-        assertThat(loadLimits(cluster, fewerRows).errors())
+      for (String lackingRows :
+          List.of("sensor,limit\n", "sensor,limit\nfan,5\n", "sensor,limit\nfan,5\npump,6\n")) {
+        assertThat(loadLimits(cluster, lackingRows).errors())
             .contains("has 2 rows", "--allow-shrink");
       }
       assertThat(

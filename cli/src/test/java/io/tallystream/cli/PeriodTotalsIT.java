@@ -23,6 +23,15 @@ class PeriodTotalsIT {
       cluster.createCluster("--job", "period-totals", "--job-option", "time_zone=Europe/Berlin");
       Path cycleDays =
           Files.writeString(directory.resolve("days.csv"), "subscriber_id,cycle_day\n02,15\n");
+      Path wrongDays =
+          Files.writeString(directory.resolve("wrong.csv"), "subscriber_id,cycle_day\n02,14\n");
+      runTally("job", "load", "cycle_days", wrongDays, "-d", cluster.directory).requireSuccess();
+      runTally("job", "load", "cycle_days", cycleDays, "--retroactive", "-d", cluster.directory)
+          .requireSuccess();
+      assertThat(
+              runTally("job", "load", "cycle_days", wrongDays, "--merge", "-d", cluster.directory)
+                  .errors())
+          .contains("subscriber_id=02 from 15 to 14 without an effective_date");
       runTally("job", "load", "cycle_days", cycleDays, "-d", cluster.directory).requireSuccess();
       cluster.postCsvRows(
           "worker-0",

@@ -1,6 +1,5 @@
 package io.tallystream.engine;
 
-import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.job.BatchContext;
@@ -8,6 +7,7 @@ import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Window;
 import io.tallystream.engine.operator.CallMonitor;
 import io.tallystream.engine.operator.OperatorContext;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
@@ -15,7 +15,8 @@ import java.util.Arrays;
 
 /** Tracks the rows that a batch touches, collects its output, and evicts the keys that are done. */
 final class BatchChanges {
-private static final String STEP_NAME = "finalizeWhen";
+  private static final String STEP_NAME = "finalizeWhen";
+
   /**
    * A sweep is spread over batches, so that closing a period does not write a whole table at once.
    * Each batch visits this many rows at least, and more than it touched.
@@ -41,8 +42,8 @@ private static final String STEP_NAME = "finalizeWhen";
   private final Columns resetOutput;
 
   private int firstNewRow;
-private boolean keepsFinalOutput;
-private int[] resetRows = new int[0];
+  private boolean keepsFinalOutput;
+  private int[] resetRows = new int[0];
   private int[] selection = new int[0];
   private Expiry expiry = new Expiry(0, Long.MIN_VALUE, false);
 
@@ -87,39 +88,50 @@ private int[] resetRows = new int[0];
   }
 
   void startBatch(StateTables state, OperatorContext context, Expiry batchExpiry) {
-  firstNewRow = state.table.getRowCount();
-  expiry = batchExpiry;
-  keepsFinalOutput = pipeline.finalPredicate().isPresent() && !pipeline.restartsFinalKeys() && context.getPlanRules() != PlanRules.VERSION_1;
-  stateRow.setRows(state.table.getRows());
-  stateRow.setContext(context);
-}
-
-/** Adds those of the first {@code count} of {@code rowIndexes} that were final before the batch. */
-void findFinalRows(RowStore rows, int[] rowIndexes, int count, OperatorContext context, RowSet finalRows) {
-  if (!keepsFinalOutput) { return; }
-  finalRows.reserveRows(rows.getRowCount(), count);
-  CallMonitor monitor = CallMonitor.getCurrent();
-  monitor.startStep(STEP_NAME, stateRow, null, context);
-  try {
-    for (int index = 0; index < count; index++) {
-      int rowIndex = rowIndexes[index];
-      if (rowIndex < firstNewRow && !touchedRows.containsRow(rowIndex) && !hasNoState(rows, rowIndex) && matchesPredicate(rowIndex)) {
-        finalRows.addRow(rowIndex);
-      }
-    }
-  } finally {
-    monitor.finishStep();
+    firstNewRow = state.table.getRowCount();
+    expiry = batchExpiry;
+    keepsFinalOutput =
+        pipeline.finalPredicate().isPresent()
+            && !pipeline.restartsFinalKeys()
+            && context.getPlanRules() != PlanRules.VERSION_1;
+    stateRow.setRows(state.table.getRows());
+    stateRow.setContext(context);
   }
-}
 
-/** Fills the outputs and evicts rows. */
-void finishBatch(StateTables state, OperatorContext operatorContext) {
-BatchContext context = operatorContext.getBatchContext();
+  /**
+   * Adds those of the first {@code count} of {@code rowIndexes} that were final before the batch.
+   */
+  void findFinalRows(
+      RowStore rows, int[] rowIndexes, int count, OperatorContext context, RowSet finalRows) {
+    if (!keepsFinalOutput) {
+      return;
+    }
+    finalRows.reserveRows(rows.getRowCount(), count);
+    CallMonitor monitor = CallMonitor.getCurrent();
+    monitor.startStep(STEP_NAME, stateRow, null, context);
+    try {
+      for (int index = 0; index < count; index++) {
+        int rowIndex = rowIndexes[index];
+        if (rowIndex < firstNewRow
+            && !touchedRows.containsRow(rowIndex)
+            && !hasNoState(rows, rowIndex)
+            && matchesPredicate(rowIndex)) {
+          finalRows.addRow(rowIndex);
+        }
+      }
+    } finally {
+      monitor.finishStep();
+    }
+  }
+
+  /** Fills the outputs and evicts rows. */
+  void finishBatch(StateTables state, OperatorContext operatorContext) {
+    BatchContext context = operatorContext.getBatchContext();
     RowHashTable table = state.table;
     RowStore rows = table.getRows();
     changedOutput.clear();
     finalOutput.clear();
-    
+
     collectResetRows(rows);
     // A new row is untouched if every record for it was rejected.
     for (int rowIndex = firstNewRow; rowIndex < rows.getRowCount(); rowIndex++) {
@@ -236,7 +248,9 @@ BatchContext context = operatorContext.getBatchContext();
   }
 
   private boolean isFinal(RowStore rows, int rowIndex, BatchContext context) {
-    if (hasNoState(rows, rowIndex)) { return true; }
+    if (hasNoState(rows, rowIndex)) {
+      return true;
+    }
     if (pipeline.window().isPresent()) {
       long startMillis = rows.getLong(layout.keyFieldCount - 1, rowIndex);
       if (pipeline.window().get().isClosed(startMillis, context.watermarkMillis())) {
@@ -244,17 +258,21 @@ BatchContext context = operatorContext.getBatchContext();
       }
     }
     // FinalKeyGuard recognizes a key that has left only by its key fields.
-return matchesPredicate(rowIndex) && (!keepsFinalOutput || stateRow.wasOnlyKeyRead() || !layout.hasOutput(rows, rowIndex));
-}
+    return matchesPredicate(rowIndex)
+        && (!keepsFinalOutput || stateRow.wasOnlyKeyRead() || !layout.hasOutput(rows, rowIndex));
+  }
 
-private boolean hasNoState(RowStore rows, int rowIndex) {
-  if (!layout.hasStatus) { return false; }
-  long status = rows.getLong(layout.statusField, rowIndex);
-  return status == 0 || (expiry.isExpired(status) && !expiry.keepsRow(status));
-}
+  private boolean hasNoState(RowStore rows, int rowIndex) {
+    if (!layout.hasStatus) {
+      return false;
+    }
+    long status = rows.getLong(layout.statusField, rowIndex);
+    return status == 0 || (expiry.isExpired(status) && !expiry.keepsRow(status));
+  }
 
-private boolean matchesPredicate(int rowIndex) {
-try { return pipeline.finalPredicate().isPresent()
+  private boolean matchesPredicate(int rowIndex) {
+    try {
+      return pipeline.finalPredicate().isPresent()
           && pipeline.finalPredicate().get().test(stateRow.moveTo(rowIndex));
     } catch (Exception | AssertionError exception) {
       // No record is at fault, and keeping the key loses nothing.

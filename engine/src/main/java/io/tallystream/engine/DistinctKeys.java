@@ -13,14 +13,17 @@ public final class DistinctKeys {
     keys = new RowHashTable(new Schema(table.keyFields()), table.keyFields().size());
   }
 
-  /** Returns, for each of {@code rows}, the index of its key among those added, or {@link RowHashTable#ABSENT}. */
-public int[] findKeys(Columns rows) {
-  int[] keyIndexes = new int[rows.getRowCount()];
-  keys.findRows(rows, keyIndexes);
-  return keyIndexes;
-}
+  /**
+   * Returns, for each of {@code rows}, the index of its key among those added, or {@link
+   * RowHashTable#ABSENT}.
+   */
+  public int[] findKeys(Columns rows) {
+    int[] keyIndexes = new int[rows.getRowCount()];
+    keys.findRows(rows, keyIndexes);
+    return keyIndexes;
+  }
 
-/**
+  /**
    * Adds the keys of {@code rows}, and returns the index of the first row that repeats one, or -1.
    */
   public int addKeys(Columns rows) {

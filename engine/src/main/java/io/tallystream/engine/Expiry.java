@@ -23,8 +23,8 @@ record Expiry(long nowMillis, long horizonMillis, boolean keepsOutput) {
     long nowMillis = context.getBatchContext().expiryTimeMillis();
     long timeToLiveMillis = pipeline.timeToLive().map(Duration::toMillis).orElse(0L);
     // A record that was acknowledged before its key's time to live ended must find the key's state.
-long plannedUntilMillis = nowMillis - context.getHeader().getTimes().getExpiryDelayMillis();
-long horizonMillis = computeHorizon(plannedUntilMillis, timeToLiveMillis);
+    long plannedUntilMillis = nowMillis - context.getHeader().getTimes().getExpiryDelayMillis();
+    long horizonMillis = computeHorizon(plannedUntilMillis, timeToLiveMillis);
     if (context.getPlanRules() == PlanRules.VERSION_1) {
       return new Expiry(nowMillis, horizonMillis, false);
     }
@@ -58,7 +58,9 @@ long horizonMillis = computeHorizon(plannedUntilMillis, timeToLiveMillis);
   }
 
   boolean isExpired(long status) {
-    return ((status & StateLayout.HAS_STATE) != 0 || (StateLayout.isOutputFinal(status) && !keepsOutput)) && StateLayout.getUpdateMillis(status) <= horizonMillis;
+    return ((status & StateLayout.HAS_STATE) != 0
+            || (StateLayout.isOutputFinal(status) && !keepsOutput))
+        && StateLayout.getUpdateMillis(status) <= horizonMillis;
   }
 
   /**

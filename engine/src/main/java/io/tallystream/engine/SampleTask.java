@@ -78,7 +78,7 @@ final class SampleTask implements OperatorContext {
     StateTables state = StateTables.createEmpty(program, 0);
     Expiry expiry = Expiry.advanceExpiry(state, program, this);
     BatchChanges changes = new BatchChanges(program);
-changes.startBatch(state, this, expiry);
+    changes.startBatch(state, this, expiry);
     new StateUpdater(program, reduceChain.getOutput(), changes)
         .updateState(state.table, this, expiry, rejections);
     changes.finishBatch(state, this);

@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * The fields of a state row: key, output and private fields and, unless every row always has an
- * output and never expires, a status: the plan time of the last update between three low flag bits and {@link #OUTPUT_FINAL}.
+ * output and never expires, a status: the plan time of the last update between three low flag bits
+ * and {@link #OUTPUT_FINAL}.
  */
 final class StateLayout {
   static final long HAS_STATE = 1;
@@ -20,8 +21,8 @@ final class StateLayout {
 
   static final int FLAG_BIT_COUNT = 3;
 
-/** Set by {@code clearState}: no record may continue from the output fields. */
-static final long OUTPUT_FINAL = 1L << 62;
+  /** Set by {@code clearState}: no record may continue from the output fields. */
+  static final long OUTPUT_FINAL = 1L << 62;
 
   final Schema stateSchema;
   final Schema tableSchema;
@@ -49,12 +50,18 @@ static final long OUTPUT_FINAL = 1L << 62;
   /** Leaves a row with its output and without state. */
   void clearPrivateFields(RowStore rows, int rowIndex) {
     long status = rows.getLong(statusField, rowIndex);
-rows.clearFields(rowIndex, outputSchema.getFieldCount()); rows.setLong(statusField, rowIndex, HAS_OUTPUT | (isOutputFinal(status) ? OUTPUT_FINAL : 0)); }
+    rows.clearFields(rowIndex, outputSchema.getFieldCount());
+    rows.setLong(statusField, rowIndex, HAS_OUTPUT | (isOutputFinal(status) ? OUTPUT_FINAL : 0));
+  }
 
-/** A negative status has a time before 1970, which only a test can use. */
-static boolean isOutputFinal(long status) { return status >= OUTPUT_FINAL; }
+  /** A negative status has a time before 1970, which only a test can use. */
+  static boolean isOutputFinal(long status) {
+    return status >= OUTPUT_FINAL;
+  }
 
-static long getUpdateMillis(long status) { return (isOutputFinal(status) ? status - OUTPUT_FINAL : status) >> FLAG_BIT_COUNT; }
+  static long getUpdateMillis(long status) {
+    return (isOutputFinal(status) ? status - OUTPUT_FINAL : status) >> FLAG_BIT_COUNT;
+  }
 
   static boolean needsStatusField(Pipeline pipeline) {
     return pipeline.timeToLive().isPresent()

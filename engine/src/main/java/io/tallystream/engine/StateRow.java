@@ -10,19 +10,19 @@ import io.tallystream.table.RowStore;
 /** A movable view of one key's state, which records what a function did to it. */
 final class StateRow extends RowView implements KeyedState {
   private static final int KEY_FIELD = 1;
-private static final int OUTPUT_FIELD = 2;
-private static final int PRIVATE_FIELD = 4;
+  private static final int OUTPUT_FIELD = 2;
+  private static final int PRIVATE_FIELD = 4;
 
-private final StateLayout layout;
+  private final StateLayout layout;
   private final int outputFieldCount;
   private RowStore rows;
   private int rowIndex;
   private boolean outputSet;
   private boolean cleared;
-private boolean restarted;
+  private boolean restarted;
 
-/** Bits for the kinds of field that were read. */
-private int readKinds;
+  /** Bits for the kinds of field that were read. */
+  private int readKinds;
 
   StateRow(StateLayout layout, RowStore rows) {
     super(layout.stateSchema);
@@ -39,7 +39,9 @@ private int readKinds;
   StateRow moveTo(int rowIndex) {
     this.rowIndex = rowIndex;
     outputSet = false;
-    cleared = false; restarted = false; readKinds = 0;
+    cleared = false;
+    restarted = false;
+    readKinds = 0;
     return this;
   }
 
@@ -51,20 +53,32 @@ private int readKinds;
     return cleared;
   }
 
-  boolean wasRestarted() { return restarted; }
+  boolean wasRestarted() {
+    return restarted;
+  }
 
-boolean wasOutputRead() { return (readKinds & OUTPUT_FIELD) != 0; }
+  boolean wasOutputRead() {
+    return (readKinds & OUTPUT_FIELD) != 0;
+  }
 
-boolean wasOnlyKeyRead() { return readKinds == KEY_FIELD; }
+  boolean wasOnlyKeyRead() {
+    return readKinds == KEY_FIELD;
+  }
 
-@Override public boolean isNew() { return (rows.getLong(layout.statusField, rowIndex) & StateLayout.HAS_STATE) == 0;
+  @Override
+  public boolean isNew() {
+    return (rows.getLong(layout.statusField, rowIndex) & StateLayout.HAS_STATE) == 0;
   }
 
   @Override
   public void clearState() {
-    cleared = true; }
+    cleared = true;
+  }
 
-@Override public void restartState() { restarted = true; }
+  @Override
+  public void restartState() {
+    restarted = true;
+  }
 
   @Override
   public long addLong(Field field, long amount) {
@@ -81,7 +95,8 @@ boolean wasOnlyKeyRead() { return readKinds == KEY_FIELD; }
 
   @Override
   protected long getCell(int fieldIndex) {
-    recordRead(fieldIndex); return rows.getLong(fieldIndex, rowIndex);
+    recordRead(fieldIndex);
+    return rows.getLong(fieldIndex, rowIndex);
   }
 
   @Override
@@ -92,7 +107,8 @@ boolean wasOnlyKeyRead() { return readKinds == KEY_FIELD; }
 
   @Override
   protected ByteSlice getUtf8(int fieldIndex) {
-    recordRead(fieldIndex); return rows.getUtf8(fieldIndex, rowIndex);
+    recordRead(fieldIndex);
+    return rows.getUtf8(fieldIndex, rowIndex);
   }
 
   @Override
@@ -102,10 +118,14 @@ boolean wasOnlyKeyRead() { return readKinds == KEY_FIELD; }
   }
 
   private void recordRead(int fieldIndex) {
- if (fieldIndex < layout.keyFieldCount) { readKinds |= KEY_FIELD; } else { readKinds |= fieldIndex < outputFieldCount ? OUTPUT_FIELD : PRIVATE_FIELD; }
-}
+    if (fieldIndex < layout.keyFieldCount) {
+      readKinds |= KEY_FIELD;
+    } else {
+      readKinds |= fieldIndex < outputFieldCount ? OUTPUT_FIELD : PRIVATE_FIELD;
+    }
+  }
 
-private void recordWrite(int fieldIndex) {
+  private void recordWrite(int fieldIndex) {
     if (fieldIndex < layout.keyFieldCount) {
       throw new RecordRejectedException("job_error: a key field is read-only");
     }

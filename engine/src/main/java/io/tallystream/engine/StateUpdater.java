@@ -1,16 +1,16 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.job.RecordRejectedException;
-import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.KeyedState;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.RecordRejectedException;
 import io.tallystream.api.job.Row;
 import io.tallystream.engine.operator.CallMonitor;
 import io.tallystream.engine.operator.ColumnsRow;
 import io.tallystream.engine.operator.OperatorContext;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
@@ -40,13 +40,13 @@ final class StateUpdater {
   private final Columns probeRow;
   private final BatchChanges changes;
   private final int rowWidth;
-private final boolean hasBuiltIns;
-private final RowSet finalRows = new RowSet();
+  private final boolean hasBuiltIns;
+  private final RowSet finalRows = new RowSet();
   private int[] rowIndexes = new int[0];
   private long[] undoLog = new long[0];
   private RowStore rows;
   private long updatedStatus;
-private boolean clearsOutput;
+  private boolean clearsOutput;
 
   StateUpdater(Program program, RowBatch input, BatchChanges changes) {
     layout = program.layout;
@@ -62,7 +62,7 @@ private boolean clearsOutput;
             .map(aggregate -> ((Aggregate.UserDefined) aggregate).function())
             .toList();
     hasBuiltIns = functions.size() < pipeline.aggregates().size();
-inputRow = new ColumnsRow(input.getColumns());
+    inputRow = new ColumnsRow(input.getColumns());
     rows = new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows();
     stateRow = new StateRow(layout, rows);
     probeRow = new Columns(layout.tableSchema, 1);
@@ -84,8 +84,8 @@ inputRow = new ColumnsRow(input.getColumns());
     RowSet touchedRows = changes.getTouchedRows();
     touchedRows.reserveRows(table.getRowCount(), rowCount);
     finalRows.clear();
-changes.findFinalRows(rows, rowIndexes, rowCount, context, finalRows);
-if (!layout.hasStatus && finalRows.getSize() == 0 && builtIns.tryUpdateAll(rows, rowIndexes)) {
+    changes.findFinalRows(rows, rowIndexes, rowCount, context, finalRows);
+    if (!layout.hasStatus && finalRows.getSize() == 0 && builtIns.tryUpdateAll(rows, rowIndexes)) {
       for (int index = 0; index < rowCount; index++) {
         touchedRows.addRow(rowIndexes[index]);
       }
@@ -104,7 +104,7 @@ if (!layout.hasStatus && finalRows.getSize() == 0 && builtIns.tryUpdateAll(rows,
     inputRow.setContext(context);
     stateRow.setContext(context);
     stateRow.setRows(rows);
-clearsOutput = context.getPlanRules() == PlanRules.VERSION_1;
+    clearsOutput = context.getPlanRules() == PlanRules.VERSION_1;
     updatedStatus = expiry.nowMillis() << StateLayout.FLAG_BIT_COUNT | StateLayout.HAS_STATE;
     if (expiry.isActive()) {
       resetExpiredRows(expiry);
@@ -141,11 +141,13 @@ clearsOutput = context.getPlanRules() == PlanRules.VERSION_1;
     int rowIndex = rowIndexes[index];
     long[] page = rows.getPage(rowIndex);
     int offset = rows.getOffset(rowIndex);
-    boolean outputFinal = layout.hasStatus && StateLayout.isOutputFinal(page[offset + layout.statusField]);
-if ((outputFinal && hasBuiltIns) || (finalRows.getSize() > 0 && finalRows.containsRow(rowIndex))) {
-  throw new RecordRejectedException(Rejections.KEY_FINALIZED);
-}
-builtIns.updateRow(page, offset, index);
+    boolean outputFinal =
+        layout.hasStatus && StateLayout.isOutputFinal(page[offset + layout.statusField]);
+    if ((outputFinal && hasBuiltIns)
+        || (finalRows.getSize() > 0 && finalRows.containsRow(rowIndex))) {
+      throw new RecordRejectedException(Rejections.KEY_FINALIZED);
+    }
+    builtIns.updateRow(page, offset, index);
     if (!layout.hasStatus) {
       return;
     }
@@ -154,20 +156,24 @@ builtIns.updateRow(page, offset, index);
     for (int functionIndex = 0; functionIndex < functions.size(); functionIndex++) {
       functions.get(functionIndex).accept(inputRow, stateRow);
     }
-    if (outputFinal && stateRow.wasOutputRead()) { throw new RecordRejectedException(Rejections.KEY_FINALIZED); }
-long outputFlags = StateLayout.HAS_OUTPUT | StateLayout.OUTPUT_CHANGED;
+    if (outputFinal && stateRow.wasOutputRead()) {
+      throw new RecordRejectedException(Rejections.KEY_FINALIZED);
+    }
+    long outputFlags = StateLayout.HAS_OUTPUT | StateLayout.OUTPUT_CHANGED;
     if (!pipeline.explicitOutput() || stateRow.wasOutputSet()) {
       stateRow.checkRequiredFields(layout.keyFieldCount, layout.outputSchema.getFieldCount());
     } else {
       outputFlags &= page[offset + layout.statusField];
     }
     long status = updatedStatus | outputFlags | (outputFinal ? StateLayout.OUTPUT_FINAL : 0);
-page[offset + layout.statusField] = status;
-if (stateRow.wasRestarted() || (stateRow.wasCleared() && (clearsOutput || outputFlags == 0))) { resetRow(rowIndex); }
-else if (stateRow.wasCleared()) {
-  layout.clearPrivateFields(rows, rowIndex);
-  page[offset + layout.statusField] = (status & ~StateLayout.HAS_STATE) | StateLayout.OUTPUT_FINAL;
-}
+    page[offset + layout.statusField] = status;
+    if (stateRow.wasRestarted() || (stateRow.wasCleared() && (clearsOutput || outputFlags == 0))) {
+      resetRow(rowIndex);
+    } else if (stateRow.wasCleared()) {
+      layout.clearPrivateFields(rows, rowIndex);
+      page[offset + layout.statusField] =
+          (status & ~StateLayout.HAS_STATE) | StateLayout.OUTPUT_FINAL;
+    }
   }
 
   private boolean isFirstRowReproducible() {

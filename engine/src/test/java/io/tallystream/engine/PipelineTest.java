@@ -1,9 +1,5 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.job.KeyedState;
-import io.tallystream.api.job.Row;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -14,9 +10,11 @@ import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Job;
+import io.tallystream.api.job.KeyedState;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;
+import io.tallystream.api.job.Row;
 import io.tallystream.api.job.Window;
 import io.tallystream.engine.testkit.JobTester;
 import io.tallystream.engine.testkit.JobTester.BatchResult;
@@ -25,6 +23,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Each feature of the job API, through the test kit, which also recomputes every batch. */
@@ -238,7 +238,8 @@ class PipelineTest {
                     List.of(pending),
                     (row, state) -> {
                       if (state.addLong(pending, row.getLong(AMOUNT)) >= 10) {
-                        state.setLong(RESULT, state.getLong(pending)); state.restartState();
+                        state.setLong(RESULT, state.getLong(pending));
+                        state.restartState();
                       }
                     }));
 
@@ -269,37 +270,56 @@ class PipelineTest {
 
   @Test
   void restartWhenRejectsNothing() {
-    JobTester tester = createTester(sumByName(INPUT).restartWhen(row -> row.getString(NAME).equals("a")));
-    assertThat(tester.addRecord("a", START, 100).runBatch().finalRows()).containsExactly(createRow("a", 100));
-    assertThat(tester.addRecord("a", START, 5).runBatch().finalRows()).containsExactly(createRow("a", 5));
+    JobTester tester =
+        createTester(sumByName(INPUT).restartWhen(row -> row.getString(NAME).equals("a")));
+    assertThat(tester.addRecord("a", START, 100).runBatch().finalRows())
+        .containsExactly(createRow("a", 100));
+    assertThat(tester.addRecord("a", START, 5).runBatch().finalRows())
+        .containsExactly(createRow("a", 5));
   }
 
   @Test
   void keepsTheTotalOfAKeyThatItsStateFinalizes() {
-    for (Predicate<Row> predicate : List.<Predicate<Row>>of(row -> true, row -> row.getLong(AMOUNT) >= 100,
-        row -> row.getString(NAME).equals("a") && row.getLong(AMOUNT) != 0)) {
+    for (Predicate<Row> predicate :
+        List.<Predicate<Row>>of(
+            row -> true,
+            row -> row.getLong(AMOUNT) >= 100,
+            row -> row.getString(NAME).equals("a") && row.getLong(AMOUNT) != 0)) {
       JobTester tester = createTester(sumByName(INPUT).finalizeWhen(predicate));
-      assertThat(tester.addRecord("a", START, 100).addRecord("a", START, 1).runBatch().rejects()).isEmpty();
+      assertThat(tester.addRecord("a", START, 100).addRecord("a", START, 1).runBatch().rejects())
+          .isEmpty();
 
       BatchResult late = tester.addRecord("a", START, 5).addRecord("b", START, 2).runBatch();
       assertThat(late.getRejectReasons()).containsExactly("key_finalized");
-      assertThat(tester.getLedgerRows()).containsExactlyInAnyOrder(createRow("a", 101), createRow("b", 2));
+      assertThat(tester.getLedgerRows())
+          .containsExactlyInAnyOrder(createRow("a", 101), createRow("b", 2));
     }
   }
 
   @Test
   void rejectsARecordThatWouldRestartAClearedTotalUntilTheKeyRestarts() {
-    BiConsumer<Row, KeyedState> addAndClear = (row, state) -> { state.addLong(RESULT, row.getLong(AMOUNT)); state.clearState(); };
-    for (Pipeline pipeline : List.of(
-        INPUT.keyBy(NAME).process(List.of(RESULT), List.of(), addAndClear),
-        INPUT.keyBy(NAME).aggregate(Aggregate.sum(AMOUNT), Aggregate.ofFunction(List.of(), List.of(RESULT), addAndClear)))) {
+    BiConsumer<Row, KeyedState> addAndClear =
+        (row, state) -> {
+          state.addLong(RESULT, row.getLong(AMOUNT));
+          state.clearState();
+        };
+    for (Pipeline pipeline :
+        List.of(
+            INPUT.keyBy(NAME).process(List.of(RESULT), List.of(), addAndClear),
+            INPUT
+                .keyBy(NAME)
+                .aggregate(
+                    Aggregate.sum(AMOUNT),
+                    Aggregate.ofFunction(List.of(), List.of(RESULT), addAndClear)))) {
       JobTester tester = createTester(pipeline.restartAfter(MINUTE));
       BatchResult first = tester.addRecord("a", START, 100).addRecord("a", START, 4).runBatch();
       assertThat(first.getRejectReasons()).containsExactly("key_finalized");
-      assertThat(tester.addRecord("a", START, 5).runBatch().getRejectReasons()).containsExactly("key_finalized");
+      assertThat(tester.addRecord("a", START, 5).runBatch().getRejectReasons())
+          .containsExactly("key_finalized");
       assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 100));
 
-      assertThat(tester.advanceTime(MINUTE).runBatch().finalRows()).containsExactly(createRow("a", 100));
+      assertThat(tester.advanceTime(MINUTE).runBatch().finalRows())
+          .containsExactly(createRow("a", 100));
       assertThat(tester.getKeyCount()).isZero();
     }
   }
@@ -307,18 +327,25 @@ class PipelineTest {
   @Test
   void clearedKeyStartsFromEmptyPrivateFieldsAndMayOverwriteItsOutput() {
     Field pending = Field.ofInteger("pending");
-    JobTester tester = createTester(INPUT.keyBy(NAME).process(List.of(RESULT), List.of(pending),
-        (row, state) -> {
-          if (state.addLong(pending, row.getLong(AMOUNT)) >= 10) {
-            state.setLong(RESULT, row.getLong(AMOUNT));
-            state.clearState();
-          } else if (row.getLong(AMOUNT) == 0) {
-            state.clearState();
-          }
-        }));
+    JobTester tester =
+        createTester(
+            INPUT
+                .keyBy(NAME)
+                .process(
+                    List.of(RESULT),
+                    List.of(pending),
+                    (row, state) -> {
+                      if (state.addLong(pending, row.getLong(AMOUNT)) >= 10) {
+                        state.setLong(RESULT, row.getLong(AMOUNT));
+                        state.clearState();
+                      } else if (row.getLong(AMOUNT) == 0) {
+                        state.clearState();
+                      }
+                    }));
     tester.addRecord("a", START, 11).addRecord("a", START, 6).addRecord("b", START, 0).runBatch();
     assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 11));
-    assertThat(tester.addRecord("a", START, 4).runBatch().changedRows()).containsExactly(createRow("a", 4));
+    assertThat(tester.addRecord("a", START, 4).runBatch().changedRows())
+        .containsExactly(createRow("a", 4));
     assertThat(tester.getKeyCount()).isEqualTo(1);
   }
 

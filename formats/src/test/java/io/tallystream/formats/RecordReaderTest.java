@@ -76,7 +76,8 @@ class RecordReaderTest {
 
   @Test
   void skipsExportedRejectsThatKeepTheirOwnIds() throws IOException {
-    String csv = """
+    String csv =
+        """
         site_id,stream_id,sequence,volume,rejected_batch,rejected_stream_id,rejected_sequence
         1,5,0,10,3,5,0
         1,5,0,20,4,5,0

@@ -56,8 +56,8 @@ public record Pipeline(
 
   /**
    * Makes the output of the keys whose state row matches final: their later records are rejected as
-   * {@code key_finalized}. The predicate is tested after each batch that changes the key, and on all
-   * keys after the job's code or parameters change.
+   * {@code key_finalized}. The predicate is tested after each batch that changes the key, and on
+   * all keys after the job's code or parameters change.
    *
    * <p>Such a key leaves the workers if the predicate matches it by its key fields alone, or if it
    * has no output. Any other key stays, because only its state shows that it is final.
@@ -67,8 +67,9 @@ public record Pipeline(
   }
 
   /**
-   * Moves every matching key out of the workers, and rejects nothing: a later record starts from empty state, and
-   * its output row replaces the key's last one. That suits a key that only one batch writes.
+   * Moves every matching key out of the workers, and rejects nothing: a later record starts from
+   * empty state, and its output row replaces the key's last one. That suits a key that only one
+   * batch writes.
    */
   public Pipeline restartWhen(Predicate<Row> predicate) {
     return withRetention(timeToLive, restartsOutput, Optional.of(predicate), true);

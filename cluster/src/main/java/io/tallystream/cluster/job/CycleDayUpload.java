@@ -1,5 +1,6 @@
 package io.tallystream.cluster.job;
 
+import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
@@ -35,6 +36,7 @@ public final class CycleDayUpload {
   private final Columns undatedRow = new Columns(FILE_SCHEMA, 1);
   private final NavigableMap<Long, NavigableMap<Long, Integer>> changesBySubscriber =
       new TreeMap<>();
+  private final ByteWriter undatedDays = new ByteWriter(64);
   private long rowCount;
 
   /** Creates an upload of {@code file}, which has {@link #FILE_SCHEMA}. */
@@ -48,14 +50,21 @@ public final class CycleDayUpload {
         && tableName.equals(PeriodTotalsJob.CYCLE_DAYS.name());
   }
 
-  /** Sends all rows; {@code mode} applies to those without a date. */
-  public LookupTableUpload.Result uploadRows(LookupTableUpload.Mode mode) throws IOException {
+  /**
+   * Sends all rows; {@code mode} applies to those without a date.
+   *
+   * @param retroactive whether such a row may change a listed subscriber's day
+   */
+  public LookupTableUpload.Result uploadRows(LookupTableUpload.Mode mode, boolean retroactive)
+      throws IOException {
     String tableName = PeriodTotalsJob.CYCLE_DAYS.name();
     long version = 0;
     readUndatedRow();
     if (undatedRow.getRowCount() > 0 || changesBySubscriber.isEmpty()) {
       version =
-          new LookupTableUpload(client, tableName).uploadRows(new UndatedRows(), mode).version();
+          new LookupTableUpload(client, tableName)
+              .uploadRows(new UndatedRows(), mode, retroactive ? null : this::checkSameDay)
+              .version();
     }
     if (!changesBySubscriber.isEmpty()) {
       client.openTable(CycleDayChanges.TABLE.name()).readRows(this::addLoadedChanges);
@@ -92,6 +101,19 @@ public final class CycleDayUpload {
     }
   }
 
+  private void checkSameDay(Columns presentRows, int presentIndex, int loadedIndex) {
+    long presentDay = Math.max(1, presentRows.getLong(CYCLE_DAY, presentIndex));
+    int loadedDay = Math.max(1, undatedDays.asSlice().array()[loadedIndex]);
+    if (presentDay != loadedDay) {
+      throw new MalformedDataException(
+          "nothing was changed, because the file changes cycle_day of subscriber_id=%s from %d to %d without an effective_date, which would bill late records in a period that the subscriber never had; give the date, or use --retroactive if the listed day was wrong"
+              .formatted(
+                  Digits.decodeDigits(presentRows.getLong(SUBSCRIBER_ID, presentIndex)),
+                  presentDay,
+                  loadedDay));
+    }
+  }
+
   private void addLoadedChanges(Columns rows) {
     int changesField = rows.getSchema().getFieldIndex(CycleDayChanges.CHANGES.name());
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
@@ -113,6 +135,7 @@ public final class CycleDayUpload {
       int rowIndex = target.addRows(1);
       target.setLong(SUBSCRIBER_ID, rowIndex, undatedRow.getLong(SUBSCRIBER_ID, 0));
       target.setLong(CYCLE_DAY, rowIndex, undatedRow.getLong(CYCLE_DAY, 0));
+      undatedDays.writeByte((int) undatedRow.getLong(CYCLE_DAY, 0));
       readUndatedRow();
       return true;
     }

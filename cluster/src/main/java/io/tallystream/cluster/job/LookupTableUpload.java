@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams one version of a lookup table to a cluster. Nothing takes effect before the last chunk,
@@ -31,10 +32,19 @@ public final class LookupTableUpload {
   public enum Mode {
     /** Keeps those whose key is not loaded. */
     MERGE,
-    /** Deletes them, unless fewer rows or none are loaded. */
+    /** Replaces them, unless the load lacks one of their keys or has no rows. */
     REPLACE,
-    /** Deletes them, however few rows are loaded. */
+    /** Deletes them, whichever keys are loaded. */
     REPLACE_ALLOWING_SHRINK
+  }
+
+  /** Checks the change to a row that the table has already. */
+  interface ChangeCheck {
+    /**
+     * Throws {@link MalformedDataException} if the load's row {@code loadedIndex} may not replace
+     * that row.
+     */
+    void checkChange(Columns presentRows, int presentIndex, int loadedIndex);
   }
 
   private static final int TARGET_CHUNK_BYTES = 4 << 20;
@@ -63,9 +73,14 @@ public final class LookupTableUpload {
   /**
    * Sends all rows of {@code reader}.
    *
-   * @throws MalformedDataException if a key is listed twice, or {@code mode} forbids so few rows
+   * @throws MalformedDataException if a key is listed twice, or {@code mode} forbids the loss of
+   *     rows
    */
   public Result uploadRows(RowReader reader, Mode mode) throws IOException {
+    return uploadRows(reader, mode, null);
+  }
+
+  Result uploadRows(RowReader reader, Mode mode, @Nullable ChangeCheck check) throws IOException {
     DistinctKeys keys = new DistinctKeys(table);
     String loadId = UUID.randomUUID().toString();
     Columns rows = new Columns(table.getSchema(), 0);
@@ -80,7 +95,7 @@ public final class LookupTableUpload {
       }
       rowCount += rows.getRowCount();
       if (last) {
-        checkRowCount(rowCount, mode);
+        checkPresentRows(keys, rowCount, mode, check);
       }
       LookupChunk chunk =
           LookupChunks.encodeChunk(table, rows, client.getPartitionCount())
@@ -97,16 +112,35 @@ public final class LookupTableUpload {
     }
   }
 
-  private void checkRowCount(long rowCount, Mode mode) {
-    if (mode == Mode.REPLACE_ALLOWING_SHRINK || (mode == Mode.MERGE && rowCount > 0)) {
-      return;
+  private void checkPresentRows(
+      DistinctKeys keys, long rowCount, Mode mode, @Nullable ChangeCheck check) throws IOException {
+    if (rowCount == 0) {
+      long presentCount =
+          mode == Mode.REPLACE_ALLOWING_SHRINK ? 0 : client.openTable(table.name()).countRows();
+      if (mode == Mode.REPLACE || (mode == Mode.MERGE && presentCount == 0)) {
+        throw createShrinkError(presentCount, "has none");
+      }
+    } else if (mode == Mode.REPLACE || check != null) {
+      LookupTableReader present = client.openTable(table.name());
+      long presentCount = present.countRows();
+      present.readRows(
+          rows -> {
+            int[] loadedIndexes = keys.findKeys(rows);
+            for (int rowIndex = 0; rowIndex < loadedIndexes.length; rowIndex++) {
+              if (loadedIndexes[rowIndex] < 0 && mode == Mode.REPLACE) {
+                throw createShrinkError(presentCount, "lacks the key " + formatKey(rows, rowIndex));
+              } else if (loadedIndexes[rowIndex] >= 0 && check != null) {
+                check.checkChange(rows, rowIndex, loadedIndexes[rowIndex]);
+              }
+            }
+          });
     }
-    long presentCount = client.openTable(table.name()).countRows();
-    if (mode == Mode.MERGE ? presentCount == 0 : rowCount == 0 || rowCount < presentCount) {
-      throw new MalformedDataException(
-          "nothing was changed, because lookup table \"%s\" has %d rows and the load would leave it with %d; use --merge to add or change rows, or --allow-shrink to replace them"
-              .formatted(table.name(), presentCount, rowCount));
-    }
+  }
+
+  private MalformedDataException createShrinkError(long presentCount, String problem) {
+    return new MalformedDataException(
+        "nothing was changed, because lookup table \"%s\" has %d rows and the load %s; use --merge to add or change rows, or --allow-shrink to delete those that it lacks"
+            .formatted(table.name(), presentCount, problem));
   }
 
   private String formatKey(Columns rows, int rowIndex) {

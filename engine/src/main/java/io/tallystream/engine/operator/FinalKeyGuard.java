@@ -11,7 +11,6 @@ import java.util.function.Predicate;
  * key's total may have left the workers, and a new one would replace it in the ledger.
  */
 final class FinalKeyGuard extends Operator {
-  
 
   private final Predicate<Row> predicate;
   private final KeyRow keyRow;

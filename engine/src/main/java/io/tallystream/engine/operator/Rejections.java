@@ -9,8 +9,9 @@ import java.util.TreeMap;
 
 /** The first reason for which each origin of a batch of rows was rejected. */
 public final class Rejections {
-/** The reason of a record that would replace or continue a final total. */
-public static final String KEY_FINALIZED = "key_finalized";
+  /** The reason of a record that would replace or continue a final total. */
+  public static final String KEY_FINALIZED = "key_finalized";
+
   private final NavigableMap<Integer, String> reasons = new TreeMap<>();
   private final NavigableMap<Integer, String> partialReasons = new TreeMap<>();
 

@@ -55,7 +55,7 @@ public final class SharedChargesModel implements JobModel {
   private long versionNumber;
   private long watermarkMillis;
   private long expiryTimeMillis;
-private long expiryDelayMillis;
+  private long expiryDelayMillis;
 
   public SharedChargesModel(boolean windowed, int partitionCount) {
     this.windowed = windowed;
@@ -84,7 +84,7 @@ private long expiryDelayMillis;
     expiryTimeMillis =
         header.hasTimes() ? header.getTimes().getExpiryTimeMillis() : header.getCutTimeMillis();
     expiryDelayMillis = header.getTimes().getExpiryDelayMillis();
-// The previous version's time to live holds up to this batch.
+    // The previous version's time to live holds up to this batch.
     expireSessions();
     versionNumber = header.getJobVersion().getNumber();
     expireSessions();
