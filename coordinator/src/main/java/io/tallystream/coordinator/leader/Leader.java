@@ -1,9 +1,45 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.coordinator.PendingRecords;
 import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.leader.admission.AdmissionController;
+import io.tallystream.coordinator.leader.admission.IndexGuard;
+import io.tallystream.coordinator.leader.balancing.LoadSharePolicy;
+import io.tallystream.coordinator.leader.balancing.MoveCompletionPolicy;
+import io.tallystream.coordinator.leader.balancing.PartitionMovePolicy;
+import io.tallystream.coordinator.leader.balancing.SiteMovePolicy;
+import io.tallystream.coordinator.leader.commit.PublicationPolicy;
+import io.tallystream.coordinator.leader.commit.Publisher;
+import io.tallystream.coordinator.leader.health.HealthTracker;
+import io.tallystream.coordinator.leader.history.ForkDetector;
+import io.tallystream.coordinator.leader.history.ForkResolver;
+import io.tallystream.coordinator.leader.membership.MembershipManager;
+import io.tallystream.coordinator.leader.planning.BatchPlanner;
+import io.tallystream.coordinator.leader.planning.ControlCommandQueue;
+import io.tallystream.coordinator.leader.planning.TimePlanner;
+import io.tallystream.coordinator.leader.polling.PendingWork;
+import io.tallystream.coordinator.leader.polling.WorkerPoller;
+import io.tallystream.coordinator.leader.replan.PoisonSearch;
+import io.tallystream.coordinator.leader.replan.ReplanProposer;
+import io.tallystream.coordinator.leader.replication.CheckpointPolicy;
+import io.tallystream.coordinator.leader.replication.ReleasePolicy;
+import io.tallystream.coordinator.leader.replication.RepairPolicy;
+import io.tallystream.coordinator.leader.resends.ResendVerifier;
+import io.tallystream.coordinator.leader.scheduling.AttemptCleanupPolicy;
+import io.tallystream.coordinator.leader.scheduling.EvacuationPolicy;
+import io.tallystream.coordinator.leader.scheduling.MapLauncher;
+import io.tallystream.coordinator.leader.scheduling.MapPolicy;
+import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
+import io.tallystream.coordinator.leader.scheduling.RecoveryPolicy;
+import io.tallystream.coordinator.leader.scheduling.SpeculationPolicy;
+import io.tallystream.coordinator.leader.scheduling.StartupPolicy;
+import io.tallystream.coordinator.leader.shards.ShardRegistry;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.JobAlarms;
+import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.time.SteadyTime;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.NodeSpec;
@@ -14,126 +50,93 @@ import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.ShardStatus;
-import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.WorkerReport;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
- * Leads one epoch. Events only update views; {@link #reconcile} then compares the views with the
- * metadata and sends whatever is missing, so a lost message and a failover need no code of their
- * own.
+ * Leads one epoch. Event handlers update the {@link ClusterState}. Policies then compare it with
+ * the metadata and command whatever is missing, so a lost message and a failover need no code of
+ * their own.
  */
 public final class Leader {
   private static final long TICK_MILLIS = 50;
 
+  /** The time between rounds of checkpoints, releases, repair and memory checks. */
+  private static final long BACKGROUND_ROUND_MILLIS = 5 * TICK_MILLIS;
+
   private final LeaderContext context;
-  private final WorkerRegistry workers;
-  private final BlockDirectory blocks = new BlockDirectory();
-  private final CheckpointDirectory checkpoints;
-  private final ShardRegistry shards;
+  private final ClusterState state;
+  private final CommandExecutor executor;
+  private final ForkDetector forks;
+  private final ShardRegistry shardRegistry;
   private final Publisher publisher;
-  private final RunCollector runs;
+  private final MapLauncher mapLauncher;
   private final MemoryGuard memory;
   private final IndexGuard index;
   private final WorkerPoller poller;
-  private final CommandQueue commands;
+  private final ControlCommandQueue commands;
   private final ReplanProposer replans;
   private final TimePlanner timePlanner;
   private final ResendVerifier verifier;
   private final AdmissionController admission;
-  private final BatchCutter cutter;
-  private final AttemptTable attempts;
-  private final AttemptScheduler attemptScheduler;
-  private final MapScheduler mapScheduler;
-  private final CheckpointScheduler checkpointScheduler;
-  private final Rebalancer rebalancer;
+  private final BatchPlanner planner;
   private final HealthTracker health;
-  private final Evacuator evacuator;
-  private final Repairer repairer;
   private final MembershipManager members;
-  private final SiteBalancer siteBalancer;
-  private final Timelines timelines;
-  private final LoadShareController loadShares;
   private final StatusReporter statusReporter;
+  private long backgroundRoundCount;
   private boolean reconcileScheduled;
   private boolean reportsChanged;
 
   private Leader(LeaderContext context, String nodeName, SteadyTime steadyTime) {
     this.context = context;
-    timelines = new Timelines(context);
-    workers = new WorkerRegistry(context);
-    checkpoints = new CheckpointDirectory(context.cluster.partitionCount());
-    shards = new ShardRegistry(context);
-    publisher = new Publisher(context, shards, workers, timelines);
-    runs = new RunCollector(context, blocks);
-    memory = new MemoryGuard(context, workers);
-    index = new IndexGuard(context, workers);
+    state =
+        new ClusterState(
+            context.cluster,
+            context.metadata,
+            context.epoch,
+            context.environment.getMetrics(),
+            context.getMonotonicMillis());
+    forks = new ForkDetector(context);
+    context.setHaltCondition(forks::isHalted);
+    shardRegistry = new ShardRegistry(context, state, forks);
+    publisher = new Publisher(context, state);
+    mapLauncher = new MapLauncher(context, state);
+    executor = new CommandExecutor(context, state, mapLauncher, publisher, this::reconcile);
+    memory = new MemoryGuard(context, state, executor::executeCommand);
+    index = new IndexGuard(context, state);
+    admission = new AdmissionController(context, state);
+    health = new HealthTracker(context, state);
+    PoisonSearch poisonSearch = new PoisonSearch(context, state, executor::executeCommand);
     poller =
         new WorkerPoller(
-            context, workers, runs, publisher, shards.getRefusedSites(), memory, index);
-    commands = new CommandQueue(context.metadata);
-
-    timePlanner = new TimePlanner(context, workers, blocks, nodeName, steadyTime);
-    verifier = new ResendVerifier(context, workers, blocks);
-    admission = new AdmissionController(context, workers, publisher, runs);
-    cutter =
-        new BatchCutter(
             context,
-            workers,
-            admission,
-            poller,
-            publisher,
-            new CutBuilder(context, blocks, runs),
-            commands,
-            verifier,
-            timelines,
-            timePlanner);
-    attempts = new AttemptTable(context, shards);
-    AttemptPlacer placer =
-        new AttemptPlacer(context.metadata, workers, checkpoints, shards, attempts, memory);
-    replans =
-        new ReplanProposer(
-            context,
-            publisher,
-            commands,
-            workers,
-            attempts,
-            new PoisonSearch(context, workers, blocks, attempts, placer));
-    attemptScheduler =
-        new AttemptScheduler(context, workers, shards, publisher, attempts, placer, timelines);
-    health = new HealthTracker(context, workers, shards);
-    evacuator = new Evacuator(context, workers, publisher, attempts, placer, timelines);
-    mapScheduler = new MapScheduler(context, workers, blocks, timelines);
-    checkpointScheduler =
-        new CheckpointScheduler(context, workers, checkpoints, shards, publisher, attempts);
-    rebalancer =
-        new Rebalancer(
-            context, workers, publisher, attempts, placer, checkpoints, checkpointScheduler);
-    repairer = new Repairer(context, workers, blocks, checkpoints);
-    members = new MembershipManager(context, workers, repairer, blocks, checkpoints, attempts);
-    loadShares = new LoadShareController(context, workers);
-    siteBalancer = new SiteBalancer(context, workers);
-    statusReporter =
-        new StatusReporter(
-            context,
-            workers,
-            shards,
-            publisher,
-            attempts,
-            runs,
-            repairer,
-            checkpointScheduler,
-            timelines,
-            timePlanner);
+            state,
+            shardRegistry.getRefusedSites(),
+            List.of(
+                admission::addToPoll,
+                health::addToPoll,
+                (worker, poll) -> memory.addToPoll(poll),
+                (worker, poll) -> index.addToPoll(poll),
+                (worker, poll) -> poisonSearch.addToPoll(poll),
+                (worker, poll) -> publisher.findCopiedBatch().ifPresent(poll::setCopiedBatch),
+                (worker, poll) -> poll.setHistory(forks.createUpdate(worker))));
+    commands = new ControlCommandQueue(context.metadata);
+    timePlanner = new TimePlanner(context, state, nodeName, steadyTime);
+    verifier = new ResendVerifier(context, state);
+    planner = new BatchPlanner(context, state, admission, poller, commands, verifier, timePlanner);
+    replans = new ReplanProposer(context, state, commands, poisonSearch);
+    members = new MembershipManager(context, state);
+    statusReporter = new StatusReporter(context, state, forks, timePlanner);
   }
 
   public static Leader start(LeaderContext context, String nodeName, SteadyTime steadyTime) {
     Leader leader = new Leader(context, nodeName, steadyTime);
     context.getMetric("epochs_led_total", "Times that this node became the leader.").increment();
     leader.timePlanner.requestClocks();
-    leader.cutter.scheduleCuts(context.getMonotonicMillis(), leader::reconcile);
+    leader.planner.scheduleBatches(context.getMonotonicMillis(), leader::reconcile);
     leader.runTick();
     return leader;
   }
@@ -188,78 +191,66 @@ public final class Leader {
 
   /** Returns the history, once it has been compared with the ledger or is known to have forked. */
   public Optional<HistoryStatus> findHistoryStatus() {
-    return publisher.hasFencedAll() || context.forks.isForked()
-        ? Optional.of(new ForkResolver(context, shards).getStatus())
+    return state.publication.hasFencedAll() || forks.isForked()
+        ? Optional.of(new ForkResolver(context, state.shards, forks).getStatus())
         : Optional.empty();
   }
 
   public boolean isForked() {
-    return context.forks.isForked();
+    return forks.isForked();
   }
 
   public void resolveFork(int historyNumber) {
-    new ForkResolver(context, shards).resolveFork(historyNumber);
+    new ForkResolver(context, state.shards, forks).resolveFork(historyNumber);
   }
 
   public void handleHistoryReport(String sender, WorkerReport report) {
-    WorkerView worker = workers.findWorker(sender);
+    WorkerView worker = state.workers.findWorker(sender);
     if (worker != null) {
-      context.forks.checkIgnoredPoll(worker, report);
+      forks.checkIgnoredPoll(worker, report);
     } else if (context
         .cluster
         .findNode(sender)
         .filter(node -> node.role() == Role.COORDINATOR)
         .isPresent()) {
-      context.forks.checkCoordinator(sender, report.getHistoryMark());
+      forks.checkCoordinator(sender, report.getHistoryMark());
     }
   }
 
   public void handleReport(String sender, WorkerReport report) {
-    WorkerView worker = workers.findWorker(sender);
+    WorkerView worker = state.workers.findWorker(sender);
     if (worker == null) {
       return;
     }
     health.handleReport(worker, report);
     if (report.getBrief()) {
-      workers.acceptBriefReport(worker, report);
+      state.workers.acceptHeartbeat(worker, report, context.getMonotonicMillis());
       return;
     }
-    WorkerReport filtered = context.forks.filterReport(worker, report);
+    WorkerReport filtered = forks.filterReport(worker, report);
     if (filtered != null) {
       handleFullReport(worker, filtered);
     }
   }
 
   private void handleFullReport(WorkerView worker, WorkerReport report) {
-    String sender = worker.name;
     reportsChanged = true;
-    WorkerReport previous = worker.report;
-    boolean wasLive = worker.live;
-    if (!workers.acceptReport(worker, report)) {
+    WorkerReport previous = worker.getReport();
+    boolean wasLive = worker.isLive();
+    if (!state.applyReport(worker, report, context.getMonotonicMillis())) {
       return;
     }
     if (!report.getJobError().isEmpty()) {
       context.alarms.raiseAlarm(
-          Alarms.JOB_ERROR,
-          sender,
-          "A task of the job failed on %s with %s.".formatted(sender, report.getJobError()));
+          JobAlarms.JOB_ERROR,
+          worker.name,
+          "A task of the job failed on %s with %s.".formatted(worker.name, report.getJobError()));
     }
     report.getAlarmsList().forEach(context.alarms::raiseAlarm);
-    StorageInventory inventory = report.getStorage();
-    blocks.replaceInventory(worker, previous.getStorage(), inventory);
-    checkpoints.replaceInventory(
-        worker, previous.getStorage().getCheckpointsList(), inventory.getCheckpointsList());
-    inventory.getRunPagesList().forEach(runs::addPage);
-    if (previous.getReportNumber() == 0 || previous.getIncarnation() != report.getIncarnation()) {
-      attempts.adoptAttempts(worker);
+    if (ClusterState.isFirstReport(previous, report)) {
       admission.handleFirstReport(report);
-      repairer.invalidate();
-    } else {
-      attempts.updateProgress(worker);
     }
-    memory.handleReport(worker);
-    report.getRecordLookupsList().forEach(lookup -> mapScheduler.forwardLookup(worker, lookup));
-    report.getStageTimesList().forEach(timelines::recordWorkerTimes);
+    report.getRecordLookupsList().forEach(lookup -> mapLauncher.forwardLookup(worker, lookup));
     poller.handleReport(worker);
     if (!wasLive || report.getPollNumber() == previous.getPollNumber()) {
       scheduleReconcile();
@@ -267,16 +258,16 @@ public final class Leader {
   }
 
   public void handleResendReport(String sender, ResendReport report) {
-    if (workers.findWorker(sender) != null) {
+    if (state.workers.findWorker(sender) != null) {
       verifier.handleReport(sender, report);
     }
   }
 
   public void handleShardStatus(String sender, ShardStatus status) {
     status.getAlarmsList().forEach(context.alarms::raiseAlarm);
-    shards.handleStatus(sender, status);
-    publisher.advancePublication(this::reconcile);
-    cutter.cutIfDue(this::reconcile);
+    shardRegistry.handleStatus(sender, status);
+    advancePublication();
+    planner.planBatchIfDue(this::reconcile);
   }
 
   public void handleSilentCoordinator(String sender, String coordinator) {
@@ -284,61 +275,68 @@ public final class Leader {
   }
 
   public void handleDisconnect(String peer) {
-    shards.handleDisconnect(peer);
-    WorkerView worker = workers.findWorker(peer);
-    if (worker != null && !worker.disconnected) {
-      workers.handleDisconnect(worker);
+    state.shards.handleDisconnect(peer);
+    WorkerView worker = state.workers.findWorker(peer);
+    if (worker != null && !worker.isDisconnected()) {
+      state.workers.handleDisconnect(worker, context.getMonotonicMillis());
       scheduleReconcile();
     }
   }
 
   private void runTick() {
+    long nowMillis = context.getMonotonicMillis();
     // A tick counts as its nominal length, so a pause of this node does not make workers look
     // silent.
-    workers.detectFailures(TICK_MILLIS, admission.getUtilization(), admission.getLineageMillis());
+    state.workers.detectFailures(
+        TICK_MILLIS, admission.getUtilization(), admission.getLineageMillis(), nowMillis);
     admission.updateLimits();
-    context.forks.reportFork();
+    forks.reportFork();
     health.evaluateIfDue();
-    shards.fenceIfDue();
-    repairer.repairIfDue(poller.getLastFullRoundMillis());
-    checkpointScheduler.checkpointIfDue();
-    rebalancer.rebalanceIfDue();
+    shardRegistry.fenceIfDue();
+    if (nowMillis - state.checkpointProgress.getRoundMillis() >= BACKGROUND_ROUND_MILLIS) {
+      runBackgroundRound(nowMillis);
+    }
     members.reconcileMembers();
-    loadShares.adjustSharesIfDue();
-    siteBalancer.balanceIfDue();
     verifier.advanceRound();
-    memory.checkIfDue();
     index.checkIndex();
-    boolean steady = isSteady();
-    poller.pollIfDue(steady);
-    if (!steady || reportsChanged) {
+    boolean reportsNeeded =
+        forks.isForked() || PendingWork.needsFullReports(state, context.metadata, nowMillis);
+    poller.pollIfDue(reportsNeeded);
+    if (reportsNeeded || reportsChanged) {
       reportsChanged = false;
       reconcile();
     }
     context.schedule(TICK_MILLIS, this::runTick);
   }
 
-  /** Returns whether batches are on time and no recovery, repair, move or resize is under way. */
-  private boolean isSteady() {
-    return workers.isStable()
-        && !context.forks.isForked()
-        && repairer.isComplete()
-        && publisher.isLedgerCaughtUp()
-        && (publisher.getPublishedBatch() == context.metadata.getPlannedBatch()
-            || publisher.getWaitMillis() < timelines.getStragglerTimeoutMillis() * 3 / 4)
-        && !rebalancer.isMoving()
-        && workers.getWorkers().stream()
-            .allMatch(
-                worker ->
-                    !worker.draining
-                        && worker.report.getAssignmentVersion() == worker.assignmentVersion);
+  private void runBackgroundRound(long nowMillis) {
+    // Inventories that a round of repair has seen cannot show its effect.
+    if (poller.getLastFullRoundMillis() >= state.repair.getRoundMillis()) {
+      executor.applyPolicy(RepairPolicy::new);
+    }
+    executor.applyPolicy(CheckpointPolicy::new);
+    state.checkpointProgress.finishRound(
+        context.metadata.getReleasedBatch(), state.publication.getPublishedBatch(), nowMillis);
+    executor.applyPolicy(ReleasePolicy::new);
+    // Every other round, so that the targets of one group of moves can replay before the next.
+    if (++backgroundRoundCount % 2 == 0 && state.isLedgerCaughtUp(nowMillis)) {
+      executor.applyPolicy(MoveCompletionPolicy::new);
+      executor.applyPolicy(PartitionMovePolicy::new);
+    }
+    if (nowMillis - state.balancing.getWindowStartMillis()
+        >= context.getSetting(CoordinatorSettings.SITE_BALANCE_INTERVAL)) {
+      executor.applyPolicy(LoadSharePolicy::new);
+      executor.applyPolicy(SiteMovePolicy::new);
+      state.balancing.startWindow(state.workers.listEligible(), nowMillis);
+    }
+    memory.checkMemory();
   }
 
   private void scheduleReconcile() {
     if (!reconcileScheduled) {
       reconcileScheduled = true;
       context.schedule(
-          2 + workers.getWorkers().size() / 25,
+          2 + state.workers.getWorkers().size() / 25,
           () -> {
             reconcileScheduled = false;
             reconcile();
@@ -347,15 +345,25 @@ public final class Leader {
   }
 
   private void reconcile() {
-    runs.removePlanned();
+    state.runs.removePlanned();
     replans.proposeIfDue(this::reconcile);
-    publisher.advancePublication(this::reconcile);
-    evacuator.replaceAttempts();
-    attemptScheduler.scheduleAttempts();
+    advancePublication();
+    executor.applyPolicy(StartupPolicy::new);
+    executor.applyPolicy(EvacuationPolicy::new);
+    executor.applyPolicy(AttemptCleanupPolicy::new);
+    executor.applyPolicy(RecoveryPolicy::new);
+    executor.applyPolicy(SpeculationPolicy::new);
     poller.sendChangedAssignments();
-    if (publisher.hasFencedAll()) {
-      mapScheduler.scheduleMaps();
+    if (state.publication.hasFencedAll()) {
+      state.updateStageProgress(context.metadata, context.getMonotonicMillis());
+      executor.applyPolicy(MapPolicy::new);
     }
-    cutter.cutIfDue(this::reconcile);
+    planner.planBatchIfDue(this::reconcile);
+  }
+
+  private void advancePublication() {
+    if (publisher.updateProgress(forks.isForked())) {
+      executor.applyPolicy(PublicationPolicy::new);
+    }
   }
 }

@@ -1,5 +1,8 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.leader.context.Alarms;
+import io.tallystream.coordinator.leader.context.BranchWriter;
+import io.tallystream.coordinator.leader.context.PollOutbox;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.Messenger;
@@ -7,29 +10,27 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.MetadataEntry;
-import io.tallystream.protocol.proto.SuspectBatch;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
-import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The leader's access to its node. Once the epoch has ended, no callback given here runs. */
 public final class LeaderContext {
   private static final long RETRY_DELAY_MILLIS = 50;
 
-  final NodeEnvironment environment;
-  final ClusterSpec cluster;
-  final Metadata metadata;
-  final long epoch;
-  final Alarms alarms;
-  final ForkDetector forks;
+  public final NodeEnvironment environment;
+  public final ClusterSpec cluster;
+  public final Metadata metadata;
+  public final long epoch;
+  public final Alarms alarms;
+  public final PollOutbox outbox = new PollOutbox();
   private final Messenger messenger;
   private final MetadataLog log;
   private final BranchWriter branch;
   private boolean stopped;
 
-  /** What every poll tells the workers to screen. */
-  List<SuspectBatch> suspectBatches = List.of();
+  private BooleanSupplier haltCondition = () -> false;
 
   public LeaderContext(
       NodeEnvironment environment,
@@ -46,34 +47,38 @@ public final class LeaderContext {
     this.epoch = epoch;
     alarms = new Alarms(environment.getEventLoop());
     branch = new BranchWriter(metadata.getHistory().getLastBranch(), environment.getRandom());
-    forks = new ForkDetector(this);
   }
 
-  void stop() {
+  /** Makes {@link #appendEntry} refuse entries while {@code condition} holds. */
+  public void setHaltCondition(BooleanSupplier condition) {
+    haltCondition = condition;
+  }
+
+  public void stop() {
     stopped = true;
   }
 
-  long getMonotonicMillis() {
+  public long getMonotonicMillis() {
     return environment.getEventLoop().getMonotonicMillis();
   }
 
-  long getSetting(Setting setting) {
+  public long getSetting(Setting setting) {
     return cluster.getSetting(setting);
   }
 
-  Metrics.Metric getMetric(String name, String help) {
+  public Metrics.Metric getMetric(String name, String help) {
     return environment.getMetrics().getMetric(name, help);
   }
 
-  MetadataLog.Status getLogStatus() {
+  public MetadataLog.Status getLogStatus() {
     return log.getStatus();
   }
 
-  void sendMessage(String nodeName, Envelope.Builder envelope) {
+  public void sendMessage(String nodeName, Envelope.Builder envelope) {
     messenger.sendMessage(nodeName, envelope);
   }
 
-  void schedule(long delayMillis, Runnable action) {
+  public void schedule(long delayMillis, Runnable action) {
     environment.getEventLoop().schedule(delayMillis, () -> runIfLeading(action));
   }
 
@@ -81,8 +86,8 @@ public final class LeaderContext {
    * Appends {@code entry}, except at a fork; {@code onFinished} runs when it was applied or its
    * outcome is unknown.
    */
-  void appendEntry(MetadataEntry.Builder entry, Runnable onFinished) {
-    if (forks.isHalted()) {
+  public void appendEntry(MetadataEntry.Builder entry, Runnable onFinished) {
+    if (haltCondition.getAsBoolean()) {
       schedule(RETRY_DELAY_MILLIS, onFinished);
     } else {
       appendEntryAtFork(entry, onFinished);
@@ -90,13 +95,13 @@ public final class LeaderContext {
   }
 
   /** Like {@link #appendEntry}, for the entries that describe or resolve a fork. */
-  void appendEntryAtFork(MetadataEntry.Builder entry, Runnable onFinished) {
+  public void appendEntryAtFork(MetadataEntry.Builder entry, Runnable onFinished) {
     log.appendEntry(
         Metadata.encodeEntry(branch.linkEntry(entry)),
         committed -> schedule(committed ? 0 : RETRY_DELAY_MILLIS, onFinished));
   }
 
-  void confirmLeadership(Consumer<Boolean> onResult) {
+  public void confirmLeadership(Consumer<Boolean> onResult) {
     log.confirmLeadership(confirmed -> schedule(0, () -> onResult.accept(confirmed)));
   }
 

@@ -5,6 +5,13 @@ import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
 import io.tallystream.coordinator.PendingRecords;
+import io.tallystream.coordinator.leader.history.ForkDetector;
+import io.tallystream.coordinator.leader.membership.ConfigurationPolicy;
+import io.tallystream.coordinator.leader.planning.TimePlanner;
+import io.tallystream.coordinator.leader.replication.ReleasePolicy;
+import io.tallystream.coordinator.leader.state.Attempt;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.Manifest;
 import java.util.ArrayList;
@@ -13,19 +20,10 @@ import java.util.stream.IntStream;
 
 /** Describes the leader's view for operators. */
 record StatusReporter(
-    LeaderContext context,
-    WorkerRegistry workers,
-    ShardRegistry shards,
-    Publisher publisher,
-    AttemptTable attempts,
-    RunCollector runs,
-    Repairer repairer,
-    CheckpointScheduler checkpoints,
-    Timelines timelines,
-    TimePlanner timePlanner) {
+    LeaderContext context, ClusterState state, ForkDetector forks, TimePlanner timePlanner) {
   LeaderStatus getStatus() {
     Metadata metadata = context.metadata;
-    long publishedBatch = publisher.getPublishedBatch();
+    long publishedBatch = state.publication.getPublishedBatch();
     long checkpointBatch = metadata.getReleasedBatch();
     long checkpointAgeMillis =
         metadata.hasPlan(checkpointBatch + 1)
@@ -41,33 +39,33 @@ record StatusReporter(
     List<AlarmStatus> alarms = context.alarms.listAlarms();
     // A node whose file has another domain may be there, so the copies may share a domain.
     boolean fullyReplicated =
-        repairer.isComplete()
+        state.repair.isComplete()
             && alarms.stream()
                 .noneMatch(alarm -> alarm.code().equals(ConfigurationPolicy.EDIT_REFUSED.code()))
-            && publisher.isLedgerCaughtUp()
-            && publisher.isFullyArchived()
-            && !checkpoints.isReleaseOverdue()
-            && shards.hasAllCopies()
+            && state.isLedgerCaughtUp(context.getMonotonicMillis())
+            && isFullyArchived()
+            && !new ReleasePolicy(state, metadata, context.getMonotonicMillis()).isReleaseOverdue()
+            && state.shards.hasAllCopies()
             && context.getLogStatus().laggingMembers().isEmpty()
             && hasAllPartitions()
-            && !context.forks.isForked();
+            && !forks.isForked();
     List<WorkerStatus> workerStatuses =
-        workers.getWorkers().stream()
+        state.workers.getWorkers().stream()
             .map(
                 worker ->
                     new WorkerStatus(
                         worker.name,
                         worker.domain,
-                        worker.live,
-                        worker.draining,
+                        worker.isLive(),
+                        worker.isDraining(),
                         worker.attempts.size(),
-                        worker.report.getStorage().getLogUsagePercent()))
+                        worker.getReport().getStorage().getLogUsagePercent()))
             .toList();
     return new LeaderStatus(
         context.epoch,
         publishedBatch,
         fullyReplicated,
-        runs.getPendingRecordCount()
+        state.runs.getPendingRecordCount()
             + metadata.getExcludedRecords().getPending().getRecordCount()
             + metadata.countRecords(publishedBatch, metadata.getPlannedBatch()),
         Math.max(0, metadata.getPlannedBatch() - checkpointBatch),
@@ -76,13 +74,13 @@ record StatusReporter(
         alarms.stream().map(alarm -> alarm.cause() + " " + alarm.nextStep()).toList(),
         alarms,
         workerStatuses,
-        timelines.listTimelines());
+        state.timelines.listTimelines());
   }
 
   PendingRecords getPendingRecords() {
     long publishedBatch =
-        Math.max(publisher.getPublishedBatch(), context.metadata.getReleasedBatch());
-    List<ByteString> encodedRuns = new ArrayList<>(runs.listPendingRuns());
+        Math.max(state.publication.getPublishedBatch(), context.metadata.getReleasedBatch());
+    List<ByteString> encodedRuns = new ArrayList<>(state.runs.listPendingRuns());
     for (long batch = publishedBatch + 1; batch <= context.metadata.getPlannedBatch(); batch++) {
       Manifest manifest = context.metadata.getPlan(batch).getManifest();
       encodedRuns.add(manifest.getAcceptedRuns());
@@ -94,9 +92,17 @@ record StatusReporter(
         List.copyOf(context.metadata.getExcludedRecords().getPending().getRanges()));
   }
 
+  /** Returns whether every coordinator has archived the batches that cannot be recomputed. */
+  private boolean isFullyArchived() {
+    return state.shards.getShards().stream()
+        .allMatch(
+            shard ->
+                shard.getStatus().getFullyArchivedBatch() >= context.metadata.getReleasedBatch());
+  }
+
   private boolean hasAllPartitions() {
-    for (int partition = 0; partition < context.cluster.partitionCount(); partition++) {
-      if (attempts.getAttempts(partition).stream().noneMatch(Attempt::isEstablished)) {
+    for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {
+      if (state.attempts.getAttempts(partition).stream().noneMatch(Attempt::isEstablished)) {
         return false;
       }
     }
@@ -104,15 +110,15 @@ record StatusReporter(
   }
 
   private String describeWait(long batch) {
-    if (context.forks.isForked()) {
+    if (forks.isForked()) {
       return "Batch %d is waiting for the resolution of a fork.".formatted(batch);
     }
-    for (ShardView shard : shards.getShards()) {
-      if (!shards.isReachable(shard)) {
+    for (ShardView shard : state.shards.getShards()) {
+      if (!shard.isReachable(context.getMonotonicMillis())) {
         return "Batch %d is waiting for %s, which is unreachable or not fenced."
             .formatted(batch, shard.name);
       }
-      if (shard.status.getReseeding() || shard.status.getPublishedBatch() < batch - 1) {
+      if (shard.getStatus().getReseeding() || shard.getStatus().getPublishedBatch() < batch - 1) {
         return "Batch %d is waiting for %s, which lost data and is being rebuilt."
             .formatted(batch, shard.name);
       }
@@ -123,14 +129,14 @@ record StatusReporter(
         return "Batch %d is waiting for the comparison of %d resent records with their originals."
             .formatted(batch, resendCount);
       }
-      return runs.getPendingRecordCount() == 0
+      return state.runs.getPendingRecordCount() == 0
           ? "Batch %d is waiting for input.".formatted(batch)
           : "Batch %d is waiting for its cut, with %d records received."
-              .formatted(batch, runs.getPendingRecordCount());
+              .formatted(batch, state.runs.getPendingRecordCount());
     }
     List<Integer> uncommitted =
-        IntStream.range(0, context.cluster.partitionCount())
-            .filter(partition -> shards.getCommittedBatch(partition) < batch)
+        IntStream.range(0, state.cluster.partitionCount())
+            .filter(partition -> state.shards.getCommittedBatch(partition) < batch)
             .boxed()
             .toList();
     return uncommitted.isEmpty()
@@ -139,29 +145,29 @@ record StatusReporter(
             .formatted(
                 batch,
                 uncommitted.size(),
-                context.cluster.partitionCount(),
+                state.cluster.partitionCount(),
                 uncommitted.get(0),
                 describePartition(uncommitted.get(0), batch));
   }
 
   private String describePartition(int partition, long batch) {
     Attempt attempt =
-        attempts.getAttempts(partition).stream()
-            .filter(candidate -> candidate.worker.live)
+        state.attempts.getAttempts(partition).stream()
+            .filter(candidate -> candidate.worker.isLive())
             .findFirst()
             .orElse(null);
     if (attempt == null) {
       return "has no live worker with its checkpoint";
     }
     String activity;
-    if (attempt.progress.getLoading()) {
+    if (attempt.getProgress().getLoading()) {
       activity = "is loading its checkpoint";
     } else if (attempt.getAppliedBatch() < batch - 1) {
       activity = "is replaying batch " + (attempt.getAppliedBatch() + 1);
     } else if (attempt.getAppliedBatch() >= batch) {
       activity = "is committing";
     } else {
-      activity = attempt.progress.getAwaitingInput() ? "awaits map output" : "is reducing";
+      activity = attempt.getProgress().getAwaitingInput() ? "awaits map output" : "is reducing";
     }
     return activity + " on " + attempt.worker.name;
   }

@@ -1,0 +1,254 @@
+package io.tallystream.coordinator.leader.admission;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.state.Attempt;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.protocol.proto.WorkerReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Limits the workers' input to what the cluster publishes, while batches are late. If publication
+ * waits for the ledger or for an operator instead, a limit would gain nothing, and there is none.
+ */
+public final class AdmissionController {
+  private static final AlarmType INPUT_THROTTLED =
+      new AlarmType(
+          "input_throttled", "Add workers or ledger nodes; see \"Overload\" in the runbook.");
+
+  /** How long the limit outlasts the last late batch. */
+  private static final long HOLD_MILLIS = 10_000;
+
+  /** Without running tasks or progress for this long, publication is blocked and not slow. */
+  private static final long BLOCKED_MILLIS = 8_000;
+
+  private static final int EARLIER_BATCH_COUNT = 5;
+  private static final long ALARM_DELAY_MILLIS = 60_000;
+  private static final double INPUT_DECAY_MILLIS = 2_000;
+
+  /** The fraction of the target delay that a saturated cluster has even without a queue. */
+  private static final double SATURATED_DELAY_FRACTION = 0.7;
+
+  /** One worker's recent input, and its limit. */
+  private static final class Input {
+    /** The records that it admitted recently, decaying with time, up to {@link #admittedCount}. */
+    double recentCount;
+
+    long admittedCount;
+
+    /** The records per second that it may admit, or 0 for no limit. */
+    long rateLimit;
+  }
+
+  private final LeaderContext context;
+  private final ClusterState state;
+  private final Metadata metadata;
+  private final PublicationMeter meter;
+  private final AdmissionPolicy policy;
+  private final Map<WorkerView, Input> inputsByWorker = new HashMap<>();
+  private long lastRunMillis;
+  private long lastLateMillis = Long.MIN_VALUE / 2;
+  private long lastActivityMillis;
+  private long lastUnsaturatedMillis;
+  private long appliedBatchSum;
+  private boolean limiting;
+
+  public AdmissionController(LeaderContext context, ClusterState state) {
+    this.context = context;
+    this.state = state;
+    metadata = context.metadata;
+    meter = new PublicationMeter(state.publication.getPublishedBatch(), computeEarlierRate());
+    policy =
+        new AdmissionPolicy(
+            context.cluster.batchIntervalMillis()
+                + context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS));
+    lastRunMillis = context.getMonotonicMillis();
+    lastActivityMillis = lastRunMillis;
+    lastUnsaturatedMillis = lastRunMillis;
+  }
+
+  /** Returns whether the oldest unpublished batch is late because of the cluster's load. */
+  public boolean isBehind() {
+    return limiting && isLate();
+  }
+
+  /** Returns the most records for the next batch, so that a backlog appears in regular steps. */
+  public long getMaxBatchRecords() {
+    return limiting
+        ? (long) Math.ceil(getCapacityPerSecond() * policy.targetDelayMillis() / 1_000)
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns the recent backlog relative to that of a saturated cluster; it may exceed 1. */
+  public double getUtilization() {
+    return meter.getMeanDelayMillis() / (SATURATED_DELAY_FRACTION * policy.targetDelayMillis());
+  }
+
+  /** Returns the time in which the cluster could publish all unreleased records. */
+  public long getLineageMillis() {
+    return (long)
+        (1_000 * metadata.countRecords(0, metadata.getPlannedBatch()) / getCapacityPerSecond());
+  }
+
+  /** Returns the records per second that the cluster can publish, which is positive. */
+  private double getCapacityPerSecond() {
+    return Math.max(meter.getRecordsPerSecond(), getMinRate());
+  }
+
+  /** Takes over a limit of the previous leader, so that a failover starts no needless recovery. */
+  public void handleFirstReport(WorkerReport report) {
+    if (report.getInputLimited() && !limiting) {
+      lastLateMillis = context.getMonotonicMillis();
+      meter.setMeanDelayMillis((double) policy.targetDelayMillis());
+    }
+  }
+
+  /** Sets the input limit that the workers' next polls carry. */
+  public void updateLimits() {
+    long nowMillis = context.getMonotonicMillis();
+    long elapsedMillis = nowMillis - lastRunMillis;
+    lastRunMillis = nowMillis;
+    while (meter.getLastBatch() < metadata.getPlannedBatch()) {
+      meter.addNextBatch(metadata.countRecords(meter.getLastBatch(), meter.getLastBatch() + 1));
+    }
+    boolean blocked = detectBlock(nowMillis);
+    long activeMillis = blocked ? 0 : elapsedMillis;
+    meter.recordProgress(activeMillis, state.publication.getPublishedBatch());
+    long backlogCount =
+        state.runs.getPendingRecordCount()
+            + metadata.countRecords(
+                state.publication.getPublishedBatch(), metadata.getPlannedBatch());
+    double delayMillis = 1_000 * backlogCount / getCapacityPerSecond();
+    // Without the bound, one long stall would count as overload for a long time after it.
+    // The backlog of a ledger outage counts, since it saturates the cluster when the outage ends.
+    meter.recordDelay(
+        state.isLedgerCaughtUp(context.getMonotonicMillis()) ? activeMillis : elapsedMillis,
+        Math.min(delayMillis, 2.0 * policy.targetDelayMillis()));
+    if (!blocked && isLate()) {
+      lastLateMillis = nowMillis;
+    }
+    limiting = !blocked && nowMillis - lastLateMillis < HOLD_MILLIS;
+    double rate =
+        limiting
+            ? Math.max(
+                getMinRate(),
+                policy.computeRate(getCapacityPerSecond(), delayMillis, nowMillis - lastLateMillis))
+            : 0;
+    assignLimits(rate, elapsedMillis);
+    setGauges((long) rate, (long) delayMillis);
+    raiseAlarmIfSaturated(nowMillis);
+  }
+
+  public void addToPoll(WorkerView worker, WorkerPoll.Builder poll) {
+    poll.setInputRateLimit(getInput(worker).rateLimit);
+  }
+
+  public void stop() {
+    setGauges(0, 0);
+  }
+
+  private void setGauges(long rate, long delayMillis) {
+    context
+        .getMetric("admission_records_per_second", "The cluster's input limit; 0 if it has none.")
+        .set(rate);
+    context
+        .getMetric("unpublished_delay_millis", "Estimated time to publish the acknowledged input.")
+        .set(delayMillis);
+  }
+
+  /** Returns the records per second of the last batches that earlier leaders published. */
+  private double computeEarlierRate() {
+    long lastBatch = metadata.getIntentBatch();
+    long firstBatch = Math.max(metadata.getReleasedBatch(), lastBatch - EARLIER_BATCH_COUNT);
+    if (!metadata.hasPlan(firstBatch) || !metadata.hasPlan(lastBatch)) {
+      return 0;
+    }
+    long durationMillis = getCutTimeMillis(lastBatch) - getCutTimeMillis(firstBatch);
+    return durationMillis > 0
+        ? 1_000.0 * metadata.countRecords(firstBatch, lastBatch) / durationMillis
+        : 0;
+  }
+
+  private long getCutTimeMillis(long batch) {
+    return metadata.getPlan(batch).getManifest().getHeader().getCutTimeMillis();
+  }
+
+  private boolean isLate() {
+    return meter.getOldestWaitMillis() > context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
+  }
+
+  private double getMinRate() {
+    return (double) context.getSetting(CoordinatorSettings.MIN_ADMISSION_RATE)
+        * Math.max(1, state.workers.getWorkers().size());
+  }
+
+  /** Returns whether publication waits for something other than the cluster's work. */
+  private boolean detectBlock(long nowMillis) {
+    long previousSum = appliedBatchSum;
+    appliedBatchSum = state.publication.getPublishedBatch();
+    boolean mapping = false;
+    for (WorkerView worker : state.workers.getWorkers()) {
+      mapping |= worker.isLive() && worker.getReport().getPendingMapCount() > 0;
+      for (Attempt attempt : worker.attempts.values()) {
+        appliedBatchSum += attempt.getAppliedBatch();
+      }
+    }
+    if (mapping
+        || appliedBatchSum != previousSum
+        || state.publication.getPublishedBatch() == metadata.getPlannedBatch()) {
+      lastActivityMillis = nowMillis;
+    }
+    return !state.publication.hasFencedAll()
+        || !state.isLedgerCaughtUp(context.getMonotonicMillis())
+        || context.alarms.findJobAlarm().isPresent()
+        || nowMillis - lastActivityMillis > BLOCKED_MILLIS;
+  }
+
+  private void assignLimits(double rate, long elapsedMillis) {
+    double decay = Math.exp(-elapsedMillis / INPUT_DECAY_MILLIS);
+    for (WorkerView worker : state.workers.getWorkers()) {
+      Input input = getInput(worker);
+      long admittedCount = worker.getReport().getAdmittedRecordCount();
+      // The first report of a start only sets the origin of its counter.
+      long addedCount = input.admittedCount == 0 ? 0 : admittedCount - input.admittedCount;
+      input.recentCount = input.recentCount * decay + (double) Math.max(0, addedCount);
+      input.admittedCount = admittedCount;
+      input.rateLimit = 0;
+    }
+    if (rate > 0) {
+      List<WorkerView> live =
+          state.workers.getWorkers().stream().filter(worker -> worker.isLive()).toList();
+      double[] fractions =
+          AdmissionPolicy.divideRate(
+              live.stream().mapToDouble(worker -> getInput(worker).recentCount).toArray(),
+              live.stream().mapToDouble(WorkerView::getLoadShare).toArray());
+      for (int index = 0; index < fractions.length; index++) {
+        getInput(live.get(index)).rateLimit = (long) Math.ceil(rate * fractions[index]);
+      }
+    }
+  }
+
+  private void raiseAlarmIfSaturated(long nowMillis) {
+    if (!limiting || getUtilization() < 1) {
+      lastUnsaturatedMillis = nowMillis;
+      context.alarms.clearAlarm(INPUT_THROTTLED, "");
+    } else if (nowMillis - lastUnsaturatedMillis > ALARM_DELAY_MILLIS) {
+      context.alarms.raiseAlarm(
+          INPUT_THROTTLED,
+          "",
+          "For %d s, input has been limited to what the cluster publishes, about %d records/s. The senders keep the rest."
+              .formatted(
+                  (nowMillis - lastUnsaturatedMillis) / 1_000, (long) getCapacityPerSecond()));
+    }
+  }
+
+  private Input getInput(WorkerView worker) {
+    return inputsByWorker.computeIfAbsent(worker, absent -> new Input());
+  }
+}

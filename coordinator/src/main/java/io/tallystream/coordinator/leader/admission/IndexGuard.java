@@ -1,0 +1,49 @@
+package io.tallystream.coordinator.leader.admission;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.proto.WorkerPoll;
+
+/** Reports the size of the id index, and passes the decisions of {@link IndexPolicy} on. */
+public final class IndexGuard {
+  private final LeaderContext context;
+  private final ClusterState state;
+  private final IndexPolicy policy;
+  private long workerOpeningsPerHour;
+
+  public IndexGuard(LeaderContext context, ClusterState state) {
+    this.context = context;
+    this.state = state;
+    policy =
+        new IndexPolicy(
+            context.getSetting(CoordinatorSettings.MAX_OPENINGS_PER_HOUR),
+            context.environment.getMaxHeapBytes(),
+            context.metadata.getIndexSize().intervalCount(),
+            context.getMonotonicMillis());
+    checkIndex();
+  }
+
+  public void checkIndex() {
+    Metadata.IndexSize index = context.metadata.getIndexSize();
+    context
+        .getMetric("id_index_intervals", "Streams and sequence gaps in the id index.")
+        .set(index.intervalCount());
+    context
+        .getMetric("id_index_bytes", "Heap that the id index takes on each coordinator.")
+        .set(index.byteCount());
+    IndexPolicy.Decision decision =
+        policy.checkIndex(index.intervalCount(), index.byteCount(), context.getMonotonicMillis());
+    decision.alarm().ifPresent(context.alarms::raiseAlarm);
+    workerOpeningsPerHour =
+        decision.openingsPerHour() == 0
+            ? 0
+            : Math.max(
+                1, decision.openingsPerHour() / Math.max(1, state.workers.getWorkers().size()));
+  }
+
+  public void addToPoll(WorkerPoll.Builder poll) {
+    poll.setOpeningsPerHour(workerOpeningsPerHour);
+  }
+}

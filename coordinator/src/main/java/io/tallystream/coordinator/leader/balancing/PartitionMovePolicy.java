@@ -1,0 +1,164 @@
+package io.tallystream.coordinator.leader.balancing;
+
+import io.tallystream.coordinator.leader.replication.CheckpointPolicy;
+import io.tallystream.coordinator.leader.state.Attempt;
+import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.Command;
+import io.tallystream.coordinator.leader.state.Command.StartMove;
+import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.Metadata;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Moves partitions from loaded or draining workers to light ones without a stall: the owner sends a
+ * fresh checkpoint to the target, whose attempt runs beside the owner's until it has caught up.
+ */
+public record PartitionMovePolicy(ClusterState state, Metadata metadata, long nowMillis)
+    implements Policy {
+  private static final int MAX_SOURCE_COUNT = 16;
+
+  /** Below this mean, differences in input bytes per batch are noise. */
+  private static final long MIN_MEAN_INPUT_BYTES = 4_096;
+
+  /** The gap between two workers, relative to the mean load, below which no partition moves. */
+  private static final double TOLERANCE = 0.15;
+
+  /** A heavier partition, relative to the gap, would only reverse the imbalance. */
+  private static final double MAX_WEIGHT_PER_GAP = 0.6;
+
+  private static final int PARTITIONS_PER_MOVE = 16;
+
+  @Override
+  public List<Command> planCommands() {
+    List<WorkerView> targets = state.workers.listEligible();
+    if (targets.isEmpty()
+        || !state.balancing.getMoves().isEmpty()
+        || !state.budget.isSettled(nowMillis)) {
+      return List.of();
+    }
+    double[] weights = computeWeights();
+    Map<WorkerView, Double> loads = computeExcessLoads(targets, weights);
+    double toleratedGap = TOLERANCE * weights.length / Math.max(1, loads.size());
+    Comparator<WorkerView> byLoad =
+        Comparator.comparingDouble(worker -> loads.getOrDefault(worker, 0.0));
+    Comparator<WorkerView> byUrgency =
+        Comparator.comparing((WorkerView worker) -> !worker.isEligible()).thenComparing(byLoad);
+    // Only the most loaded workers are sources, which keeps a round linear in the worker count.
+    List<WorkerView> sources =
+        new ArrayList<>(
+            loads.keySet().stream().sorted(byUrgency.reversed()).limit(MAX_SOURCE_COUNT).toList());
+    List<Command> commands = new ArrayList<>();
+    BitSet movedPartitions = new BitSet();
+    while (movedPartitions.cardinality() < Math.max(1, weights.length / PARTITIONS_PER_MOVE)
+        && !sources.isEmpty()) {
+      WorkerView source = sources.stream().max(byUrgency).orElseThrow();
+      // The lightest worker may already run every partition that a draining one has left.
+      WorkerView target =
+          targets.stream()
+              .min(
+                  Comparator.comparing(
+                          (WorkerView worker) ->
+                              !source.isEligible()
+                                  && streamMovable(source, worker, movedPartitions)
+                                      .findAny()
+                                      .isEmpty())
+                      .thenComparing(byLoad))
+              .orElseThrow();
+      double gap =
+          source.isEligible()
+              ? loads.getOrDefault(source, 0.0) - loads.getOrDefault(target, 0.0)
+              : Double.POSITIVE_INFINITY;
+      if (gap <= toleratedGap
+          || (source.isEligible() && !state.budget.allows(Work.PARTITION_MOVE, nowMillis))) {
+        break;
+      }
+      Attempt moved =
+          streamMovable(source, target, movedPartitions)
+              .filter(attempt -> weights[attempt.partition] < MAX_WEIGHT_PER_GAP * gap)
+              .max(Comparator.comparingDouble(attempt -> weights[attempt.partition]))
+              .orElse(null);
+      if (moved == null) {
+        sources.remove(source);
+      } else {
+        loads.merge(source, -weights[moved.partition], Double::sum);
+        loads.merge(target, weights[moved.partition], Double::sum);
+        movedPartitions.set(moved.partition);
+        commands.add(new StartMove(moved.partition, target));
+        commands.add(CheckpointPolicy.planCheckpoint(state, moved, List.of(target)));
+      }
+    }
+    return commands;
+  }
+
+  /** Returns by live worker the weight of its partitions beyond its share. */
+  private Map<WorkerView, Double> computeExcessLoads(List<WorkerView> targets, double[] weights) {
+    Map<WorkerView, Double> loads = new TreeMap<>();
+    double weightPerShare =
+        weights.length / targets.stream().mapToDouble(WorkerView::getLoadShare).sum();
+    for (WorkerView worker : state.workers.getWorkers()) {
+      if (worker.isLive()) {
+        double weight =
+            worker.attempts.values().stream()
+                .filter(this::isPreferred)
+                .mapToDouble(attempt -> weights[attempt.partition])
+                .sum();
+        loads.put(worker, weight - worker.getLoadShare() * weightPerShare);
+      }
+    }
+    return loads;
+  }
+
+  private Stream<Attempt> streamMovable(
+      WorkerView source, WorkerView target, BitSet movedPartitions) {
+    return source.attempts.values().stream()
+        .filter(attempt -> !movedPartitions.get(attempt.partition) && isMovable(attempt, target));
+  }
+
+  private boolean isPreferred(Attempt attempt) {
+    return state.attempts.getAttempts(attempt.partition).stream()
+            .filter(other -> other.worker.isLive())
+            .findFirst()
+            .orElse(null)
+        == attempt;
+  }
+
+  private boolean isMovable(Attempt attempt, WorkerView target) {
+    // Its last full report may predate the published batch.
+    return attempt.hasApplied(state.publication.getPublishedBatch() - 1)
+        && (attempt.worker.isEligible()
+            ? isPreferred(attempt)
+            : state.attempts.getAttempts(attempt.partition).stream()
+                .allMatch(Attempt::isEstablished))
+        && !target.attempts.containsKey(attempt.partition);
+  }
+
+  /**
+   * Returns weights with a mean of 1: half for a partition's state, half for its share of the
+   * input.
+   */
+  private double[] computeWeights() {
+    double[] weights = new double[state.cluster.partitionCount()];
+    double meanBytes = 0;
+    for (int partition = 0; partition < weights.length; partition++) {
+      weights[partition] =
+          state.attempts.getAttempts(partition).stream()
+              .mapToLong(attempt -> attempt.getProgress().getInputBytes())
+              .max()
+              .orElse(0);
+      meanBytes += weights[partition] / weights.length;
+    }
+    for (int partition = 0; partition < weights.length; partition++) {
+      weights[partition] =
+          meanBytes < MIN_MEAN_INPUT_BYTES ? 1 : 0.5 + 0.5 * weights[partition] / meanBytes;
+    }
+    return weights;
+  }
+}

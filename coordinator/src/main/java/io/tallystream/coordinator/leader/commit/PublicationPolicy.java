@@ -1,0 +1,199 @@
+package io.tallystream.coordinator.leader.commit;
+
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.Command;
+import io.tallystream.coordinator.leader.state.Command.DiscardCommits;
+import io.tallystream.coordinator.leader.state.Command.LogIntent;
+import io.tallystream.coordinator.leader.state.Command.PublishBatch;
+import io.tallystream.coordinator.leader.state.Command.RaiseAlarm;
+import io.tallystream.coordinator.leader.state.Command.RestartPublicationWait;
+import io.tallystream.coordinator.leader.state.JobAlarms;
+import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.protocol.proto.ShardStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Publishes batches in order, and brings a shard that lost data back to the published batch. It
+ * requires every shard to be fenced.
+ */
+public record PublicationPolicy(ClusterState state, Metadata metadata, long nowMillis)
+    implements Policy {
+  private static final AlarmType AUDIT_TRAIL_MISSING =
+      new AlarmType(
+          "audit_trail_missing", "Start the nodes that held the data, on their original disks.");
+
+  /** How long outputs that fail a check are kept, before the batch is computed again. */
+  static final long DISCARD_DELAY_MILLIS = 5_000;
+
+  @Override
+  public List<Command> planCommands() {
+    List<Command> commands = new ArrayList<>();
+    boolean recovering = false;
+    for (ShardView shard : state.shards.getShards()) {
+      recovering |= recoverShard(shard, commands);
+    }
+    long batch = state.shards.getLeastPublishedBatch() + 1;
+    if (!recovering && batch <= metadata.getPlannedBatch() && state.shards.hasAllCommits(batch)) {
+      publishBatch(batch, commands);
+    }
+    return commands;
+  }
+
+  /** Returns whether the commits that {@code shard} lacks cannot be recomputed from lineage. */
+  private boolean needsReseed(ShardView shard) {
+    if (!shard.getStatus().getReseeding()) {
+      return shard.getStatus().getPublishedBatch() < metadata.getLatestReleasedCheckpointBatch();
+    }
+    // A promoted copy can hold seeds that are later than the batch at which the reseed ends.
+    if (shard.getStatus().getLatestSeedBatch() > metadata.getLatestReleasedCheckpointBatch()) {
+      return true;
+    }
+    // An old disk can hold the seeds of an earlier reseed, whose lineage has been released.
+    return IntStream.range(0, state.cluster.partitionCount())
+        .anyMatch(
+            partition ->
+                state.shards.getShard(partition) == shard && !state.shards.canResume(partition));
+  }
+
+  /** Returns whether {@code shard} cannot take part in publishing yet. */
+  private boolean recoverShard(ShardView shard, List<Command> commands) {
+    ShardStatus status = shard.getStatus();
+    if (needsReseed(shard)) {
+      commands.add(new DiscardCommits(shard, true));
+      return true;
+    }
+    if (hasReplacedCommits(shard)) {
+      commands.add(new DiscardCommits(shard, status.getReseeding()));
+      return true;
+    }
+    if (!status.getConflict().isEmpty()) {
+      commands.add(
+          new RaiseAlarm(
+              JobAlarms.CHECKSUM_CONFLICT,
+              shard.name,
+              "Two attempts produced different output, so the job is not deterministic or a worker's memory is faulty: "
+                  + status.getConflict()));
+      if (!status.hasNextTotals()) {
+        discardIfDue(shard, commands);
+      }
+    }
+    if (status.getReseeding()) {
+      finishReseed(shard, commands);
+    }
+    return status.getReseeding();
+  }
+
+  private void finishReseed(ShardView shard, List<Command> commands) {
+    // Seeds come from checkpoints up to this batch, and the archive reaches at least as far.
+    long batch = metadata.getLatestReleasedCheckpointBatch();
+    ShardStatus status = shard.getStatus();
+    if (status.hasLongestArchiveBatch() && status.getLongestArchiveBatch() < batch) {
+      commands.add(
+          new RaiseAlarm(
+              AUDIT_TRAIL_MISSING,
+              shard.name,
+              "%s cannot be rebuilt: the audit trail of batches %d to %d is missing on it and on every coordinator."
+                  .formatted(shard.name, status.getLongestArchiveBatch() + 1, batch)));
+    }
+    if ((batch == 0 || metadata.hasPlan(batch))
+        && status.getCommittedBatchesList().stream().allMatch(committed -> committed >= batch)) {
+      commands.add(new PublishBatch(shard, batch, List.of()));
+    }
+  }
+
+  /** A partition's commits are chained by their plans, so its last one stands for all. */
+  private boolean hasReplacedCommits(ShardView shard) {
+    return shard.getStatus().getCommittedPlansList().stream()
+        .anyMatch(
+            commit ->
+                metadata.hasPlan(commit.getBatch())
+                    && !HistoryMarks.isCommitOfPlan(
+                        commit.getPlanHash(), metadata.getHeader(commit.getBatch())));
+  }
+
+  private void publishBatch(long batch, List<Command> commands) {
+    List<ShardView> pending =
+        state.shards.getShards().stream()
+            .filter(shard -> shard.getStatus().getPublishedBatch() < batch)
+            .toList();
+    // If a shard has published the batch, its totals were checked before and are no longer
+    // reported.
+    List<ControlTotals> totals =
+        pending.size() < state.shards.getShards().size()
+            ? List.of()
+            : pending.stream().map(shard -> shard.getStatus().getNextTotals()).toList();
+    Optional<String> imbalance =
+        totals.isEmpty()
+            ? Optional.empty()
+            : findImbalance(metadata.getPlan(batch).getManifest(), totals);
+    if (imbalance.isPresent()) {
+      commands.add(new RaiseAlarm(JobAlarms.CONTROL_TOTALS, "", imbalance.get()));
+      pending.forEach(shard -> discardIfDue(shard, commands));
+    } else if (batch > metadata.getIntentBatch()) {
+      commands.add(new LogIntent(batch));
+    } else {
+      pending.forEach(shard -> publishIfChecked(shard, batch, totals, commands));
+    }
+  }
+
+  /** Publishes only the outputs that were checked for the intent of {@code batch}. */
+  private void publishIfChecked(
+      ShardView shard, long batch, List<ControlTotals> totals, List<Command> commands) {
+    long digest = shard.getStatus().getNextDigest();
+    if (metadata.findOutputDigest(batch, shard.index).orElse(digest) == digest) {
+      commands.add(new PublishBatch(shard, batch, totals));
+      return;
+    }
+    commands.add(
+        new RaiseAlarm(
+            JobAlarms.CHECKSUM_CONFLICT,
+            shard.name,
+            "The output of batch %d on %s differs from the output that was published, so the job is not deterministic or a worker's memory is faulty."
+                .formatted(batch, shard.name)));
+    discardIfDue(shard, commands);
+  }
+
+  private void discardIfDue(ShardView shard, List<Command> commands) {
+    if (state.publication.getWaitMillis(nowMillis) > DISCARD_DELAY_MILLIS) {
+      commands.add(new DiscardCommits(shard, shard.getStatus().getReseeding()));
+      commands.add(new RestartPublicationWait());
+    }
+  }
+
+  private static Optional<String> findImbalance(Manifest manifest, List<ControlTotals> totals) {
+    long accountedCount =
+        sumTotals(
+            totals, total -> total.getProcessed() + total.getFiltered() + total.getRejected());
+    long emittedCount = sumTotals(totals, ControlTotals::getEmittedRows);
+    long consumedCount = sumTotals(totals, ControlTotals::getConsumedRows);
+    long shuffleChecksum = sumTotals(totals, ControlTotals::getShuffleChecksum);
+    if (accountedCount == manifest.getRecordCount()
+        && emittedCount == consumedCount
+        && shuffleChecksum == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "Batch %d is not published, because its outputs account for %d of %d records and consumed %d of %d shuffled rows, with shuffleChecksum=%d where 0 is expected; the job may not be deterministic."
+            .formatted(
+                manifest.getHeader().getBatch(),
+                accountedCount,
+                manifest.getRecordCount(),
+                consumedCount,
+                emittedCount,
+                shuffleChecksum));
+  }
+
+  private static long sumTotals(List<ControlTotals> totals, ToLongFunction<ControlTotals> field) {
+    return totals.stream().mapToLong(field).sum();
+  }
+}

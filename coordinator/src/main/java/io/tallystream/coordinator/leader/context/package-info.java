@@ -1,0 +1,5 @@
+/** The leader's access to its node: clock, messenger, metadata log and metrics. */
+@NullMarked
+package io.tallystream.coordinator.leader.context;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,211 @@
+package io.tallystream.coordinator.leader.membership;
+
+import io.tallystream.coordinator.MembershipResult;
+import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Change;
+import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Decision;
+import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Refusal;
+import io.tallystream.coordinator.leader.state.BackgroundBudget;
+import io.tallystream.coordinator.leader.state.BlockDirectory;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.config.Members;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.MembershipRequest;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.WorkerMember;
+import io.tallystream.protocol.proto.WorkerMember.State;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Logs the configuration, adds and drains workers, and removes a drained worker once nothing
+ * depends on it. Requests are idempotent.
+ */
+public final class MembershipManager {
+
+  private final LeaderContext context;
+  private final ClusterState state;
+  private final ConfigurationPolicy policy;
+  private final Map<String, Long> storedVersionsByCoordinator = new TreeMap<>();
+
+  private long checkedVersion = -1;
+  private long incompleteMillis;
+  private boolean appending;
+
+  public MembershipManager(LeaderContext context, ClusterState state) {
+    this.context = context;
+    this.state = state;
+    policy = new ConfigurationPolicy(context.cluster);
+    incompleteMillis = state.startMillis;
+    context
+        .cluster
+        .getNodes(Role.COORDINATOR)
+        .forEach(node -> storedVersionsByCoordinator.put(node.name(), 0L));
+  }
+
+  /** Applies or refuses what a node's configuration file says about it. */
+  public void handleRequest(MembershipRequest request) {
+    Membership logged = context.metadata.getMembership();
+    if (appending || checkedVersion != logged.getVersion()) {
+      return;
+    }
+    String name = request.getNode().getName();
+    storedVersionsByCoordinator.replace(name, request.getStoredVersion());
+    Decision decision = policy.planRequest(logged, request, holdsUnknownBlocks(request));
+    if (decision instanceof Refusal refusal) {
+      context.alarms.raiseAlarm(refusal.alarm());
+      return;
+    }
+    context.alarms.clearAlarm(ConfigurationPolicy.DEFINITION_MISMATCH, name);
+    context.alarms.clearAlarm(ConfigurationPolicy.EDIT_REFUSED, name);
+    if (decision instanceof Change change) {
+      appendEntry(MetadataEntry.newBuilder().setMembership(change.next()));
+    }
+  }
+
+  public MembershipResult addWorker(NodeSpec node) {
+    if (!Members.isLogged(context.metadata.getMembership())) {
+      return MembershipResult.PENDING;
+    }
+    WorkerMember expected = Members.toMember(node, State.ACTIVE);
+    WorkerMember current = getMembers().get(node.name());
+    if (context
+        .cluster
+        .findNode(node.name())
+        .filter(configured -> configured.role() != Role.WORKER)
+        .isPresent()) {
+      return MembershipResult.refuse(
+          "name=%s belongs to a node of another role".formatted(node.name()));
+    }
+    if (current != null
+        && current.getState() != State.REMOVED
+        && !Members.toNode(current).equals(node)) {
+      return MembershipResult.refuse(
+          "%s is a member with another address or domain; restart the coordinators and then that worker with the edited file, or remove it first"
+              .formatted(node.name()));
+    }
+    if (!expected.equals(current)) {
+      appendChange(expected);
+      return MembershipResult.PENDING;
+    }
+    WorkerView worker = state.workers.findWorker(node.name());
+    return worker != null && worker.isLive() ? MembershipResult.DONE : MembershipResult.PENDING;
+  }
+
+  public MembershipResult removeWorker(String name) {
+    Map<String, WorkerMember> members = getMembers();
+    WorkerMember member = members.remove(name);
+    if (member == null) {
+      return MembershipResult.refuse("the cluster has no worker named " + name);
+    }
+    if (member.getState() == State.ACTIVE) {
+      long domainCount =
+          members.values().stream()
+              .filter(other -> other.getState() == State.ACTIVE)
+              .map(WorkerMember::getDomain)
+              .distinct()
+              .count();
+      if (domainCount < context.cluster.getDurableDomainCount()) {
+        return MembershipResult.refuse(
+            "without %s the workers would span %d failure domains, and at least %d are required"
+                .formatted(name, domainCount, context.cluster.getDurableDomainCount()));
+      }
+      appendChange(member.toBuilder().setState(State.DRAINING).build());
+    }
+    return member.getState() == State.REMOVED ? MembershipResult.DONE : MembershipResult.PENDING;
+  }
+
+  /**
+   * Applies committed changes to the leader's views, and proposes the removal of a drained worker.
+   */
+  public void reconcileMembers() {
+    Membership logged = context.metadata.getMembership();
+    if (checkedVersion != logged.getVersion()) {
+      policy
+          .planLeaderChange(logged)
+          .ifPresentOrElse(
+              next -> appendEntry(MetadataEntry.newBuilder().setMembership(next)),
+              () -> checkedVersion = logged.getVersion());
+    }
+    state.applyMembership(logged, context.getMonotonicMillis());
+    WorkerView drained =
+        state.workers.getWorkers().stream()
+            .filter(
+                worker -> worker.isDraining() && (!worker.isLive() || worker.attempts.isEmpty()))
+            .findFirst()
+            .orElse(null);
+    long version = logged.getVersion();
+    if (drained == null
+        || !state.repair.hasAllCopies()
+        || !state.workers.getWorkers().stream()
+            .allMatch(
+                worker ->
+                    worker.isLive()
+                        ? worker.getReport().getMembershipVersion() == version
+                        : worker.isDraining())) {
+      incompleteMillis = context.getMonotonicMillis();
+    } else if (context.getMonotonicMillis() - incompleteMillis
+            > BackgroundBudget.SETTLE_MILLIS + 4 * state.workers.getPollIntervalMillis()
+        && isStoredByMajority(version)) {
+      // By then, repair has seen the last replicas that were sent to the worker.
+      appendChange(Members.toMember(drained.node, State.REMOVED));
+    }
+  }
+
+  private Map<String, WorkerMember> getMembers() {
+    return Members.mergeWorkers(context.cluster, context.metadata.getMembership());
+  }
+
+  /** Any majority that confirms a starting worker then includes one that knows of the drain. */
+  private boolean isStoredByMajority(long version) {
+    return storedVersionsByCoordinator.values().stream().filter(stored -> stored >= version).count()
+        > storedVersionsByCoordinator.size() / 2;
+  }
+
+  /** Is false at first, while the members have yet to report their blocks to this leader. */
+  private boolean holdsUnknownBlocks(MembershipRequest request) {
+    if (context.getMonotonicMillis() - state.startMillis < BackgroundBudget.SETTLE_MILLIS) {
+      return false;
+    }
+    for (BlockInterval held : request.getHeldBlocksList()) {
+      BlockDirectory.SegmentView segment = state.blocks.getSegment(held);
+      IntervalSet planned = context.metadata.getPlannedBlocks().getBlocks(segment.id);
+      IntervalSet heldByMembers = new IntervalSet();
+      segment
+          .listSpans(planned)
+          .forEach(span -> heldByMembers.addInterval(span.start(), span.end()));
+      if (planned.listAbsent(held.getStart(), held.getEnd()).stream()
+          .anyMatch(absent -> !heldByMembers.containsInterval(absent.start(), absent.end()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void appendChange(WorkerMember member) {
+    appendEntry(MetadataEntry.newBuilder().setWorkerChange(member));
+  }
+
+  /** Logs one change at a time, so that each was checked against the previous one's result. */
+  private void appendEntry(MetadataEntry.Builder entry) {
+    if (!appending) {
+      appending = true;
+      context
+          .getMetric(
+              "membership_changes_total",
+              "Changes of the logged configuration that this node proposed.")
+          .increment();
+      context.appendEntry(
+          entry,
+          () -> {
+            appending = false;
+            reconcileMembers();
+          });
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.tallystream.coordinator.leader.planning;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import java.util.Arrays;
+
+/**
+ * The size of a batch, and of the window of unpublished batches. Every worker adds to both what its
+ * heap can hold, so that no constant bounds the cluster's rate.
+ */
+record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
+  /** About two seconds of a worker's work, which keeps the batches of a backlog appearing. */
+  private static final long BATCH_RECORDS_PER_WORKER = 3_000_000;
+
+  private static final long BATCH_BYTES_PER_WORKER = 128 << 20;
+  private static final long WINDOW_RECORDS_PER_WORKER = 8_000_000;
+
+  /** A record's shuffle block and output take about 40 bytes, a tenth of this. */
+  private static final long HEAP_BYTES_PER_WINDOW_RECORD = 400;
+
+  private static final long HEAP_BYTES_PER_BATCH_BYTE = 16;
+
+  /** Stands in while no worker has reported. */
+  private static final long MIN_HEAP_BYTES = 64 << 20;
+
+  static BatchLimits computeLimits(ClusterState state) {
+    return computeLimits(
+        state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS),
+        state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_BYTES),
+        state.workers.getWorkers().stream()
+            .filter(worker -> worker.isLive())
+            .mapToLong(worker -> worker.getReport().getMaxHeapBytes())
+            .toArray());
+  }
+
+  /** A configured value of 0 selects the one that follows from the live workers' heaps. */
+  static BatchLimits computeLimits(long configuredRecords, long configuredBytes, long[] heapBytes) {
+    long recordCount =
+        Math.min(
+            CoordinatorSettings.MAX_BATCH_RECORDS.maximum(),
+            sumShares(heapBytes, 2 * HEAP_BYTES_PER_WINDOW_RECORD, BATCH_RECORDS_PER_WORKER));
+    return new BatchLimits(
+        configuredRecords > 0 ? configuredRecords : recordCount,
+        configuredBytes > 0
+            ? configuredBytes
+            : sumShares(heapBytes, HEAP_BYTES_PER_BATCH_BYTE, BATCH_BYTES_PER_WORKER),
+        configuredRecords > 0
+            ? 2 * configuredRecords
+            : sumShares(heapBytes, HEAP_BYTES_PER_WINDOW_RECORD, WINDOW_RECORDS_PER_WORKER));
+  }
+
+  private static long sumShares(long[] heapBytes, long heapBytesPerUnit, long maxUnitsPerWorker) {
+    return Math.max(
+        MIN_HEAP_BYTES / heapBytesPerUnit,
+        Arrays.stream(heapBytes)
+            .map(bytes -> Math.min(maxUnitsPerWorker, bytes / heapBytesPerUnit))
+            .sum());
+  }
+}

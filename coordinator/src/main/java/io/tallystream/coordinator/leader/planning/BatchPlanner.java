@@ -1,0 +1,143 @@
+package io.tallystream.coordinator.leader.planning;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.admission.AdmissionController;
+import io.tallystream.coordinator.leader.polling.WorkerPoller;
+import io.tallystream.coordinator.leader.resends.ResendVerifier;
+import io.tallystream.coordinator.leader.resends.VerdictQueue;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.MetadataEntry;
+
+/**
+ * Decides when to allocate a batch, and commits the allocation. It never waits long for a worker.
+ */
+public final class BatchPlanner {
+  /** Enough to keep every stage busy. Further batches would only repeat a batch's fixed costs. */
+  private static final int LATE_WINDOW_BATCHES = 3;
+
+  private final LeaderContext context;
+  private final ClusterState state;
+  private final AdmissionController admission;
+  private final WorkerPoller poller;
+  private final ControlCommandQueue commands;
+  private final ResendVerifier verifier;
+  private final TimePlanner timePlanner;
+  private boolean batchDue = true;
+  private boolean allocating;
+
+  public BatchPlanner(
+      LeaderContext context,
+      ClusterState state,
+      AdmissionController admission,
+      WorkerPoller poller,
+      ControlCommandQueue commands,
+      ResendVerifier verifier,
+      TimePlanner timePlanner) {
+    this.context = context;
+    this.state = state;
+    this.admission = admission;
+    this.poller = poller;
+    this.commands = commands;
+    this.verifier = verifier;
+    this.timePlanner = timePlanner;
+  }
+
+  /**
+   * Makes an allocation due every batch interval after {@code previousMillis}, and runs {@code
+   * onDue}.
+   */
+  public void scheduleBatches(long previousMillis, Runnable onDue) {
+    long nowMillis = context.getMonotonicMillis();
+    long dueMillis = Math.max(previousMillis + context.cluster.batchIntervalMillis(), nowMillis);
+    context.schedule(
+        dueMillis - nowMillis,
+        () -> {
+          batchDue = true;
+          onDue.run();
+          scheduleBatches(dueMillis, onDue);
+        });
+  }
+
+  /**
+   * Starts an allocation if one is due and the window allows it; {@code onFinished} runs at its
+   * end.
+   */
+  public void planBatchIfDue(Runnable onFinished) {
+    if (!batchDue
+        || allocating
+        || !state.publication.hasFencedAll()
+        || isWindowFull()
+        || !timePlanner.hasTime()) {
+      return;
+    }
+    allocating = true;
+    batchDue = false;
+    long startMillis = context.getMonotonicMillis();
+    timePlanner.startPolls();
+    poller.collectReports(
+        () ->
+            commitAllocation(
+                startMillis,
+                () -> {
+                  allocating = false;
+                  onFinished.run();
+                }));
+  }
+
+  private boolean isWindowFull() {
+    long publishedBatch = state.publication.getPublishedBatch();
+    long plannedBatch = context.metadata.getPlannedBatch();
+    return plannedBatch - publishedBatch
+            >= context.getSetting(CoordinatorSettings.MAX_UNPUBLISHED_BATCHES)
+        || (admission.isBehind() && plannedBatch - publishedBatch >= LATE_WINDOW_BATCHES)
+        || context.metadata.countRecords(publishedBatch, plannedBatch)
+            >= BatchLimits.computeLimits(state).windowRecordCount();
+  }
+
+  private void commitAllocation(long startMillis, Runnable onFinished) {
+    // The previous epoch of this term, before a fork's resolution, may have left an allocation in
+    // the log.
+    if (context.metadata.isPreparingCut()) {
+      onFinished.run();
+      return;
+    }
+    BatchLimits limits = BatchLimits.computeLimits(state);
+    BlockSelector.Selection selection =
+        new BlockSelector(state, context.metadata)
+            .selectBlocks(
+                Math.min(limits.recordCount(), admission.getMaxBatchRecords()), limits.byteCount());
+    VerdictQueue.Selection verdicts = verifier.selectVerdicts();
+    BatchCut allocation =
+        timePlanner
+            .startCut(commands.listNextCommands())
+            .setPreviousPlanHash(context.metadata.getLastHeader().getPlanHash())
+            .addAllVerdicts(verdicts.verdicts())
+            .addAllRanges(selection.ranges())
+            .build();
+    if (allocation.getRangesCount() == 0
+        && allocation.getCommandsCount() == 0
+        && allocation.getVerdictsCount() == 0
+        && !timePlanner.changesHeldJump(allocation)) {
+      onFinished.run();
+      return;
+    }
+    batchDue |= selection.capped() || verdicts.capped();
+    long batch = context.metadata.getPlannedBatch() + 1;
+    context.appendEntry(
+        MetadataEntry.newBuilder().setCut(allocation),
+        () -> {
+          if (context.metadata.hasPlan(batch)) {
+            state.timelines.recordPlan(
+                context.metadata.getPlan(batch).getManifest(),
+                startMillis,
+                context.getMonotonicMillis());
+            state.publication.recordPlan(batch, startMillis);
+          }
+          commands.completePlanned();
+          verifier.handleAllocation();
+          onFinished.run();
+        });
+  }
+}

@@ -1,0 +1,133 @@
+package io.tallystream.coordinator.leader.planning;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
+import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.RunCollector.PendingBlock;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.CutRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.ToLongFunction;
+
+/** Selects the durable, unplanned blocks of one batch and groups them into ranges. */
+record BlockSelector(ClusterState state, Metadata metadata) {
+  /**
+   * The input of a batch.
+   *
+   * @param capped whether a limit left a backlog for the next batch
+   */
+  record Selection(List<CutRange> ranges, boolean capped) {}
+
+  /** A segment's candidate blocks, of which the first {@code selectedCount} are in the batch. */
+  private static final class Candidates {
+    final SegmentId segment;
+    final List<PendingBlock> blocks = new ArrayList<>();
+
+    /** The indexes at which the live replicas change so that none has the preceding blocks too. */
+    final List<Long> rangeBoundaries = new ArrayList<>();
+
+    int selectedCount;
+
+    Candidates(SegmentId segment) {
+      this.segment = segment;
+    }
+  }
+
+  /**
+   * The intervals of the id index that one allocation may add or overlap. It bounds the exclusions,
+   * which the main loop records, and the delay of the next allocation; see journal/id-index.md.
+   */
+  private static final long MAX_INDEX_INTERVALS = 45_000;
+
+  Selection selectBlocks(long maxRecordCount, long maxByteCount) {
+    List<Candidates> segments =
+        state.blocks.getSegments().stream()
+            .map(this::findCandidates)
+            .filter(candidates -> !candidates.blocks.isEmpty())
+            .toList();
+    long recordBudget = maxRecordCount;
+    long runBudget =
+        Math.min(
+            state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_RUNS),
+            metadata.getExcludedRecords().getFreeRangeCount());
+    long byteBudget = maxByteCount;
+    long intervalBudget = MAX_INDEX_INTERVALS;
+    ToLongFunction<RunList> workEstimator = metadata.getSequenceIndex().createWorkEstimator();
+    // Segments take turns, from a rotating start, so that a capped batch is fair to all of them.
+    Queue<Candidates> rotation = new ArrayDeque<>();
+    for (int offset = 0; offset < segments.size(); offset++) {
+      rotation.add(segments.get((int) ((metadata.getPlannedBatch() + offset) % segments.size())));
+    }
+    while (!rotation.isEmpty()
+        && recordBudget > 0
+        && runBudget > 0
+        && byteBudget > 0
+        && intervalBudget > 0) {
+      Candidates candidates = rotation.remove();
+      PendingBlock block = candidates.blocks.get(candidates.selectedCount++);
+      recordBudget -= block.recordCount();
+      runBudget -= block.runCount();
+      byteBudget -= block.byteCount();
+      intervalBudget -= workEstimator.applyAsLong(RunList.decodeRuns(block.encodedRuns()));
+      if (candidates.selectedCount < candidates.blocks.size()) {
+        rotation.add(candidates);
+      }
+    }
+    List<CutRange> ranges = new ArrayList<>();
+    segments.forEach(candidates -> addRanges(candidates, ranges));
+    return new Selection(ranges, !rotation.isEmpty() || state.runs.hasBacklog());
+  }
+
+  private Candidates findCandidates(SegmentView segment) {
+    Candidates candidates = new Candidates(segment.id);
+    int durableDomainCount = state.cluster.getDurableDomainCount();
+    List<WorkerView> commonReplicas = new ArrayList<>();
+    for (Span span : segment.listSpans(metadata.getPlannedBlocks().getBlocks(segment.id))) {
+      List<WorkerView> replicas = span.listLiveReplicas();
+      if (WorkerRegistry.countDomains(replicas) >= durableDomainCount) {
+        commonReplicas.retainAll(replicas);
+        if (WorkerRegistry.countDomains(commonReplicas) < durableDomainCount) {
+          commonReplicas = new ArrayList<>(replicas);
+          candidates.rangeBoundaries.add(span.start());
+        }
+        candidates.blocks.addAll(state.runs.listPending(segment.id, span.start(), span.end()));
+      }
+    }
+    return candidates;
+  }
+
+  private void addRanges(Candidates candidates, List<CutRange> ranges) {
+    long maxRecordCount = state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_RECORDS);
+    long maxByteCount = state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES);
+    int position = 0;
+    while (position < candidates.selectedCount) {
+      CutRange.Builder range = CutRange.newBuilder();
+      long start = candidates.blocks.get(position).index();
+      long end = start;
+      long recordCount = 0;
+      long byteCount = 0;
+      do {
+        PendingBlock block = candidates.blocks.get(position++);
+        range.addBlockRuns(block.encodedRuns());
+        recordCount += block.recordCount();
+        byteCount += block.byteCount();
+        end++;
+      } while (position < candidates.selectedCount
+          && candidates.blocks.get(position).index() == end
+          && recordCount < maxRecordCount
+          && byteCount < maxByteCount
+          && !candidates.rangeBoundaries.contains(end));
+      ranges.add(
+          range.setBlocks(new Interval(start, end).toBlockInterval(candidates.segment)).build());
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.tallystream.coordinator.leader.planning;
+
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.proto.ControlCommand;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** Control commands that await a batch. */
+public final class ControlCommandQueue {
+  private static final int MAX_COMMAND_COUNT = 64;
+  private static final int MAX_BATCH_COMMAND_BYTES = 8 << 20;
+
+  private record Submission(ControlCommand command, Consumer<OptionalLong> onResult) {}
+
+  private final Metadata metadata;
+  private final List<Submission> submissions = new ArrayList<>();
+
+  public ControlCommandQueue(Metadata metadata) {
+    this.metadata = metadata;
+  }
+
+  public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
+    if (submissions.size() >= MAX_COMMAND_COUNT) {
+      onResult.accept(OptionalLong.empty());
+      return;
+    }
+    submissions.add(new Submission(command, onResult));
+    completePlanned();
+  }
+
+  /** Returns the commands for the next batch, each id once. */
+  public List<ControlCommand> listNextCommands() {
+    completePlanned();
+    Map<String, ControlCommand> commands = new LinkedHashMap<>();
+    long byteCount = 0;
+    for (int index = 0;
+        index < submissions.size() && byteCount < MAX_BATCH_COMMAND_BYTES;
+        index++) {
+      ControlCommand command = submissions.get(index).command();
+      commands.putIfAbsent(command.getId(), command);
+      byteCount += command.getSerializedSize();
+    }
+    return List.copyOf(commands.values());
+  }
+
+  public void completePlanned() {
+    for (Submission submission : List.copyOf(submissions)) {
+      OptionalLong batch = metadata.findCommandBatch(submission.command().getId());
+      if (batch.isPresent() && submissions.remove(submission)) {
+        submission.onResult().accept(batch);
+      }
+    }
+  }
+
+  public void failAll() {
+    List<Submission> failed = List.copyOf(submissions);
+    submissions.clear();
+    failed.forEach(submission -> submission.onResult().accept(OptionalLong.empty()));
+  }
+}

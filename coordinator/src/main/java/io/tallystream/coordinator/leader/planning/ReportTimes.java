@@ -1,0 +1,59 @@
+package io.tallystream.coordinator.leader.planning;
+
+import io.tallystream.coordinator.leader.state.WorkerView;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** How recent each worker's inventory is, on the leader's monotonic clock. */
+final class ReportTimes {
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /** A report that answers a poll after {@code pollNumber} is from after {@code markMillis}. */
+  private static final class Progress {
+    long pollNumber;
+    long markMillis = NEVER;
+    long reportedMillis = NEVER;
+  }
+
+  private final Map<WorkerView, Progress> progressByWorker = new HashMap<>();
+
+  /** Called before a round of polls. */
+  void startRound(Collection<WorkerView> workers, long nowMillis) {
+    progressByWorker.keySet().retainAll(new HashSet<>(workers));
+    for (WorkerView worker : workers) {
+      Progress progress = updateProgress(worker);
+      if (progress.reportedMillis == progress.markMillis) {
+        progress.pollNumber = worker.getSentPollNumber();
+        progress.markMillis = nowMillis;
+      }
+    }
+  }
+
+  /**
+   * Returns the time before which every acknowledged block has been reported by a live worker. Such
+   * a block is in {@code durableDomainCount} domains, so fewer than that may be silent.
+   */
+  OptionalLong findReportedUntilMillis(Collection<WorkerView> workers, int durableDomainCount) {
+    Map<String, Long> timesByDomain = new HashMap<>();
+    for (WorkerView worker : workers) {
+      long reportedMillis = updateProgress(worker).reportedMillis;
+      timesByDomain.merge(worker.domain, worker.isLive() ? reportedMillis : NEVER, Math::min);
+    }
+    List<Long> times = timesByDomain.values().stream().sorted().toList();
+    long timeMillis =
+        times.isEmpty() ? NEVER : times.get(Math.min(durableDomainCount, times.size()) - 1);
+    return timeMillis == NEVER ? OptionalLong.empty() : OptionalLong.of(timeMillis);
+  }
+
+  private Progress updateProgress(WorkerView worker) {
+    Progress progress = progressByWorker.computeIfAbsent(worker, absent -> new Progress());
+    if (worker.getReport().getPollNumber() > progress.pollNumber) {
+      progress.reportedMillis = progress.markMillis;
+    }
+    return progress;
+  }
+}

@@ -1,0 +1,260 @@
+package io.tallystream.coordinator.leader.planning;
+
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.TimeOptions;
+import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
+import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.coordinator.time.BatchTimeRules;
+import io.tallystream.coordinator.time.InputProgress;
+import io.tallystream.coordinator.time.PlanClock;
+import io.tallystream.coordinator.time.SteadyTime;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Alarm;
+import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
+import io.tallystream.protocol.proto.ClockMessage;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.time.StreamTimes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/** Connects the policies of plan time and the watermark to the leader's views. */
+public final class TimePlanner {
+  private static final long CLOCK_REQUEST_INTERVAL_MILLIS = 1_000;
+  private static final String CONFIGURED_OPTION_PREFIX = "job_options.";
+
+  private final LeaderContext context;
+  private final ClusterState state;
+  private final String nodeName;
+  private final PlanClock clock;
+  private final InputProgress progress;
+  private final ReportTimes reportTimes = new ReportTimes();
+  private OptionalLong firstExpiryTimeMillis = OptionalLong.empty();
+  private Optional<StreamTimes.Stream> slowestStream = Optional.empty();
+  private List<Alarm> raisedAlarms = List.of();
+
+  public TimePlanner(
+      LeaderContext context, ClusterState state, String nodeName, SteadyTime steadyTime) {
+    this.context = context;
+    this.state = state;
+    this.nodeName = nodeName;
+    long nowMillis = context.getMonotonicMillis();
+    int coordinatorCount = context.cluster.getNodes(Role.COORDINATOR).size();
+    clock = new PlanClock(nodeName, coordinatorCount, context.epoch, steadyTime, nowMillis);
+    progress = new InputProgress(context.cluster.batchIntervalMillis(), nowMillis);
+  }
+
+  /** Asks the other coordinators for their clocks, now and periodically. */
+  public void requestClocks() {
+    readClock();
+    ClockMessage request = clock.createRequest(context.getMonotonicMillis());
+    for (NodeSpec node : context.cluster.getNodes(Role.COORDINATOR)) {
+      if (!node.name().equals(nodeName)) {
+        context.sendMessage(node.name(), Envelope.newBuilder().setClock(request));
+      }
+    }
+    context.schedule(CLOCK_REQUEST_INTERVAL_MILLIS, this::requestClocks);
+  }
+
+  public void handleClockAnswer(String sender, ClockMessage answer) {
+    clock.handleAnswer(sender, answer, context.getMonotonicMillis());
+  }
+
+  /** The first batch has no time to advance from; it needs the majority that its commit needs. */
+  boolean hasTime() {
+    return context.metadata.getPlannedBatch() > 0 || clock.hasMajorityOfClocks();
+  }
+
+  /** Called before the polls of an allocation are sent. */
+  void startPolls() {
+    reportTimes.startRound(state.workers.getWorkers(), context.getMonotonicMillis());
+  }
+
+  /**
+   * Returns the next allocation with its times and {@code commands}. Called for empty allocations
+   * too.
+   */
+  BatchCut.Builder startCut(List<ControlCommand> commands) {
+    long nowMillis = context.getMonotonicMillis();
+    observeBacklog(nowMillis);
+    BatchHeader previous = context.metadata.getLastHeader();
+    PlanClock.Reading reading = readClock();
+    if (firstExpiryTimeMillis.isEmpty()) {
+      firstExpiryTimeMillis =
+          OptionalLong.of(
+              previous.getBatch() == 0
+                  ? reading.planTimeMillis()
+                  : BatchTimeRules.getExpiryTimeMillis(previous));
+    }
+    boolean acceptClocks =
+        reading.agreedMillis().isPresent()
+            && commands.stream()
+                .anyMatch(command -> command.getType().equals(JobCommands.ACCEPT_CLOCKS));
+    JobVersion version = findNextVersion(commands);
+    JobParameters parameters = getParameters(version);
+    TimeOptions options = TimeOptions.parseOptions(parameters);
+    BatchCut.Builder allocation =
+        BatchTimeRules.createCut(
+            previous,
+            reading,
+            firstExpiryTimeMillis.getAsLong() + progress.getRunningMillis(),
+            progress.findWaitMillis(nowMillis),
+            options,
+            acceptClocks);
+    BatchTimes.Builder times = allocation.getTimes().toBuilder().clearZoneRules();
+    BatchTimeRules.selectZoneRules(previous, version.getNumber(), parameters, options)
+        .ifPresent(times::setZoneRules);
+    if (acceptClocks) {
+      progress.clearWatermarks();
+    } else {
+      advanceWatermark(allocation, options);
+    }
+    progress.finishCut(nowMillis);
+    return allocation.setTimes(times).addAllCommands(commands);
+  }
+
+  /**
+   * Returns whether {@code allocation} is needed without input, so that a restart keeps a jump
+   * held.
+   */
+  boolean changesHeldJump(BatchCut allocation) {
+    long loggedMillis = context.metadata.getLastHeader().getTimes().getHeldJumpMillis();
+    return Math.abs(allocation.getTimes().getHeldJumpMillis() - loggedMillis)
+        > PlanClock.TOLERANCE_MILLIS;
+  }
+
+  public TimeStatus getStatus() {
+    PlanClock.Reading reading = readClock();
+    BatchHeader header = context.metadata.getLastHeader();
+    return new TimeStatus(
+        reading.planTimeMillis(),
+        reading.agreedMillis().isPresent() ? reading.agreedMillis().getAsLong() : null,
+        header.hasWatermarkMillis() ? header.getWatermarkMillis() : null,
+        header.hasWatermarkMillis() ? describeWatermarkDelay() : "");
+  }
+
+  private void advanceWatermark(BatchCut.Builder allocation, TimeOptions options) {
+    BatchTimes times = allocation.getTimes();
+    // Senders are not to blame for the part of their lag that the cluster's stall caused.
+    long stallMillis = allocation.getCutTimeMillis() - times.getEarliestArrivalMillis();
+    Optional<StreamTimes.Watermark> proposed =
+        context
+            .metadata
+            .getStreamTimes()
+            .computeWatermark(
+                times.getExpiryTimeMillis(),
+                options.watermarkIdleTimeoutMillis(),
+                options.watermarkMaxLagMillis() + stallMillis);
+    slowestStream = proposed.flatMap(StreamTimes.Watermark::slowestStream);
+    proposed.ifPresent(watermark -> progress.proposeWatermark(watermark.timeMillis()));
+    OptionalLong released = progress.findWatermarkMillis();
+    if (released.isPresent()
+        && (!allocation.hasWatermarkMillis()
+            || released.getAsLong() > allocation.getWatermarkMillis())) {
+      allocation.setWatermarkMillis(released.getAsLong());
+    }
+  }
+
+  /** A block that only one unreachable domain holds was never acknowledged, and is not awaited. */
+  private void observeBacklog(long nowMillis) {
+    int durableDomainCount = context.cluster.getDurableDomainCount();
+    Map<SegmentId, InputProgress.Unplanned> unplanned = new HashMap<>();
+    for (SegmentView segment : state.blocks.getSegments()) {
+      List<Span> spans =
+          segment.listSpans(context.metadata.getPlannedBlocks().getBlocks(segment.id)).stream()
+              .filter(
+                  span ->
+                      !span.listLiveReplicas().isEmpty()
+                          || WorkerRegistry.countDomains(span.replicas()) >= durableDomainCount)
+              .toList();
+      if (!spans.isEmpty()) {
+        unplanned.put(
+            segment.id,
+            new InputProgress.Unplanned(spans.get(0).start(), spans.get(spans.size() - 1).end()));
+      }
+    }
+    progress.startCut(
+        nowMillis,
+        unplanned,
+        reportTimes.findReportedUntilMillis(state.workers.getWorkers(), durableDomainCount));
+  }
+
+  private String describeWatermarkDelay() {
+    if (!progress.isCaughtUp(
+        context.getMonotonicMillis() - context.cluster.batchIntervalMillis())) {
+      List<String> unreachable =
+          state.workers.getWorkers().stream()
+              .filter(worker -> !worker.isLive())
+              .map(worker -> worker.name)
+              .limit(10)
+              .toList();
+      return "input that is not yet planned"
+          + (unreachable.isEmpty() ? "" : ", with unreachable workers " + unreachable);
+    }
+    return slowestStream.map(StreamTimes.Stream::formatStream).orElse("");
+  }
+
+  private PlanClock.Reading readClock() {
+    PlanClock.Reading reading =
+        clock.readTime(
+            context.metadata.getLastHeader(),
+            context.environment.getWallClockMillis(),
+            context.getMonotonicMillis());
+    for (Alarm raised : raisedAlarms) {
+      if (reading.alarms().stream()
+          .noneMatch(
+              alarm ->
+                  alarm.getCode().equals(raised.getCode())
+                      && alarm.getSubject().equals(raised.getSubject()))) {
+        context.alarms.clearAlarm(
+            new AlarmType(raised.getCode(), raised.getNextStep()), raised.getSubject());
+      }
+    }
+    raisedAlarms = reading.alarms();
+    raisedAlarms.forEach(context.alarms::raiseAlarm);
+    return reading;
+  }
+
+  /** Returns the version that processes a batch with {@code commands}. */
+  private JobVersion findNextVersion(List<ControlCommand> commands) {
+    JobVersion current = context.metadata.getJobRegistry().getVersion();
+    return commands.stream()
+        .filter(command -> command.getType().equals(JobCommands.UPGRADE))
+        .map(command -> JobCommands.parseUpgrade(command).getVersion())
+        .filter(version -> version.getNumber() == current.getNumber() + 1)
+        .findFirst()
+        .orElse(current);
+  }
+
+  private JobParameters getParameters(JobVersion version) {
+    Map<String, String> values = new TreeMap<>();
+    version.getParametersList().forEach(entry -> values.put(entry.getName(), entry.getValue()));
+    if (version.getNumber() == 0) {
+      context
+          .cluster
+          .jobDefinition()
+          .forEach(
+              (name, value) -> {
+                if (name.startsWith(CONFIGURED_OPTION_PREFIX)) {
+                  values.put(name.substring(CONFIGURED_OPTION_PREFIX.length()), value);
+                }
+              });
+    }
+    return new JobParameters(values);
+  }
+}

@@ -1,0 +1,135 @@
+package io.tallystream.coordinator.leader.replication;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.state.Attempt;
+import io.tallystream.coordinator.leader.state.CheckpointProgress;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.Command;
+import io.tallystream.coordinator.leader.state.Command.SetCheckpointCredit;
+import io.tallystream.coordinator.leader.state.Command.TakeCheckpoint;
+import io.tallystream.coordinator.leader.state.FailureDetector;
+import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.ClusterSpec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Requests checkpoints at an even pace, oldest first. */
+public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMillis)
+    implements Policy {
+  /** At this log usage on any worker, checkpoints run {@link #PRESSURE_FACTOR} times as often. */
+  private static final int PRESSURE_PERCENT = 60;
+
+  private static final int PRESSURE_FACTOR = 8;
+
+  /** A full log refuses input, so nothing is more urgent than the next release. */
+  private static final int FULL_LOG_FACTOR = 32;
+
+  /** The part of all partitions that the unspent pace may add up to. */
+  private static final double MAX_CREDIT_SHARE = 0.125;
+
+  @Override
+  public List<Command> planCommands() {
+    int copyCount = state.workers.getAchievableCopyCount();
+    if (copyCount < state.cluster.getDurableDomainCount() || !state.isLedgerCaughtUp(nowMillis)) {
+      return List.of();
+    }
+    List<Command> commands = new ArrayList<>();
+    List<Integer> due = listDuePartitions(copyCount);
+    double credit = due.isEmpty() ? Math.min(computeCredit(), 1) : computeCredit();
+    for (int index = 0; index < due.size() && commands.size() + 1 <= credit; index++) {
+      state.attempts.getAttempts(due.get(index)).stream()
+          // Its last full report may predate the published batch.
+          .filter(attempt -> attempt.hasApplied(state.publication.getPublishedBatch() - 1))
+          .findFirst()
+          .filter(attempt -> !attempt.getProgress().getCheckpointing())
+          .ifPresent(attempt -> commands.add(planCheckpoint(state, attempt, List.of())));
+    }
+    commands.add(new SetCheckpointCredit(credit - commands.size()));
+    return commands;
+  }
+
+  /** Returns a checkpoint of {@code attempt} whose replicas include {@code requiredReplicas}. */
+  public static TakeCheckpoint planCheckpoint(
+      ClusterState state, Attempt attempt, List<WorkerView> requiredReplicas) {
+    List<WorkerView> replicas = new ArrayList<>(requiredReplicas);
+    if (attempt.worker.isEligible()) {
+      replicas.add(attempt.worker);
+    }
+    replicas.addAll(
+        state.workers.chooseAdditionalReplicas(
+            replicas, ClusterSpec.TARGET_COPY_COUNT, attempt.partition));
+    return new TakeCheckpoint(attempt, replicas);
+  }
+
+  /** Returns the number of checkpoints that the pace allows now. */
+  private double computeCredit() {
+    CheckpointProgress progress = state.checkpointProgress;
+    ClusterSpec cluster = state.cluster;
+    long publishedBatch = state.publication.getPublishedBatch();
+    double intervalMillis = (double) cluster.getSetting(CoordinatorSettings.CHECKPOINT_INTERVAL);
+    double timeShare = (nowMillis - progress.getRoundMillis()) / intervalMillis;
+    double recordShare =
+        (double) metadata.countRecords(progress.getCreditedBatch(), publishedBatch)
+            / cluster.getSetting(CoordinatorSettings.CHECKPOINT_RECORDS);
+    // Time is credited continuously and records once per batch, so a batch adds only its excess.
+    double batchTimeShare =
+        (publishedBatch - progress.getCreditedBatch())
+            * cluster.batchIntervalMillis()
+            / intervalMillis;
+    double maxRecordShare =
+        batchTimeShare * cluster.getSetting(CoordinatorSettings.CHECKPOINT_MAX_SPEEDUP);
+    double share =
+        timeShare * getPressureFactor()
+            + Math.max(0, Math.min(recordShare, maxRecordShare) - batchTimeShare);
+    return Math.min(
+        progress.getCredit() + share * cluster.partitionCount(),
+        Math.max(1, Math.max(share, MAX_CREDIT_SHARE) * cluster.partitionCount()));
+  }
+
+  private int getPressureFactor() {
+    int usagePercent =
+        state.workers.getWorkers().stream()
+            .filter(worker -> worker.isLive())
+            .mapToInt(worker -> worker.getReport().getStorage().getLogUsagePercent())
+            .max()
+            .orElse(0);
+    if (usagePercent >= 100) {
+      return FULL_LOG_FACTOR;
+    }
+    return usagePercent >= PRESSURE_PERCENT ? PRESSURE_FACTOR : 1;
+  }
+
+  /** Returns the partitions that lack a checkpoint of the published batch, oldest first. */
+  private List<Integer> listDuePartitions(int copyCount) {
+    CheckpointProgress progress = state.checkpointProgress;
+    // The time that a requested checkpoint may take to appear in inventories.
+    long timeoutMillis =
+        Math.min(
+            FailureDetector.MAX_PAUSE_MILLIS,
+            state.cluster.getSetting(CoordinatorSettings.CHECKPOINT_INTERVAL));
+    long[] replicatedBatches =
+        IntStream.range(0, state.cluster.partitionCount())
+            .mapToLong(
+                partition ->
+                    state.checkpoints.findReplicatedBatch(partition, Long.MAX_VALUE, copyCount))
+            .toArray();
+    // Repair covers a released checkpoint, so an absent replica does not make it older than it is.
+    Comparator<Integer> byBatch =
+        Comparator.comparingLong(
+            partition ->
+                Math.max(
+                    replicatedBatches[partition], metadata.getReleasedCheckpointBatch(partition)));
+    return IntStream.range(0, replicatedBatches.length)
+        .filter(
+            partition ->
+                replicatedBatches[partition] < state.publication.getPublishedBatch()
+                    && nowMillis - progress.getRequestMillis(partition) >= timeoutMillis)
+        .boxed()
+        .sorted(byBatch.thenComparingLong(progress::getRequestMillis))
+        .toList();
+  }
+}

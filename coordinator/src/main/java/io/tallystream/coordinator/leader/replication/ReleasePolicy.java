@@ -1,0 +1,96 @@
+package io.tallystream.coordinator.leader.replication;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.Command;
+import io.tallystream.coordinator.leader.state.Command.ClearAlarm;
+import io.tallystream.coordinator.leader.state.Command.RaiseAlarm;
+import io.tallystream.coordinator.leader.state.Command.ReleaseBatches;
+import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.proto.Release;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Releases the batches that replicated checkpoints cover, and reports why it cannot. */
+public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMillis)
+    implements Policy {
+  static final AlarmType RELEASE_STALLED =
+      new AlarmType("release_stalled", "See \"A disk or a link is slow\" in the runbook.");
+
+  private static final long RELEASE_GRACE_MILLIS = 20_000;
+
+  private static final long RELEASE_INTERVAL_MILLIS = 1_000;
+
+  @Override
+  public List<Command> planCommands() {
+    int copyCount = state.workers.getAchievableCopyCount();
+    List<Command> commands = new ArrayList<>();
+    commands.add(
+        isReleaseOverdue()
+            ? new RaiseAlarm(
+                RELEASE_STALLED,
+                "",
+                "No batch has been released for %d s, so the workers' logs are filling: %s."
+                    .formatted(
+                        state.checkpointProgress.getReleaseWaitMillis(nowMillis) / 1_000,
+                        describeStall(copyCount)))
+            : new ClearAlarm(RELEASE_STALLED, ""));
+    if (copyCount >= state.cluster.getDurableDomainCount()
+        && state.isLedgerCaughtUp(nowMillis)
+        && nowMillis - state.checkpointProgress.getProposalMillis() >= RELEASE_INTERVAL_MILLIS) {
+      findRelease(copyCount).map(ReleaseBatches::new).ifPresent(commands::add);
+    }
+    return commands;
+  }
+
+  /** Returns whether published batches have waited too long for a release. */
+  public boolean isReleaseOverdue() {
+    return state.checkpointProgress.getReleaseWaitMillis(nowMillis)
+        > 2 * state.cluster.getSetting(CoordinatorSettings.CHECKPOINT_INTERVAL)
+            + RELEASE_GRACE_MILLIS;
+  }
+
+  private Optional<Release> findRelease(int copyCount) {
+    long archivedBatch =
+        state.shards.getShards().stream()
+            .mapToLong(shard -> shard.getStatus().getArchivedBatch())
+            .min()
+            .orElseThrow();
+    long maxBatch =
+        Math.min(
+            Math.min(state.publication.getPublishedBatch(), state.shards.getCopiedBatch()),
+            archivedBatch);
+    Release.Builder release = Release.newBuilder();
+    boolean advanced = false;
+    for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {
+      long namedBatch = metadata.getReleasedCheckpointBatch(partition);
+      long replicatedBatch = state.checkpoints.findReplicatedBatch(partition, maxBatch, copyCount);
+      long batch = Math.max(namedBatch, replicatedBatch);
+      if (batch == 0) {
+        return Optional.empty();
+      }
+      advanced |= batch > namedBatch;
+      release.addCheckpointBatches(batch);
+    }
+    return advanced ? Optional.of(release.build()) : Optional.empty();
+  }
+
+  private String describeStall(int copyCount) {
+    if (copyCount < state.cluster.getDurableDomainCount()) {
+      return "too few failure domains have a healthy worker";
+    }
+    for (int partition = 0;
+        state.isLedgerCaughtUp(nowMillis) && partition < state.cluster.partitionCount();
+        partition++) {
+      if (state.checkpoints.findReplicatedBatch(partition, Long.MAX_VALUE, copyCount)
+          <= metadata.getReleasedBatch()) {
+        return "partition %d has no checkpoint after batch %d in %d failure domains"
+            .formatted(partition, metadata.getReleasedBatch(), copyCount);
+      }
+    }
+    return "the ledger has not archived batch %d".formatted(metadata.getReleasedBatch() + 1);
+  }
+}

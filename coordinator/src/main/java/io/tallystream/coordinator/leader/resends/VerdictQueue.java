@@ -1,0 +1,108 @@
+package io.tallystream.coordinator.leader.resends;
+
+import io.tallystream.coordinator.metadata.ExcludedRecords;
+import io.tallystream.coordinator.metadata.FrameRangeSet;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.Verdict;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The verdicts that workers have reported and no allocation has committed yet, at most one per
+ * record.
+ */
+public final class VerdictQueue {
+  /** Applying an allocation must take far less than the leader timeout. */
+  private static final long MAX_BATCH_BYTES = 512 << 10;
+
+  private static final long MAX_QUEUED_BYTES = 8 * MAX_BATCH_BYTES;
+
+  /** At least one frame, so that any verdict fits an empty allocation. */
+  private static final long MAX_BATCH_REJECTS = 100_000;
+
+  /** Each block with a reject is a map task. */
+  private static final int MAX_BATCH_REJECT_BLOCKS = 256;
+
+  /**
+   * The verdicts of one allocation.
+   *
+   * @param capped whether a limit left verdicts for the next allocation
+   */
+  public record Selection(List<Verdict> verdicts, boolean capped) {}
+
+  private final FrameRangeSet pending;
+  private final FrameRangeSet decided = new FrameRangeSet();
+  private final Map<FrameRange, Verdict> verdicts = new LinkedHashMap<>();
+  private long byteCount;
+
+  VerdictQueue(FrameRangeSet pending) {
+    this.pending = pending;
+  }
+
+  /** Returns whether a pending record lacks a verdict, and the queue has room for more. */
+  boolean needsVerdicts() {
+    return byteCount < MAX_QUEUED_BYTES && decided.getRecordCount() < pending.getRecordCount();
+  }
+
+  /** Returns the parts of {@code records} without a verdict in the queue. */
+  List<FrameRange> listUndecided(FrameRange records) {
+    return decided.listAbsent(records);
+  }
+
+  /** Returns false, and drops the verdict, if any of its records has one already. */
+  boolean addVerdict(Verdict verdict) {
+    FrameRange records = FrameRange.fromProto(verdict.getRecords());
+    if (!pending.containsRange(records) || !listUndecided(records).equals(List.of(records))) {
+      return false;
+    }
+    decided.addRange(records);
+    verdicts.put(records, verdict);
+    byteCount += verdict.getSerializedSize();
+    return true;
+  }
+
+  /** Drops the verdicts that an allocation has committed. */
+  void removeCommitted() {
+    verdicts
+        .entrySet()
+        .removeIf(
+            entry -> {
+              if (pending.containsRange(entry.getKey())) {
+                return false;
+              }
+              decided.removeRange(entry.getKey());
+              byteCount -= entry.getValue().getSerializedSize();
+              return true;
+            });
+  }
+
+  /**
+   * Returns the oldest verdicts that fit one allocation. They stay queued until they are committed.
+   */
+  Selection selectVerdicts() {
+    List<Verdict> selected = new ArrayList<>();
+    Set<BlockInterval> rejectBlocks = new HashSet<>();
+    long selectedBytes = 0;
+    long rejectCount = 0;
+    for (Map.Entry<FrameRange, Verdict> entry : verdicts.entrySet()) {
+      if (ExcludedRecords.isReject(entry.getValue().getOutcome())) {
+        rejectCount += entry.getKey().count();
+        if (rejectCount > MAX_BATCH_REJECTS || rejectBlocks.size() == MAX_BATCH_REJECT_BLOCKS) {
+          continue;
+        }
+        rejectBlocks.add(entry.getKey().toBlockInterval());
+      }
+      selected.add(entry.getValue());
+      selectedBytes += entry.getValue().getSerializedSize();
+      if (selectedBytes >= MAX_BATCH_BYTES) {
+        break;
+      }
+    }
+    return new Selection(selected, selected.size() < verdicts.size());
+  }
+}

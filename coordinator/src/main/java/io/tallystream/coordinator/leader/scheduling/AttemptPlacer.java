@@ -1,0 +1,165 @@
+package io.tallystream.coordinator.leader.scheduling;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.state.CheckpointDirectory.Copy;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.Command.StartAttempt;
+import io.tallystream.coordinator.leader.state.Command.StartReason;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.proto.AttemptSpec;
+import io.tallystream.protocol.proto.CheckpointRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the workers and the checkpoints of new attempts, for one run of a policy. An attempt
+ * always starts where its checkpoint is stored, and counts toward its worker's load in later
+ * choices.
+ */
+public final class AttemptPlacer {
+  /** A disk with such a wait may have hung too recently to be marked as degraded. */
+  private static final long BUSY_DISK_MILLIS = 500;
+
+  /** A worker takes no optional attempt beyond this multiple of an even share. */
+  private static final double MAX_SHARE = 1.75;
+
+  private final ClusterState state;
+  private final Metadata metadata;
+  private final long nowMillis;
+  private final Map<WorkerView, List<Integer>> placedPartitionsByWorker = new HashMap<>();
+  private final long maxAttemptCount;
+
+  public AttemptPlacer(ClusterState state, Metadata metadata, long nowMillis) {
+    this.state = state;
+    this.metadata = metadata;
+    this.nowMillis = nowMillis;
+    double attemptCount =
+        state.cluster.partitionCount()
+            * (1 + state.cluster.getSetting(CoordinatorSettings.STANDBY_PERCENT) / 100.0);
+    int liveCount = state.workers.getWorkers().size() - state.workers.countUnreachable();
+    maxAttemptCount = 4 + (long) (MAX_SHARE * attemptCount / Math.max(1, liveCount));
+  }
+
+  /**
+   * Places an attempt on a live worker that {@code filter} accepts and that has none of {@code
+   * partition}, and on a degraded one only if no other attempt runs. Returns nothing if no such
+   * worker holds a usable checkpoint and has room for it.
+   */
+  public Optional<StartAttempt> placeAttempt(
+      int partition, Predicate<WorkerView> filter, StartReason reason) {
+    if (!state.shards.getShard(partition).isFenced()
+        || state.attempts.isBackingOff(partition, nowMillis)) {
+      return Optional.empty();
+    }
+    Optional<Copy> source =
+        listUsableCopies(partition).stream()
+            .filter(copy -> filter.test(copy.replica()) && hasRoom(copy.replica(), partition))
+            .min(getPreference());
+    source.ifPresent(
+        copy ->
+            placedPartitionsByWorker
+                .computeIfAbsent(copy.replica(), worker -> new ArrayList<>())
+                .add(partition));
+    return source.map(
+        copy -> new StartAttempt(copy.replica(), createSpec(partition, copy), reason));
+  }
+
+  /**
+   * Returns the best checkpoint of a partition that runs nowhere, if no replica has room for it.
+   */
+  Optional<Copy> findCopyWithoutRoom(int partition) {
+    if (!isRequired(partition)) {
+      return Optional.empty();
+    }
+    List<Copy> usable = listUsableCopies(partition);
+    return usable.stream().anyMatch(copy -> hasRoom(copy.replica(), partition))
+        ? Optional.empty()
+        : usable.stream().min(getPreference());
+  }
+
+  /** Returns whether {@code worker} may take an attempt that its partition can do without. */
+  boolean acceptsOptionalAttempt(WorkerView worker) {
+    return countAttempts(worker) < maxAttemptCount;
+  }
+
+  private List<Copy> listUsableCopies(int partition) {
+    long committedBatch = state.shards.getCommittedBatch(partition);
+    long minBatch = metadata.getReleasedCheckpointBatch(partition);
+    long maxBatch =
+        committedBatch < 0 ? metadata.getLatestReleasedCheckpointBatch() : committedBatch;
+    Stream<Copy> candidates = state.checkpoints.getCopies(partition).stream();
+    if (minBatch == 0) {
+      candidates =
+          Stream.concat(
+              candidates,
+              state.workers.getWorkers().stream()
+                  .map(worker -> new Copy(worker, CheckpointRef.getDefaultInstance())));
+    }
+    boolean required = isRequired(partition);
+    return candidates
+        .filter(copy -> copy.getBatch() >= minBatch && copy.getBatch() <= maxBatch)
+        .filter(copy -> required ? copy.replica().isLive() : copy.replica().isHealthy())
+        .filter(
+            copy ->
+                !copy.replica().attempts.containsKey(partition)
+                    && !listPlacedPartitions(copy.replica()).contains(partition))
+        .toList();
+  }
+
+  private AttemptSpec createSpec(int partition, Copy source) {
+    long committedBatch = state.shards.getCommittedBatch(partition);
+    // The last committed batch is sent again, so that the ledger compares the rebuilt state's hash.
+    // So are the batches that a hot copy would lack after a failover.
+    AttemptSpec.Builder spec =
+        AttemptSpec.newBuilder()
+            .setPartition(partition)
+            .setCommitAfterBatch(
+                Math.min(Math.max(0, committedBatch - 1), state.shards.getCopiedBatch()))
+            .setSeed(committedBatch < 0);
+    if (source.getBatch() > 0) {
+      spec.setCheckpoint(source.checkpoint());
+    }
+    return state.shards.getShard(partition).addressAttempt(spec).build();
+  }
+
+  private Comparator<Copy> getPreference() {
+    return Comparator.comparing((Copy copy) -> !copy.replica().isEligible())
+        .thenComparing(copy -> copy.replica().getDiskWaitMillis() >= BUSY_DISK_MILLIS)
+        .thenComparingLong(copy -> -copy.getBatch())
+        .thenComparingInt(copy -> countAttempts(copy.replica()));
+  }
+
+  /** A second attempt, such as a move's, is not required and must not stop the input. */
+  private boolean hasRoom(WorkerView worker, int partition) {
+    long heapBytes = worker.getReport().getMaxHeapBytes();
+    long byteCount =
+        state.stateSizes.sumStateBytes(worker)
+            + state.stateSizes.getStateBytes(partition)
+            + listPlacedPartitions(worker).stream()
+                .mapToLong(state.stateSizes::getStateBytes)
+                .sum();
+    return isRequired(partition)
+        ? MemoryPolicy.canHoldState(heapBytes, byteCount)
+        : MemoryPolicy.canAdmitWithState(heapBytes, byteCount);
+  }
+
+  private boolean isRequired(int partition) {
+    return state.attempts.getAttempts(partition).stream()
+        .noneMatch(attempt -> attempt.worker.isLive());
+  }
+
+  private int countAttempts(WorkerView worker) {
+    return worker.attempts.size() + listPlacedPartitions(worker).size();
+  }
+
+  private List<Integer> listPlacedPartitions(WorkerView worker) {
+    return placedPartitionsByWorker.getOrDefault(worker, List.of());
+  }
+}

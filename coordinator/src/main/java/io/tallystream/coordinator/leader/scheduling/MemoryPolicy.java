@@ -1,0 +1,97 @@
+package io.tallystream.coordinator.leader.scheduling;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides from the workers' state and heaps whether the cluster may admit input that can add keys.
+ * See journal/state-memory.md.
+ */
+final class MemoryPolicy {
+  /** The share of a heap that state may take. The rest is for input, tasks and the collector. */
+  private static final double STATE_SHARE = 0.6;
+
+  /** The share of a heap up to which a worker takes partitions that run nowhere else. */
+  private static final double PLACEMENT_SHARE = 0.7;
+
+  /** The share of a limit from which an alarm warns. */
+  private static final double WARNING_USAGE = 0.8;
+
+  /** A member that is not draining. {@code heapBytes} is 0 if it has not reported. */
+  record Worker(String name, String domain, long heapBytes, long stateBytes) {}
+
+  /** A limit that is nearly or fully used. {@code subject} is that of its alarm. */
+  record Shortage(String subject, boolean refusesInput, String cause) {}
+
+  private MemoryPolicy() {}
+
+  /** Returns whether a worker with {@code heapBytes} may hold {@code stateBytes}. */
+  static boolean canHoldState(long heapBytes, long stateBytes) {
+    return stateBytes <= PLACEMENT_SHARE * heapBytes;
+  }
+
+  /** Returns whether a worker may hold {@code stateBytes} without stopping the input. */
+  static boolean canAdmitWithState(long heapBytes, long stateBytes) {
+    return stateBytes < (long) (STATE_SHARE * heapBytes);
+  }
+
+  /**
+   * Returns the shortages of the cluster and of single workers.
+   *
+   * @param totalStateBytes the state of all partitions, each counted once
+   */
+  static List<Shortage> listShortages(List<Worker> workers, long totalStateBytes) {
+    List<Worker> reported = workers.stream().filter(worker -> worker.heapBytes() > 0).toList();
+    List<Shortage> shortages = new ArrayList<>();
+    if (reported.isEmpty()) {
+      return shortages;
+    }
+    // A worker that is down keeps counting: the reserve exists to cover its absence.
+    long meanHeapBytes = reported.stream().mapToLong(Worker::heapBytes).sum() / reported.size();
+    Map<String, Long> heapBytesByDomain = new TreeMap<>();
+    for (Worker worker : workers) {
+      heapBytesByDomain.merge(
+          worker.domain(), worker.heapBytes() > 0 ? worker.heapBytes() : meanHeapBytes, Long::sum);
+    }
+    long survivingHeapBytes =
+        heapBytesByDomain.values().stream()
+            .sorted()
+            .limit(heapBytesByDomain.size() - 1)
+            .mapToLong(Long::longValue)
+            .sum();
+    long recoverableBytes = (long) (STATE_SHARE * survivingHeapBytes);
+    if (recoverableBytes > 0 && totalStateBytes >= WARNING_USAGE * recoverableBytes) {
+      Worker fullest =
+          reported.stream()
+              .max(
+                  Comparator.comparingDouble(
+                      worker -> (double) worker.stateBytes() / worker.heapBytes()))
+              .orElseThrow();
+      shortages.add(
+          new Shortage(
+              "",
+              totalStateBytes >= recoverableBytes,
+              "The job's state takes %d MiB of the %d MiB that the heaps can hold after the loss of one failure domain; %s is the fullest worker."
+                  .formatted(totalStateBytes >> 20, recoverableBytes >> 20, fullest.name())));
+    }
+    for (Worker worker : reported) {
+      long maxBytes = (long) (STATE_SHARE * worker.heapBytes());
+      if (worker.stateBytes() >= WARNING_USAGE * maxBytes) {
+        shortages.add(
+            new Shortage(
+                worker.name(),
+                worker.stateBytes() >= maxBytes,
+                "The job's state on %s takes %d MiB of the %d MiB that its heap of %d MiB can hold."
+                    .formatted(
+                        worker.name(),
+                        worker.stateBytes() >> 20,
+                        maxBytes >> 20,
+                        worker.heapBytes() >> 20)));
+      }
+    }
+    return shortages;
+  }
+}

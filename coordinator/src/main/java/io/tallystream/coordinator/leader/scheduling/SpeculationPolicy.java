@@ -1,0 +1,61 @@
+package io.tallystream.coordinator.leader.scheduling;
+
+import io.tallystream.coordinator.leader.state.Attempt;
+import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.Command;
+import io.tallystream.coordinator.leader.state.Command.StartReason;
+import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.metadata.Metadata;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Starts a second attempt for partitions that hold up a late batch. If many workers are late, the
+ * cause is load, which more attempts would raise.
+ */
+public record SpeculationPolicy(ClusterState state, Metadata metadata, long nowMillis)
+    implements Policy {
+  private static final int WORKERS_PER_STRAGGLER = 8;
+
+  @Override
+  public List<Command> planCommands() {
+    if (!state.attempts.isPlacementEnabled()
+        || !state.publication.hasFencedAll()
+        || !state.isNextBatchLate(nowMillis)
+        || !state.budget.allows(Work.SPECULATION, nowMillis)
+        || !state.isLedgerCaughtUp(nowMillis)) {
+      return List.of();
+    }
+    List<Attempt> stragglers = listStragglers();
+    if (stragglers.stream().map(attempt -> attempt.worker).distinct().count()
+        > Math.max(1, state.workers.getWorkers().size() / WORKERS_PER_STRAGGLER)) {
+      return List.of();
+    }
+    List<Command> commands = new ArrayList<>();
+    AttemptPlacer placer = new AttemptPlacer(state, metadata, nowMillis);
+    for (Attempt straggler : stragglers) {
+      if (straggler.isEstablished()) {
+        placer
+            .placeAttempt(
+                straggler.partition,
+                worker -> worker.isEligible() && placer.acceptsOptionalAttempt(worker),
+                StartReason.SPECULATION)
+            .ifPresent(commands::add);
+      }
+    }
+    return commands;
+  }
+
+  private List<Attempt> listStragglers() {
+    List<Attempt> stragglers = new ArrayList<>();
+    for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {
+      List<Attempt> attempts = state.attempts.getAttempts(partition);
+      if (state.shards.getCommittedBatch(partition) <= state.publication.getPublishedBatch()
+          && attempts.size() == 1) {
+        stragglers.add(attempts.get(0));
+      }
+    }
+    return stragglers;
+  }
+}

@@ -1,0 +1,221 @@
+package io.tallystream.coordinator.leader.shards;
+
+import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.history.ForkDetector;
+import io.tallystream.coordinator.leader.history.HistoryComparison;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.ShardReplicas;
+import io.tallystream.coordinator.leader.state.ShardTable;
+import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Alarm;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardStatus;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fences the holders and copies of the ledger shards, tracks their status, and logs failovers. */
+public final class ShardRegistry {
+  private static final AlarmType COPY_MISSING =
+      new AlarmType(
+          "ledger_copy_missing",
+          "Start or replace the ledger nodes that are down, or wait until the copy has caught up.");
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardRegistry.class);
+  private static final long COPY_ALARM_MILLIS = 10_000;
+
+  /** A single ledger node cannot fail over, so it needs fewer fences. */
+  private static final long SINGLE_NODE_ROUND_MILLIS = 200;
+
+  private final LeaderContext context;
+  private final ForkDetector forks;
+  private final ShardTable shards;
+  private final List<ShardReplicas> replicaSets;
+  private final List<String> nodeNames;
+  private final RefusedSiteUnion refusedSites;
+
+  /** The indexes of the shards whose next holder is on its way into the log. */
+  private final Set<Integer> loggingIndexes = new HashSet<>();
+
+  private long lastFenceMillis = Long.MIN_VALUE / 2;
+
+  public ShardRegistry(LeaderContext context, ClusterState state, ForkDetector forks) {
+    this.context = context;
+    this.forks = forks;
+    shards = state.shards;
+    replicaSets = shards.getReplicaSets();
+    nodeNames = context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+    refusedSites = new RefusedSiteUnion(nodeNames.size());
+  }
+
+  public RefusedSiteUnion getRefusedSites() {
+    return refusedSites;
+  }
+
+  public void fenceIfDue() {
+
+    long roundMillis =
+        nodeNames.size() == 1 ? SINGLE_NODE_ROUND_MILLIS : ShardReplicas.ROUND_MILLIS;
+    if (context.getMonotonicMillis() - lastFenceMillis < roundMillis) {
+      return;
+    }
+    lastFenceMillis = context.getMonotonicMillis();
+    boolean first = shards.getRequestNumber() == 0;
+    for (ShardReplicas replicas : replicaSets) {
+      replicas.startRound(context.metadata.getLatestReleasedCheckpointBatch());
+      if (!forks.isHalted()) {
+        replicas.findSuccessor(context.metadata.getIntentBatch()).ifPresent(this::logHolder);
+        replicas.removeSurplusCopies().forEach(copy -> sendFence(copy, Fence.Role.DROPPED_COPY));
+      }
+      replicas.getViews().forEach(this::sendFence);
+      reportMissingCopy(replicas);
+      if (first || forks.isForked()) {
+        // Finds the copies that an earlier leader placed, and those that no longer disagree.
+        nodeNames.stream()
+            .filter(name -> replicas.findView(name).isEmpty())
+            .forEach(name -> sendFence(new ShardView(name, replicas.index)));
+      }
+    }
+  }
+
+  private void reportMissingCopy(ShardReplicas replicas) {
+    String subject = "shard-" + replicas.index;
+    if (replicas.getUnprotectedMillis() < COPY_ALARM_MILLIS || forks.isForked()) {
+      context.alarms.clearAlarm(COPY_MISSING, subject);
+    } else {
+      context.alarms.raiseAlarm(
+          COPY_MISSING,
+          subject,
+          "Shard %d of the ledger has no hot copy, so the loss of %s would interrupt billing."
+              .formatted(replicas.index, replicas.getHolder().name));
+    }
+  }
+
+  private void logHolder(ShardView successor) {
+    ShardReplicas replicas = replicaSets.get(successor.index);
+    if (!loggingIndexes.add(successor.index)) {
+      return;
+    }
+    ShardHolder current = replicas.getAssignment();
+    LOGGER.warn(
+        "Moving shard {} from {} to {}", successor.index, current.getNode(), successor.name);
+    context
+        .getMetric("ledger_failovers_total", "Changes of a shard's holder that this node proposed.")
+        .increment();
+    context.appendEntry(
+        MetadataEntry.newBuilder()
+            .setShardHolder(
+                current.toBuilder()
+                    .setViewNumber(current.getViewNumber() + 1)
+                    .setNode(successor.name)),
+        () -> {
+          loggingIndexes.remove(successor.index);
+          shards.applyLoggedHolder(successor.index);
+          replicas.getViews().forEach(this::sendFence);
+        });
+  }
+
+  public void handleStatus(String name, ShardStatus status) {
+    int index = status.getShardIndex();
+    if (index < 0 || index >= nodeNames.size() || !nodeNames.contains(name)) {
+      return;
+    }
+    ShardReplicas replicas = replicaSets.get(index);
+    if (!status.hasHeartbeat()) {
+      handleStatus(replicas.getView(name), status);
+      return;
+    }
+    ShardView shard = replicas.findView(name).orElseGet(() -> new ShardView(name, index));
+    if (status.getHeartbeat().getSharesSink()) {
+      shard.acceptHeartbeat(status);
+    }
+    if (!status.getHeartbeat().getHosted()
+        && status.getRequestNumber() > shard.getAnsweredRequestNumber()) {
+      forks.forgetCopy(describeReplica(shard));
+    }
+  }
+
+  private void handleStatus(ShardView shard, ShardStatus status) {
+    ShardStatus previous = shard.getStatus();
+    if (!shard.acceptStatus(status, shards.getRequestNumber(), context.getMonotonicMillis())) {
+      return;
+    }
+    ShardView holder = shards.getShards().get(shard.index);
+    if (shard == holder) {
+      refusedSites.applyStatus(shard.index, status);
+    }
+    if (previous.getStartNonce() == status.getStartNonce()) {
+      previous.getAlarmsList().forEach(this::clearIfEnded);
+    }
+
+    boolean agrees = forks.checkShard(describeReplica(shard), status);
+    boolean confirmed = status.getStartNonce() == shard.getConfirmedNonce();
+    shard.setFenced(
+        confirmed
+            && status.getFenced()
+            && status.getEpoch() == holder.getEpoch(context.epoch)
+            && agrees
+            && !forks.isForked());
+    if (confirmed || !shard.startConfirmation()) {
+      return;
+    }
+    context.confirmLeadership(
+        leading -> {
+          shard.finishConfirmation(leading, status.getStartNonce());
+          if (leading) {
+
+            sendFence(shard);
+          }
+        });
+  }
+
+  private void clearIfEnded(Alarm alarm) {
+    if (shards.getShards().stream()
+        .flatMap(shard -> shard.getStatus().getAlarmsList().stream())
+        .noneMatch(
+            other ->
+                other.getCode().equals(alarm.getCode())
+                    && other.getSubject().equals(alarm.getSubject()))) {
+      context.alarms.clearAlarm(
+          new AlarmType(alarm.getCode(), alarm.getNextStep()), alarm.getSubject());
+    }
+  }
+
+  private String describeReplica(ShardView shard) {
+    return shard.name.equals(nodeNames.get(shard.index))
+        ? shard.name
+        : "shard %d on %s".formatted(shard.index, shard.name);
+  }
+
+  private void sendFence(ShardView shard) {
+    sendFence(shard, replicaSets.get(shard.index).getRole(shard));
+  }
+
+  private void sendFence(ShardView shard, Fence.Role role) {
+    Fence.Builder fence =
+        Fence.newBuilder()
+            .setEpoch(shards.getShards().get(shard.index).getEpoch(context.epoch))
+            .setHolder(replicaSets.get(shard.index).getAssignment())
+            .setRole(role)
+            .setLoggedBatch(context.metadata.getIntentBatch())
+            .setRequestNumber(shards.takeRequestNumber());
+    HistoryComparison comparison = forks.getComparison();
+    // Without the nonce, a fence only asks for a status.
+    if (forks.isForked()) {
+      fence.setStartNonce(shard.getConfirmedNonce()).setForked(true);
+    } else if (shard.getStatus().getStartNonce() == shard.getConfirmedNonce()
+        && (shard.getStatus().getFenced() || forks.canFenceStartedShard())
+        && comparison.compareShard(shard.name, shard.getStatus()).isEmpty()) {
+      comparison.addAbandonCommands(
+          fence.setStartNonce(shard.getConfirmedNonce()), shard.getStatus());
+    }
+    context.sendMessage(shard.name, Envelope.newBuilder().setFence(fence));
+  }
+}

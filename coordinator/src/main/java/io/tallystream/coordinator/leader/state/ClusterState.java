@@ -1,0 +1,167 @@
+package io.tallystream.coordinator.leader.state;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.runtime.Metrics;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that the leader of one epoch knows beside the metadata. Event handlers and the execution of
+ * commands write it; a {@link Policy} only reads it.
+ */
+public final class ClusterState {
+  public final ClusterSpec cluster;
+  public final long epoch;
+
+  /** When the epoch started. */
+  public final long startMillis;
+
+  public final BackgroundBudget budget;
+  public final WorkerRegistry workers;
+  public final BlockDirectory blocks = new BlockDirectory();
+  public final RunCollector runs;
+  public final CheckpointDirectory checkpoints;
+  public final ShardTable shards;
+  public final AttemptTable attempts;
+  public final StateSizes stateSizes;
+  public final LaunchTable launches = new LaunchTable();
+  public final PublicationProgress publication;
+  public final CheckpointProgress checkpointProgress;
+  public final RepairProgress repair;
+  public final BalancingProgress balancing;
+  public final Timelines timelines;
+
+  public ClusterState(
+      ClusterSpec cluster, Metadata metadata, long epoch, Metrics metrics, long nowMillis) {
+    this.cluster = cluster;
+    this.epoch = epoch;
+    startMillis = nowMillis;
+    budget =
+        new BackgroundBudget(
+            cluster.getSetting(CoordinatorSettings.SITE_BALANCE_INTERVAL), nowMillis);
+    workers = new WorkerRegistry(cluster, epoch, budget, metrics);
+    workers.applyMembership(metadata.getMembership(), nowMillis);
+    runs = new RunCollector(cluster, metadata, blocks);
+    checkpoints = new CheckpointDirectory(cluster.partitionCount());
+    shards = new ShardTable(cluster, metadata);
+    attempts = new AttemptTable(cluster.partitionCount(), metadata, epoch, shards, metrics);
+    stateSizes = new StateSizes(cluster.partitionCount());
+    publication = new PublicationProgress(metadata, nowMillis);
+    checkpointProgress =
+        new CheckpointProgress(
+            cluster.partitionCount(), publication.getPublishedBatch(), nowMillis);
+    repair = new RepairProgress(workers, budget);
+    balancing = new BalancingProgress(nowMillis);
+    timelines = new Timelines(metrics);
+  }
+
+  /** Applies a full report, and returns false if it is older than the worker's last one. */
+  public boolean applyReport(WorkerView worker, WorkerReport report, long nowMillis) {
+    WorkerReport previous = worker.report;
+    if (!workers.acceptReport(worker, report, nowMillis)) {
+      return false;
+    }
+    replaceInventory(worker, previous.getStorage(), report.getStorage());
+    report.getStorage().getRunPagesList().forEach(runs::addPage);
+    if (isFirstReport(previous, report)) {
+      attempts.adoptAttempts(worker);
+      repair.invalidate();
+    } else {
+      attempts.updateProgress(worker, nowMillis);
+    }
+    stateSizes.applyReport(report);
+    report.getStageTimesList().forEach(timelines::recordWorkerTimes);
+    return true;
+  }
+
+  /** Returns whether {@code report} is the first since its worker or this epoch started. */
+  public static boolean isFirstReport(WorkerReport previous, WorkerReport report) {
+    return previous.getReportNumber() == 0 || previous.getIncarnation() != report.getIncarnation();
+  }
+
+  /** Follows the committed membership, and forgets what the removed workers stored and ran. */
+  public void applyMembership(Membership membership, long nowMillis) {
+    for (WorkerView removed : workers.applyMembership(membership, nowMillis)) {
+      List.copyOf(removed.attempts.values()).forEach(attempts::removeAttempt);
+      replaceInventory(removed, removed.report.getStorage(), StorageInventory.getDefaultInstance());
+    }
+  }
+
+  /** Derives the progress of the map and reduce stages from the latest reports. */
+  public void updateStageProgress(Metadata metadata, long nowMillis) {
+    for (WorkerView worker : workers.getWorkers()) {
+      if (!worker.live) {
+        // Launches skip it from now on, and those in flight may be lost.
+        worker
+            .attempts
+            .values()
+            .forEach(attempt -> attempt.launchedBatch = attempt.getAppliedBatch());
+      }
+    }
+    List<Attempt> running = listRunningAttempts(metadata);
+    long leastAppliedBatch = metadata.getPlannedBatch();
+    long leastMappedBatch = metadata.getPlannedBatch();
+    for (Attempt attempt : running) {
+      leastAppliedBatch = Math.min(leastAppliedBatch, attempt.getAppliedBatch());
+      leastMappedBatch =
+          Math.min(
+              leastMappedBatch,
+              attempt.getAppliedBatch() + (attempt.progress.getAwaitingInput() ? 0 : 1));
+    }
+    if (!running.isEmpty()) {
+      timelines.recordStage(leastMappedBatch, Timelines.Stage.MAPPED, nowMillis);
+      timelines.recordStage(leastAppliedBatch, Timelines.Stage.REDUCED, nowMillis);
+    }
+    launches.applyProgress(workers.getWorkers(), leastAppliedBatch, nowMillis);
+  }
+
+  /** Returns the attempts of live workers whose next batch is retained, grouped by worker. */
+  public List<Attempt> listRunningAttempts(Metadata metadata) {
+    List<Attempt> running = new ArrayList<>();
+    for (WorkerView worker : workers.getWorkers()) {
+      for (Attempt attempt : worker.attempts.values()) {
+        if (worker.live && attempt.getAppliedBatch() >= metadata.getReleasedBatch()) {
+          running.add(attempt);
+        }
+      }
+    }
+    return running;
+  }
+
+  /** Returns whether data that no inventory lists is missing, and not merely unreported. */
+  public boolean hasAllInventories(long nowMillis) {
+    return workers.countUnreachable() == 0 && budget.isSettled(nowMillis);
+  }
+
+  /** Returns whether every shard is reachable and has the published batch. */
+  public boolean isLedgerCaughtUp(long nowMillis) {
+    return shards.getShards().stream()
+        .allMatch(
+            shard ->
+                shard.isReachable(nowMillis)
+                    && !shard.status.getReseeding()
+                    && shard.status.getPublishedBatch() >= publication.getPublishedBatch());
+  }
+
+  /** Returns the time after which a task counts as late. */
+  public long getTaskTimeoutMillis() {
+    return workers.getDetector().computeTaskTimeoutMillis(publication.getMedianDurationMillis());
+  }
+
+  /** Returns whether the next batch has waited for longer than its tasks should take. */
+  public boolean isNextBatchLate(long nowMillis) {
+    return publication.getWaitMillis(nowMillis) >= getTaskTimeoutMillis();
+  }
+
+  private void replaceInventory(
+      WorkerView worker, StorageInventory previous, StorageInventory current) {
+    blocks.replaceInventory(worker, previous, current);
+    checkpoints.replaceInventory(
+        worker, previous.getCheckpointsList(), current.getCheckpointsList());
+  }
+}

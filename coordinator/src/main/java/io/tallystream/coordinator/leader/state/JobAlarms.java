@@ -1,0 +1,33 @@
+package io.tallystream.coordinator.leader.state;
+
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.JobSamples;
+import java.util.List;
+
+/** The alarms that the job's code may cause, and that a replan may therefore end. */
+public final class JobAlarms {
+  private static final String JOB_NEXT_STEP =
+      "If the batch stays unpublished, correct the job and run `tally job upgrade`, which reruns it.";
+
+  public static final AlarmType JOB_ERROR = new AlarmType("job_error", JOB_NEXT_STEP);
+
+  public static final AlarmType JOB_FAILS_WIDELY =
+      new AlarmType(
+          "job_fails_widely",
+          "Correct the job and run `tally job upgrade`, which reruns the batch.");
+
+  public static final AlarmType CHECKSUM_CONFLICT =
+      new AlarmType("checksum_conflict", JOB_NEXT_STEP);
+
+  public static final AlarmType CONTROL_TOTALS = new AlarmType("control_totals", JOB_NEXT_STEP);
+
+  public static final List<String> CODES =
+      List.of(
+          JOB_FAILS_WIDELY.code(),
+          JOB_ERROR.code(),
+          CHECKSUM_CONFLICT.code(),
+          CONTROL_TOTALS.code(),
+          JobSamples.MISMATCH_ALARM_CODE);
+
+  private JobAlarms() {}
+}

@@ -1,0 +1,114 @@
+package io.tallystream.coordinator.leader.state;
+
+import io.tallystream.coordinator.leader.state.Command.LaunchMaps;
+import io.tallystream.coordinator.leader.state.Command.LaunchReason;
+import io.tallystream.protocol.proto.ReceivedRanges;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The map tasks of the batches that a live attempt has yet to apply. */
+public final class LaunchTable {
+  /** The latest launch of one batch. */
+  public static final class Launch {
+    /** By range index; null where no live worker held the range. */
+    private final @Nullable WorkerView[] mappers;
+
+    private long launchMillis;
+    private int timeoutCount;
+    private boolean relayed;
+
+    /** The ranges that waiting workers have reported, summed over the workers. */
+    private long receivedCount;
+
+    private long progressMillis = Long.MIN_VALUE;
+
+    private Launch(int rangeCount) {
+      mappers = new WorkerView[rangeCount];
+    }
+
+    public @Nullable WorkerView findMapper(int rangeIndex) {
+      return mappers[rangeIndex];
+    }
+
+    public long getLaunchMillis() {
+      return launchMillis;
+    }
+
+    public int getTimeoutCount() {
+      return timeoutCount;
+    }
+
+    public boolean isRelayed() {
+      return relayed;
+    }
+
+    /**
+     * Returns the time since the launch or since its output last arrived anywhere. A slow shuffle
+     * needs no retry, which would slow it further; see journal/overload.md.
+     */
+    public long getSilenceMillis(long nowMillis) {
+      return nowMillis - Math.max(launchMillis, progressMillis);
+    }
+  }
+
+  private final NavigableMap<Long, Launch> launchesByBatch = new TreeMap<>();
+  private long leastAppliedBatch;
+
+  LaunchTable() {}
+
+  /** Returns the launches by batch, oldest first. */
+  public Map<Long, Launch> getLaunches() {
+    return Collections.unmodifiableMap(launchesByBatch);
+  }
+
+  /** Returns the batch up to which no live attempt needs its map tasks. */
+  public long getLeastAppliedBatch() {
+    return leastAppliedBatch;
+  }
+
+  public void recordLaunch(LaunchMaps command, int rangeCount, boolean relayed, long nowMillis) {
+    Launch launch =
+        launchesByBatch.computeIfAbsent(command.batch(), batch -> new Launch(rangeCount));
+    command
+        .mappers()
+        .forEach((rangeIndex, mapper) -> launch.mappers[rangeIndex] = mapper.orElse(null));
+    launch.launchMillis = nowMillis;
+    launch.relayed |= relayed;
+    launch.timeoutCount += command.reason() == LaunchReason.TIMEOUT ? 1 : 0;
+    for (Attempt target : command.targets()) {
+      target.launchedBatch = Math.max(target.launchedBatch, command.batch());
+    }
+  }
+
+  /** Follows the latest reports of {@code workers}. */
+  void applyProgress(Collection<WorkerView> workers, long newLeastAppliedBatch, long nowMillis) {
+    leastAppliedBatch = newLeastAppliedBatch;
+    launchesByBatch.headMap(leastAppliedBatch, true).clear();
+    launchesByBatch.forEach((batch, launch) -> updateProgress(batch, launch, workers, nowMillis));
+  }
+
+  private static void updateProgress(
+      long batch, Launch launch, Collection<WorkerView> workers, long nowMillis) {
+    long receivedCount = 0;
+    long reportedSilenceMillis = Integer.MAX_VALUE;
+    for (WorkerView worker : workers) {
+      for (ReceivedRanges received : worker.report.getReceivedList()) {
+        if (received.getBatch() == batch) {
+          receivedCount +=
+              BitSet.valueOf(received.getRanges().asReadOnlyByteBuffer()).cardinality();
+          reportedSilenceMillis = Math.min(reportedSilenceMillis, received.getSilenceMillis());
+        }
+      }
+    }
+    if (receivedCount != launch.receivedCount) {
+      launch.receivedCount = receivedCount;
+      // A worker reports only its next batch, whose ranges may have arrived long before.
+      launch.progressMillis = Math.max(launch.progressMillis, nowMillis - reportedSilenceMillis);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.tallystream.coordinator.leader.state;
+
+import io.tallystream.coordinator.metadata.Metadata;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The published batch, how long the next one has waited, and how long a batch usually takes. */
+public final class PublicationProgress {
+  private static final int MEDIAN_WINDOW = 9;
+
+  private final NavigableMap<Long, Long> startMillisByBatch = new TreeMap<>();
+  private final long[] recentDurationsMillis = new long[MEDIAN_WINDOW];
+  private long medianDurationMillis;
+  private long publishedBatch;
+  private long waitStartMillis;
+
+  /** Like {@link #waitStartMillis}, but a discard does not reset it. */
+  private long stallStartMillis;
+
+  private boolean fencedAll;
+
+  PublicationProgress(Metadata metadata, long nowMillis) {
+    publishedBatch =
+        Math.max(metadata.getIntentBatch() - 1, metadata.getLatestReleasedCheckpointBatch());
+    recordProgress(nowMillis);
+  }
+
+  /** Returns the latest batch that every shard has published, even if one has lost it since. */
+  public long getPublishedBatch() {
+    return publishedBatch;
+  }
+
+  /** Returns how long the next batch has been both planned and next, since its last discard. */
+  public long getWaitMillis(long nowMillis) {
+    return nowMillis - waitStartMillis;
+  }
+
+  /** Returns how long the next batch has been both planned and next. */
+  public long getStallMillis(long nowMillis) {
+    return nowMillis - stallStartMillis;
+  }
+
+  /** Returns whether every shard has been fenced in this epoch, and agreed with the log. */
+  public boolean hasFencedAll() {
+    return fencedAll;
+  }
+
+  /** Returns the median time from the allocation of a recent batch to its last commit. */
+  long getMedianDurationMillis() {
+    return medianDurationMillis;
+  }
+
+  /** Records that every shard is fenced, and has published {@code leastBatch}. */
+  public void recordFencedShards(long leastBatch, long nowMillis) {
+    fencedAll = true;
+    if (leastBatch > publishedBatch) {
+      publishedBatch = leastBatch;
+      startMillisByBatch.headMap(leastBatch, true).clear();
+      recordProgress(nowMillis);
+    }
+  }
+
+  /** Records that no batch has had to wait until now. */
+  public void recordProgress(long nowMillis) {
+    waitStartMillis = nowMillis;
+    stallStartMillis = nowMillis;
+  }
+
+  public void restartWait(long nowMillis) {
+    waitStartMillis = nowMillis;
+  }
+
+  public void recordPlan(long batch, long startMillis) {
+    startMillisByBatch.put(batch, startMillis);
+  }
+
+  /** Records that every partition has committed {@code batch}. */
+  public void recordCommit(long batch, long nowMillis) {
+    Long startMillis = startMillisByBatch.remove(batch);
+    if (startMillis != null) {
+      recentDurationsMillis[(int) (batch % MEDIAN_WINDOW)] = nowMillis - startMillis;
+      medianDurationMillis =
+          Arrays.stream(recentDurationsMillis).sorted().toArray()[MEDIAN_WINDOW / 2];
+    }
+  }
+}

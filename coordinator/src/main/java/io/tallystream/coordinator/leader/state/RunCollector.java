@@ -1,0 +1,180 @@
+package io.tallystream.coordinator.leader.state;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
+import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.RunPage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Fetches the runs of unplanned blocks from their replicas, and keeps them until they are planned.
+ */
+public final class RunCollector {
+  /** The runs of one unplanned block. */
+  public record PendingBlock(
+      long index, ByteString encodedRuns, int runCount, long recordCount, int byteCount) {}
+
+  /** Blocks whose runs {@code replica} is to report. */
+  public record RunRequest(WorkerView replica, BlockInterval blocks) {}
+
+  private static final int BACKLOG_BLOCK_COUNT = 32;
+
+  private final ClusterSpec cluster;
+  private final Metadata metadata;
+  private final BlockDirectory blocks;
+  private final Map<SegmentId, TreeMap<Long, PendingBlock>> pendingBySegment = new TreeMap<>();
+  private long pendingRecordCount;
+
+  RunCollector(ClusterSpec cluster, Metadata metadata, BlockDirectory blocks) {
+    this.cluster = cluster;
+    this.metadata = metadata;
+    this.blocks = blocks;
+  }
+
+  public long getPendingRecordCount() {
+    return pendingRecordCount;
+  }
+
+  /** Returns the encoded runs of every fetched block. */
+  public List<ByteString> listPendingRuns() {
+    return pendingBySegment.values().stream()
+        .flatMap(pending -> pending.values().stream())
+        .map(PendingBlock::encodedRuns)
+        .toList();
+  }
+
+  /** Returns the fetched blocks of {@code segment} from {@code start} up to {@code end}. */
+  public List<PendingBlock> listPending(SegmentId segment, long start, long end) {
+    TreeMap<Long, PendingBlock> pending = pendingBySegment.get(segment);
+    return pending == null ? List.of() : new ArrayList<>(pending.subMap(start, end).values());
+  }
+
+  void addPage(RunPage page) {
+    SegmentId segment = SegmentId.fromProto(page.getBlocks().getSegment());
+    IntervalSet planned = metadata.getPlannedBlocks().getBlocks(segment);
+    TreeMap<Long, PendingBlock> pending =
+        pendingBySegment.computeIfAbsent(segment, key -> new TreeMap<>());
+    long index = page.getBlocks().getStart();
+    for (ByteString encodedRuns : page.getBlockRunsList()) {
+      if (!planned.containsInterval(index, index + 1) && !pending.containsKey(index)) {
+        RunList runs = RunList.decodeRuns(encodedRuns);
+        long recordCount = 0;
+        for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
+          recordCount += runs.getCount(runIndex);
+        }
+        int byteCount = page.getBlockBytes((int) (index - page.getBlocks().getStart()));
+        pending.put(
+            index,
+            new PendingBlock(index, encodedRuns, runs.getRunCount(), recordCount, byteCount));
+        pendingRecordCount += recordCount;
+      }
+      index++;
+    }
+  }
+
+  public void removePlanned() {
+    pendingBySegment.forEach(
+        (segment, pending) -> {
+          for (Interval planned : metadata.getPlannedBlocks().getBlocks(segment).listIntervals()) {
+            Map<Long, PendingBlock> removed = pending.subMap(planned.start(), planned.end());
+            removed.values().forEach(block -> pendingRecordCount -= block.recordCount());
+            removed.clear();
+          }
+        });
+    pendingBySegment.values().removeIf(Map::isEmpty);
+  }
+
+  /** Returns the requests for the next polls. */
+  public List<RunRequest> listRequests() {
+    List<RunRequest> requests = new ArrayList<>();
+    // The bound is per segment, so that blocks without a live replica cannot starve the others.
+    long runLimit =
+        4
+            * cluster.getSetting(CoordinatorSettings.MAX_BATCH_RUNS)
+            / Math.max(1, pendingBySegment.size());
+    for (SegmentView segment : blocks.getSegments()) {
+      if (countPlannableRuns(segment) <= runLimit) {
+        addRequests(segment, requests);
+      }
+    }
+    return requests;
+  }
+
+  /** Returns whether more blocks await fetching than a live writer adds between two polls. */
+  public boolean hasBacklog() {
+    return blocks.getSegments().stream()
+        .anyMatch(
+            segment ->
+                findUnfetched(segment, getKnownBlocks(segment))
+                    .filter(
+                        span ->
+                            segment.findLiveWriter() == null
+                                || span.end() - span.start() > BACKLOG_BLOCK_COUNT)
+                    .isPresent());
+  }
+
+  private void addRequests(SegmentView segment, List<RunRequest> requests) {
+    IntervalSet known = getKnownBlocks(segment);
+    long knownEnd = known.listIntervals().stream().mapToLong(Interval::end).max().orElse(0);
+    WorkerView writer = segment.findLiveWriter();
+    if (writer != null) {
+      requests.add(createRequest(writer, segment, knownEnd, Long.MAX_VALUE));
+    }
+    findUnfetched(segment, known)
+        .filter(span -> span.start() != knownEnd || !span.listLiveReplicas().contains(writer))
+        .ifPresent(
+            span ->
+                requests.add(
+                    createRequest(
+                        span.listLiveReplicas().get(0), segment, span.start(), span.end())));
+  }
+
+  private long countPlannableRuns(SegmentView segment) {
+    long runCount = 0;
+    for (Span span : segment.listSpans(metadata.getPlannedBlocks().getBlocks(segment.id))) {
+      if (!span.listLiveReplicas().isEmpty()) {
+        runCount +=
+            listPending(segment.id, span.start(), span.end()).stream()
+                .mapToLong(PendingBlock::runCount)
+                .sum();
+      }
+    }
+    return runCount;
+  }
+
+  /** Returns the blocks that are planned or fetched. */
+  private IntervalSet getKnownBlocks(SegmentView segment) {
+    IntervalSet known = new IntervalSet();
+    metadata
+        .getPlannedBlocks()
+        .getBlocks(segment.id)
+        .listIntervals()
+        .forEach(planned -> known.addInterval(planned.start(), planned.end()));
+    listPending(segment.id, 0, Long.MAX_VALUE)
+        .forEach(block -> known.addInterval(block.index(), block.index() + 1));
+    return known;
+  }
+
+  private static Optional<Span> findUnfetched(SegmentView segment, IntervalSet known) {
+    return segment.listSpans(known).stream()
+        .filter(span -> !span.listLiveReplicas().isEmpty())
+        .findFirst();
+  }
+
+  private static RunRequest createRequest(
+      WorkerView replica, SegmentView segment, long start, long end) {
+    return new RunRequest(replica, new Interval(start, end).toBlockInterval(segment.id));
+  }
+}

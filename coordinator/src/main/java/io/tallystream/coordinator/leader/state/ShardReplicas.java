@@ -1,0 +1,280 @@
+package io.tallystream.coordinator.leader.state;
+
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.ShardHolder;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which node keeps one shard's hot copy, and when a copy replaces the holder. Time is
+ * counted in rounds of fences, so a pause of the leader makes no node look silent. Only the holder
+ * is logged; no decision here affects safety. See journal/ledger-failover.md.
+ */
+public final class ShardReplicas {
+  public static final long ROUND_MILLIS = 100;
+
+  /** A node that has answered within this many rounds may take over. */
+  private static final int ANSWERING_ROUNDS = 2;
+
+  /** A copy that is silent for this long is replaced. A restarted process returns sooner. */
+  private static final int LOST_COPY_ROUNDS = 50;
+
+  /** A copy that lags the holder by this long no longer delays releases. */
+  private static final int MAX_LAG_ROUNDS = 100;
+
+  /**
+   * A shared sink that is slow is slow for every node, so only this long a wait moves the shard.
+   */
+  private static final int SHARED_SINK_ROUNDS = 100;
+
+  /** Without a hot copy, the shard is rebuilt from the workers after this long. */
+  private static final int REBUILD_ROUNDS = 300;
+
+  /** How long a shard's first node must be current before it takes over again. */
+  private static final int FAILBACK_ROUNDS = 100;
+
+  private static final int MAX_FAILBACK_BACKOFF_SHIFT = 6;
+
+  /** A node that has just started takes over nothing, because the others may be starting too. */
+  private static final long MIN_UPTIME_MILLIS = 5_000;
+
+  public final int index;
+
+  /** The ledger nodes in the order of preference, which starts with the node of this index. */
+  private final List<NodeSpec> nodes = new ArrayList<>();
+
+  private final long failoverRounds;
+  private final Map<String, ShardView> viewsByNode = new TreeMap<>();
+  private ShardHolder assignment;
+  private ShardView holder;
+  private @Nullable ShardView preferredCopy;
+  private long releasedBatch;
+
+  /**
+   * The rounds since the holder's last status, and its last heartbeat, in which a copy answered.
+   */
+  private int missedStatusCount;
+
+  private int missedHeartbeatCount;
+  private int failoverCount;
+  private int unprotectedRounds;
+
+  ShardReplicas(List<NodeSpec> ledgerNodes, ShardHolder assignment, long failoverMillis) {
+    index = assignment.getShardIndex();
+    for (int offset = 0; offset < ledgerNodes.size(); offset++) {
+      nodes.add(ledgerNodes.get((index + offset) % ledgerNodes.size()));
+    }
+    failoverRounds = failoverMillis / ROUND_MILLIS;
+    this.assignment = assignment;
+    holder = getView(assignment.getNode());
+    holder.viewNumber = assignment.getViewNumber();
+  }
+
+  public ShardHolder getAssignment() {
+    return assignment;
+  }
+
+  public ShardView getHolder() {
+    return holder;
+  }
+
+  /** Returns the holder and every copy. */
+  public Collection<ShardView> getViews() {
+    return viewsByNode.values();
+  }
+
+  public Optional<ShardView> findView(String name) {
+    return Optional.ofNullable(viewsByNode.get(name));
+  }
+
+  /** Returns the view of the ledger node {@code name}, which is tracked from now on. */
+  public ShardView getView(String name) {
+    return viewsByNode.computeIfAbsent(name, absent -> new ShardView(name, index));
+  }
+
+  void applyAssignment(ShardHolder next) {
+    if (next.getViewNumber() == assignment.getViewNumber()) {
+      return;
+    }
+    failoverCount += next.getNode().equals(nodes.get(0).name()) ? 0 : 1;
+    assignment = next;
+    holder = getView(next.getNode());
+    holder.viewNumber = next.getViewNumber();
+    holder.requestedBatch = -1;
+    missedStatusCount = 0;
+    missedHeartbeatCount = 0;
+    for (ShardView view : getViews()) {
+      view.fenced = false;
+      view.currentRounds = 0;
+    }
+    selectCopy();
+  }
+
+  /**
+   * Starts a round.
+   *
+   * @param latestReleasedBatch the batch up to which lineage cannot restore a shard's commits
+   */
+  public void startRound(long latestReleasedBatch) {
+    releasedBatch = latestReleasedBatch;
+    int increment = streamCopies().anyMatch(ShardReplicas::isAnswering) ? 1 : 0;
+    missedStatusCount = holder.statusSilentRounds == 0 ? 0 : missedStatusCount + increment;
+    missedHeartbeatCount = holder.silentRounds == 0 ? 0 : missedHeartbeatCount + increment;
+    long holderBatch = holder.status.getPublishedBatch();
+    for (ShardView view : getViews()) {
+      view.silentRounds++;
+      view.statusSilentRounds++;
+      view.lagRounds++;
+      if (!view.status.getReseeding()
+          && view.status.getPublishedBatch() >= Math.min(view.awaitedBatch, holderBatch)) {
+        view.awaitedBatch = holderBatch;
+        view.lagRounds = 0;
+      }
+      view.seeded |= view.status.getReseeding();
+      view.currentRounds = isCurrent(view) ? view.currentRounds + 1 : 0;
+    }
+    unprotectedRounds = hasCurrentCopy() ? 0 : unprotectedRounds + 1;
+    selectCopy();
+  }
+
+  public Fence.Role getRole(ShardView view) {
+    if (view == holder) {
+      return Fence.Role.HOLDER;
+    }
+    return view.selected ? Fence.Role.COPY : Fence.Role.SPARE_COPY;
+  }
+
+  /** Stops tracking the copies that the preferred one makes unnecessary, and returns them. */
+  public List<ShardView> removeSurplusCopies() {
+    if (preferredCopy == null || !isCurrent(preferredCopy) || !holder.fenced) {
+      return List.of();
+    }
+    List<ShardView> surplus =
+        streamCopies()
+            .filter(view -> !view.selected && (view.fenced || view.sharesSink || isLost(view)))
+            .toList();
+    surplus.forEach(view -> viewsByNode.remove(view.name));
+    return surplus;
+  }
+
+  /** Returns the node that should replace the holder now, if any. */
+  public Optional<ShardView> findSuccessor(long intentBatch) {
+    Optional<ShardView> best =
+        streamCopies()
+            .filter(view -> isAnswering(view) && (view.fenced || view.sharesSink))
+            .filter(view -> view.uptimeMillis >= MIN_UPTIME_MILLIS)
+            .max(
+                Comparator.comparing(this::isCurrent)
+                    .thenComparingLong(view -> view.status.getPublishedBatch()));
+    boolean failed =
+        best.filter(view -> view.sharesSink).isPresent()
+            ? missedHeartbeatCount >= failoverRounds || missedStatusCount >= SHARED_SINK_ROUNDS
+            : missedStatusCount >= failoverRounds
+                || best.filter(this::witnessedSilence).isPresent()
+                || (holder.fenced && !isHot(holder));
+    if (failed) {
+      return best.filter(view -> isCurrent(view) || missedStatusCount >= REBUILD_ROUNDS);
+    }
+    if (holder.degraded) {
+      return best.filter(view -> isCurrent(view) && !view.degraded);
+    }
+    return findView(nodes.get(0).name())
+        .filter(first -> first != holder && isFailbackDue(first, intentBatch));
+  }
+
+  /** Returns whether the loss of the holder would cost no rebuild, or there is no other node. */
+  boolean hasCurrentCopy() {
+    return nodes.size() == 1 || streamCopies().anyMatch(this::isCurrent);
+  }
+
+  public long getUnprotectedMillis() {
+    return unprotectedRounds * ROUND_MILLIS;
+  }
+
+  /** Returns the last batch of the hot copy, which no release may pass; without one, no limit. */
+  long getCopiedBatch() {
+    return streamCopies()
+        .filter(view -> !view.sharesSink && !isLost(view) && view.lagRounds < MAX_LAG_ROUNDS)
+        // Until it has answered, a node may be the hot copy of an earlier leader.
+        .filter(view -> view.status.getStatusNumber() == 0 || isHot(view))
+        .mapToLong(view -> view.status.getPublishedBatch())
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Selects the first node that answers, and those before it, which are preferred if they return.
+   */
+  private void selectCopy() {
+    getViews().forEach(view -> view.selected = false);
+    preferredCopy = null;
+    String holderDomain =
+        nodes.stream()
+            .filter(node -> node.name().equals(holder.name))
+            .findAny()
+            .orElseThrow()
+            .domain();
+    boolean singleDomain = nodes.stream().allMatch(node -> node.domain().equals(holderDomain));
+    for (NodeSpec node : nodes) {
+      if (singleDomain ? !node.name().equals(holder.name) : !node.domain().equals(holderDomain)) {
+        ShardView view = getView(node.name());
+        view.selected = true;
+        if (!isLost(view)) {
+          preferredCopy = view;
+          return;
+        }
+      }
+    }
+  }
+
+  /** Spares a new leader the whole timeout when the holder was lost with the previous leader. */
+  private boolean witnessedSilence(ShardView copy) {
+    return holder.uptimeMillis == 0
+        && missedStatusCount >= ANSWERING_ROUNDS
+        && copy.status.getHolderSilenceMillis() >= failoverRounds * ROUND_MILLIS;
+  }
+
+  private boolean isFailbackDue(ShardView first, long intentBatch) {
+    // A seeded copy lacks the rows of earlier batches, which readers of the changes may still need.
+    int shift =
+        first.seeded
+            ? MAX_FAILBACK_BACKOFF_SHIFT
+            : Math.min(Math.max(0, failoverCount - 1), MAX_FAILBACK_BACKOFF_SHIFT);
+    return first == preferredCopy
+        && !first.degraded
+        && first.currentRounds >= FAILBACK_ROUNDS << shift
+        && isAnswering(first)
+        && holder.fenced
+        && !holder.status.getScanning()
+        && (first.sharesSink ? holder : first).status.getPublishedBatch() >= intentBatch;
+  }
+
+  private boolean isCurrent(ShardView view) {
+    return !isLost(view)
+        && (view.sharesSink || (view.fenced && isHot(view) && view.lagRounds < MAX_LAG_ROUNDS));
+  }
+
+  private boolean isHot(ShardView view) {
+    return !view.status.getReseeding() && view.status.getPublishedBatch() >= releasedBatch;
+  }
+
+  private Stream<ShardView> streamCopies() {
+    return getViews().stream().filter(view -> view != holder);
+  }
+
+  private static boolean isAnswering(ShardView view) {
+    return view.uptimeMillis > 0 && view.silentRounds <= ANSWERING_ROUNDS;
+  }
+
+  private static boolean isLost(ShardView view) {
+    return view.silentRounds >= LOST_COPY_ROUNDS;
+  }
+}

@@ -1,0 +1,129 @@
+package io.tallystream.coordinator.leader.state;
+
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.LedgerViews;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ShardHolder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The holders and the copies of the ledger's shards. */
+public final class ShardTable {
+  private final ClusterSpec cluster;
+  private final Metadata metadata;
+  private final List<ShardReplicas> replicaSets = new ArrayList<>();
+  private List<ShardView> shards;
+  private long requestNumber;
+
+  ShardTable(ClusterSpec cluster, Metadata metadata) {
+    this.cluster = cluster;
+    this.metadata = metadata;
+    List<NodeSpec> nodes = cluster.getNodes(Role.LEDGER);
+    for (int index = 0; index < nodes.size(); index++) {
+      replicaSets.add(
+          new ShardReplicas(
+              nodes,
+              getLoggedHolder(index),
+              cluster.getSetting(CoordinatorSettings.LEDGER_FAILOVER_MILLIS)));
+    }
+    shards = listHolders();
+  }
+
+  /** Returns the replicas of each shard, by shard index. */
+  public List<ShardReplicas> getReplicaSets() {
+    return replicaSets;
+  }
+
+  /** Returns the holders, by shard index. */
+  public List<ShardView> getShards() {
+    return shards;
+  }
+
+  /** Returns the holders and the copies. */
+  public List<ShardView> listReplicas() {
+    return replicaSets.stream().flatMap(replicas -> replicas.getViews().stream()).toList();
+  }
+
+  /** Returns whether every shard has a copy that could take over, or there is only one node. */
+  public boolean hasAllCopies() {
+    return replicaSets.stream().allMatch(ShardReplicas::hasCurrentCopy);
+  }
+
+  /** Returns the last batch that every hot copy has, or {@link Long#MAX_VALUE} if there is none. */
+  public long getCopiedBatch() {
+    return replicaSets.stream().mapToLong(ShardReplicas::getCopiedBatch).min().orElseThrow();
+  }
+
+  public ShardView getShard(int partition) {
+    return shards.get(ClusterSpec.getShardIndex(partition, shards.size()));
+  }
+
+  /**
+   * Returns the last batch that the fenced shard of {@code partition} has of it; -1 if it needs a
+   * seed.
+   */
+  public long getCommittedBatch(int partition) {
+    return getShard(partition).status.getCommittedBatches(partition / shards.size());
+  }
+
+  /**
+   * Returns the number of the latest fence; a status that echoes a later one was read after now.
+   */
+  public long getRequestNumber() {
+    return requestNumber;
+  }
+
+  /**
+   * Returns whether a retained checkpoint can supply what the fenced shard of {@code partition}
+   * needs next.
+   */
+  public boolean canResume(int partition) {
+    long committedBatch = getCommittedBatch(partition);
+    return committedBatch < 0 || committedBatch >= metadata.getReleasedCheckpointBatch(partition);
+  }
+
+  /** Returns the latest batch that every holder has now. */
+  public long getLeastPublishedBatch() {
+    return shards.stream()
+        .mapToLong(shard -> shard.status.getReseeding() ? 0 : shard.status.getPublishedBatch())
+        .min()
+        .orElseThrow();
+  }
+
+  /**
+   * Returns whether every holder has published {@code batch}, or has all its commits as the next.
+   */
+  public boolean hasAllCommits(long batch) {
+    return shards.stream()
+        .allMatch(
+            shard -> shard.status.getPublishedBatch() >= batch || shard.status.hasNextTotals());
+  }
+
+  /** Returns the number of a fence that is about to be sent. */
+  public long takeRequestNumber() {
+    return ++requestNumber;
+  }
+
+  /** Follows the logged holder of a shard. */
+  public void applyLoggedHolder(int shardIndex) {
+    replicaSets.get(shardIndex).applyAssignment(getLoggedHolder(shardIndex));
+    shards = listHolders();
+  }
+
+  public void handleDisconnect(String name) {
+    shards.stream()
+        .filter(shard -> shard.name.equals(name))
+        .forEach(shard -> shard.statusMillis = Long.MIN_VALUE / 2);
+  }
+
+  private ShardHolder getLoggedHolder(int shardIndex) {
+    return LedgerViews.getHolder(metadata.getLedgerView(), cluster, shardIndex);
+  }
+
+  private List<ShardView> listHolders() {
+    return replicaSets.stream().map(ShardReplicas::getHolder).toList();
+  }
+}

@@ -1,0 +1,178 @@
+package io.tallystream.coordinator.leader.state;
+
+import io.tallystream.protocol.proto.AttemptSpec;
+import io.tallystream.protocol.proto.ShardStatus;
+
+/** What the leader knows about one ledger shard on one node, which is its holder or a copy. */
+public final class ShardView {
+  private static final long STATUS_TIMEOUT_MILLIS = BackgroundBudget.SETTLE_MILLIS;
+
+  /** The name of the node. */
+  public final String name;
+
+  public final int index;
+
+  /** On the holder, how often the shard's holder has changed. */
+  long viewNumber;
+
+  /** The latest accepted status; its status number is 0 before the first. */
+  ShardStatus status = ShardStatus.getDefaultInstance();
+
+  /** Whether {@link #status} is from the current start of the shard, fenced in this epoch. */
+  boolean fenced;
+
+  long statusMillis;
+
+  /** The latest fence of this epoch that any start of the shard has answered. */
+  long answeredRequestNumber;
+
+  /** The start nonce that the leader saw before it last confirmed its quorum. */
+  long confirmedNonce;
+
+  boolean confirming;
+
+  /** The batch of the last publish request, or 0 after a discard request, and when it was sent. */
+  long requestedBatch = -1;
+
+  long requestMillis;
+
+  /** Whether the node has sent a heartbeat, and so can hold the shard without a copy. */
+  boolean sharesSink;
+
+  /** The node's uptime at its last answer; 0 before the first. */
+  long uptimeMillis;
+
+  /** The rounds of fences since the last answer of any kind, and since the last status. */
+  int silentRounds;
+
+  int statusSilentRounds;
+
+  /** Whether most workers wait for the node's link. */
+  boolean degraded;
+
+  /** Whether the node is to keep a copy. */
+  boolean selected;
+
+  /** Whether this leader has seen the copy being seeded. */
+  boolean seeded;
+
+  /** A batch that the holder had published {@link #lagRounds} rounds ago. */
+  long awaitedBatch;
+
+  int lagRounds;
+
+  /** For how many rounds the copy has been able to take over. */
+  int currentRounds;
+
+  public ShardView(String name, int index) {
+    this.name = name;
+    this.index = index;
+  }
+
+  public boolean isFenced() {
+    return fenced;
+  }
+
+  public ShardStatus getStatus() {
+    return status;
+  }
+
+  public long getViewNumber() {
+    return viewNumber;
+  }
+
+  public long getRequestedBatch() {
+    return requestedBatch;
+  }
+
+  public long getRequestMillis() {
+    return requestMillis;
+  }
+
+  public long getAnsweredRequestNumber() {
+    return answeredRequestNumber;
+  }
+
+  public long getConfirmedNonce() {
+    return confirmedNonce;
+  }
+
+  public long getStatusMillis() {
+    return statusMillis;
+  }
+
+  /** Makes an attempt write to this holder. */
+  public AttemptSpec.Builder addressAttempt(AttemptSpec.Builder spec) {
+    return spec.setLedgerNode(name).setViewNumber(viewNumber).setGeneration(status.getGeneration());
+  }
+
+  /** Returns the epoch of requests to this holder, which a failover raises. */
+  public long getEpoch(long leaderEpoch) {
+    return leaderEpoch + viewNumber;
+  }
+
+  public boolean isReachable(long nowMillis) {
+    return fenced && nowMillis - statusMillis < STATUS_TIMEOUT_MILLIS;
+  }
+
+  /** Records a heartbeat of a node that shares the holder's sink. */
+  public void acceptHeartbeat(ShardStatus heartbeat) {
+    sharesSink = true;
+    recordAnswer(heartbeat);
+  }
+
+  /** Returns whether {@code next} is newer than the last status, which it then replaces. */
+  public boolean acceptStatus(ShardStatus next, long lastRequestNumber, long nowMillis) {
+    // Nonces have no order, but the current start soon answers a later fence than any other did.
+    boolean outdated =
+        next.getStartNonce() == status.getStartNonce()
+            ? next.getStatusNumber() <= status.getStatusNumber()
+            : next.getRequestNumber() < answeredRequestNumber;
+    if (outdated) {
+      return false;
+    }
+    // A higher number is from an earlier epoch, and would make the next start look outdated.
+    if (next.getRequestNumber() <= lastRequestNumber
+        && next.getRequestNumber() > answeredRequestNumber) {
+      answeredRequestNumber = next.getRequestNumber();
+      statusSilentRounds = 0;
+      recordAnswer(next);
+    }
+    status = next;
+    statusMillis = nowMillis;
+    return true;
+  }
+
+  public void setFenced(boolean newFenced) {
+    fenced = newFenced;
+  }
+
+  public void setDegraded(boolean newDegraded) {
+    degraded = newDegraded;
+  }
+
+  /** Returns false if the leader is already confirming its quorum for this replica. */
+  public boolean startConfirmation() {
+    boolean started = !confirming;
+    confirming = true;
+    return started;
+  }
+
+  public void finishConfirmation(boolean leading, long startNonce) {
+    confirming = false;
+    if (leading) {
+      confirmedNonce = startNonce;
+    }
+  }
+
+  /** Records a request to publish {@code batch}, or to discard commits if it is 0. */
+  public void recordRequest(long batch, long nowMillis) {
+    requestedBatch = batch;
+    requestMillis = nowMillis;
+  }
+
+  private void recordAnswer(ShardStatus answer) {
+    silentRounds = 0;
+    uptimeMillis = answer.getUptimeMillis();
+  }
+}

@@ -1,0 +1,56 @@
+package io.tallystream.coordinator.leader.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.protocol.proto.Degradation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SuspicionTest {
+  private static final long STEP_MILLIS = 500;
+
+  /**
+   * Each character is one step. An input is a slow disk (d), a slow link (l), no finding (.), or no
+   * finding from a worker that has not started its test (?). An output is the state's initial.
+   */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          one report of a link      | l..                        | PHH
+          one slow sync             | dddd..                     | PPPPHH
+          hung disk                 | ddddddd                    | PPPPDDD
+          return after a test       | ll.........                | PDDDDTTTTHH
+          test that does not start  | ll....????....             | PDDDDTTTTTTTTH
+          failed test doubles delay | ll.....l............       | PDDDDTTDDDDDDDDTTTTH
+          relapse doubles delay     | ll........ll............   | PDDDDTTTTHPDDDDDDDDTTTTH
+          """)
+  void advancesState(String caseName, String inputs, String expected) {
+    assertThat(listStates(inputs)).as(caseName).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, DDDDDDDDT", "250, DDDDTTTTH"})
+  void forgetsEarlierFindings(int healthyStepCount, String expectedEnd) {
+    assertThat(listStates("ll" + ".".repeat(healthyStepCount) + "ll........"))
+        .endsWith(expectedEnd);
+  }
+
+  private static String listStates(String inputs) {
+    Suspicion suspicion = new Suspicion(1_000);
+    StringBuilder states = new StringBuilder();
+    for (int index = 0; index < inputs.length(); index++) {
+      char input = inputs.charAt(index);
+      Degradation finding =
+          switch (input) {
+            case 'd' -> Degradation.newBuilder().setDisk(true).build();
+            case 'l' -> Degradation.newBuilder().addPeers("worker-1").build();
+            default -> null;
+          };
+      suspicion.advanceState(finding, input != '?', index * STEP_MILLIS);
+      states.append(suspicion.getState().name().charAt(0));
+    }
+    return states.toString();
+  }
+}

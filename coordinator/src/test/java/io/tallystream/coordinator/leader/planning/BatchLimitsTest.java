@@ -1,0 +1,38 @@
+package io.tallystream.coordinator.leader.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BatchLimitsTest {
+  @ParameterizedTest
+  @CsvSource({
+    // workerCount, heapMebibytes, expectedRecords, expectedMebibytes, expectedWindowRecords
+    "  0,     0,      83886,     4,     167772",
+    "  3,   256,    1006632,    48,    2013264",
+    "  8, 13000,   24000000,  1024,   64000000",
+    " 30, 13000,   90000000,  3840,  240000000",
+    "500, 13000, 1000000000, 64000, 4000000000",
+  })
+  void followsWorkerCountAndHeaps(
+      int workerCount,
+      long heapMebibytes,
+      long expectedRecords,
+      long expectedMebibytes,
+      long expectedWindowRecords) {
+    long[] heapBytes = new long[workerCount];
+    Arrays.fill(heapBytes, heapMebibytes << 20);
+    assertThat(BatchLimits.computeLimits(0, 0, heapBytes))
+        .isEqualTo(
+            new BatchLimits(expectedRecords, expectedMebibytes << 20, expectedWindowRecords));
+  }
+
+  @Test
+  void prefersConfiguredValues() {
+    assertThat(BatchLimits.computeLimits(46, 1_000, new long[] {1L << 34}))
+        .isEqualTo(new BatchLimits(46, 1_000, 92));
+  }
+}

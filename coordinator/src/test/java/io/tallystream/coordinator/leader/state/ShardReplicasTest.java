@@ -1,0 +1,104 @@
+package io.tallystream.coordinator.leader.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardStatus;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ShardReplicasTest {
+  private static final long RELEASED_BATCH = 10;
+  private static final String HOLDER = "ledger-0";
+  private static final String COPY = "ledger-2";
+
+  private final ShardReplicas replicas =
+      new ShardReplicas(
+          List.of(createNode(HOLDER, "a"), createNode("ledger-1", "a"), createNode(COPY, "b")),
+          ShardHolder.newBuilder().setNode(HOLDER).build(),
+          600);
+
+  @Test
+  void placesTheCopyInAnotherDomain() {
+    replicas.startRound(RELEASED_BATCH);
+    assertThat(replicas.getViews()).extracting(view -> view.name).containsExactly(HOLDER, COPY);
+    assertThat(replicas.getRole(replicas.getView(COPY))).isEqualTo(Fence.Role.COPY);
+  }
+
+  @Test
+  void countsNoSilenceWhileTheCopyIsSilentToo() {
+    recordStatus(HOLDER, 20);
+    recordStatus(COPY, 20);
+    for (int round = 0; round < 40; round++) {
+      replicas.startRound(RELEASED_BATCH);
+    }
+    assertThat(countRoundsUntilFailover(() -> recordStatus(COPY, 20))).isEqualTo(4);
+  }
+
+  @Test
+  void rebuildsOnLaggingCopyOnlyAfterThirtySeconds() {
+    recordStatus(HOLDER, 20);
+    assertThat(countRoundsUntilFailover(() -> recordStatus(COPY, RELEASED_BATCH - 1)))
+        .isEqualTo(301);
+  }
+
+  @Test
+  void movesSharedSinkQuicklyFromSilentNodeAndSlowlyFromBusyOne() {
+    recordStatus(HOLDER, 20);
+    Runnable heartbeats = () -> List.of(HOLDER, COPY).forEach(this::recordHeartbeat);
+    assertThat(countRoundsUntilFailover(heartbeats)).isEqualTo(101);
+    recordStatus(HOLDER, 20);
+    assertThat(countRoundsUntilFailover(() -> recordHeartbeat(COPY))).isEqualTo(7);
+  }
+
+  @Test
+  void limitsReleasesUntilTheCopyIsLost() {
+    recordStatus(HOLDER, 20);
+    recordStatus(COPY, 15);
+    replicas.startRound(RELEASED_BATCH);
+    assertThat(replicas.getCopiedBatch()).isEqualTo(15);
+    for (int round = 0; round < 50; round++) {
+      replicas.startRound(RELEASED_BATCH);
+    }
+    assertThat(replicas.getCopiedBatch()).isEqualTo(Long.MAX_VALUE);
+    assertThat(replicas.hasCurrentCopy()).isFalse();
+  }
+
+  private int countRoundsUntilFailover(Runnable answers) {
+    for (int roundCount = 1; roundCount < 1_000; roundCount++) {
+      answers.run();
+      replicas.startRound(RELEASED_BATCH);
+      Optional<ShardView> successor = replicas.findSuccessor(20);
+      if (successor.isPresent()) {
+        assertThat(successor.get().name).isEqualTo(COPY);
+        return roundCount;
+      }
+    }
+    return -1;
+  }
+
+  private void recordStatus(String name, long publishedBatch) {
+    ShardView view = replicas.getView(name);
+    view.status =
+        ShardStatus.newBuilder().setStatusNumber(1).setPublishedBatch(publishedBatch).build();
+    view.fenced = true;
+    view.silentRounds = 0;
+    view.statusSilentRounds = 0;
+    view.uptimeMillis = 60_000;
+  }
+
+  private void recordHeartbeat(String name) {
+    ShardView view = replicas.getView(name);
+    view.sharesSink = true;
+    view.silentRounds = 0;
+    view.uptimeMillis = 60_000;
+  }
+
+  private static NodeSpec createNode(String name, String domain) {
+    return new NodeSpec(name, Role.LEDGER, domain, name, 1, 2, 3);
+  }
+}
