@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReadTest {
@@ -69,35 +70,32 @@ class ReadTest {
   }
 
   @Test
+  void answersLookupsWhileAllScansAreTaken() {
+    LedgerFixture ledger = new LedgerFixture(5, 2, Map.of());
+    ledger.publishThrough(20);
+    List<RowScan<List<PackedRows>>> scans =
+        Stream.generate(() -> openFullScan(ledger)).limit(256).toList();
+    assertThat(ledger.readTable(0, RowQuery.selectTotals()).failure().orElseThrow().message())
+        .isEqualTo("256 scans are running");
+
+    KeyFilter filter = new KeyFilter(List.of(0), JobModel.createKey(1));
+    RowQuery lookup =
+        RowQuery.selectTotals().withFilter(filter, JobModel.SCHEMAS, LedgerFixture.PARTITION_COUNT);
+    assertThat(ledger.readTable(0, lookup).value().orElseThrow().rows().getRowCount()).isPositive();
+    for (RowScan<List<PackedRows>> scan : scans) {
+      assertThat(JobModel.formatRows(readPages(ledger, scan))).isEqualTo(ledger.job.getTotals(20));
+    }
+    assertThat(ledger.readTable(0, RowQuery.selectTotals()).value()).isPresent();
+  }
+
+  @Test
   void slowScanKeepsItsBatchWhileCompactionRuns() {
     LedgerFixture ledger = new LedgerFixture(4, 2, Map.of());
     ledger.publishThrough(3);
-    RowScan<List<PackedRows>> scan =
-        ledger
-            .<RowScan<List<PackedRows>>>runRead(
-                0,
-                reader ->
-                    (onSuccess, onFailure) ->
-                        reader.openScan(
-                            RowQuery.selectTotals(),
-                            (schema, chunks) -> chunks,
-                            onSuccess,
-                            onFailure))
-            .value()
-            .orElseThrow();
+    RowScan<List<PackedRows>> scan = openFullScan(ledger);
     ledger.publishThrough(40);
     ledger.simulator.runFor(60_000);
-    Columns rows = new Columns(scan.getSchema(), 0);
-    Optional<List<PackedRows>> page;
-    do {
-      page =
-          ledger
-              .<Optional<List<PackedRows>>>runRead(0, reader -> scan::readPage)
-              .value()
-              .orElseThrow();
-      page.ifPresent(chunks -> chunks.forEach(chunk -> chunk.appendTo(rows)));
-    } while (page.isPresent());
-    assertThat(JobModel.formatRows(rows)).isEqualTo(ledger.job.getTotals(3));
+    assertThat(JobModel.formatRows(readPages(ledger, scan))).isEqualTo(ledger.job.getTotals(3));
 
     ledger.simulator.runFor(60_000);
     assertThat(
@@ -160,5 +158,31 @@ class ReadTest {
     ledger.checkLedger(385, 400);
     ledger.getHost("coordinator-2").restartProcess();
     ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 400);
+  }
+
+  private static RowScan<List<PackedRows>> openFullScan(LedgerFixture ledger) {
+    return ledger
+        .<RowScan<List<PackedRows>>>runRead(
+            0,
+            reader ->
+                (onSuccess, onFailure) ->
+                    reader.openScan(
+                        RowQuery.selectTotals(), (schema, chunks) -> chunks, onSuccess, onFailure))
+        .value()
+        .orElseThrow();
+  }
+
+  private static Columns readPages(LedgerFixture ledger, RowScan<List<PackedRows>> scan) {
+    Columns rows = new Columns(scan.getSchema(), 0);
+    Optional<List<PackedRows>> page;
+    do {
+      page =
+          ledger
+              .<Optional<List<PackedRows>>>runRead(0, reader -> scan::readPage)
+              .value()
+              .orElseThrow();
+      page.ifPresent(chunks -> chunks.forEach(chunk -> chunk.appendTo(rows)));
+    } while (page.isPresent());
+    return rows;
   }
 }

@@ -38,8 +38,6 @@ import java.util.function.LongConsumer;
  * visible, so the minimum never decreases, whichever node is asked.
  */
 public final class LedgerReader {
-  private static final int MAX_SCAN_COUNT = 256;
-
   /** With several nodes, a read waits this long for a new holder before it fails. */
   private static final long FAILOVER_WAIT_MILLIS = 1_500;
 
@@ -53,15 +51,18 @@ public final class LedgerReader {
   private final QueryRouter router;
   private final BatchWaiters waiters;
   private long lastPublishMillis = Long.MIN_VALUE / 2;
-  private int scanCount;
 
-  /** The scans that read more than the rows of one partition key. */
-  private int bulkScanCount;
+  /** For the scans that read the rows of one partition key, so that exports cannot block them. */
+  private final ScanBudget lookupBudget = new ScanBudget(2 * ScanBudget.MAX_SCAN_COUNT);
+
+  /** Half of the compute threads, so that lookups and writes do not wait. */
+  private final ScanBudget bulkBudget;
 
   public LedgerReader(NodeEnvironment environment, SinkSpec spec, QueryRouter router) {
     this.environment = environment;
     this.spec = spec;
     this.router = router;
+    bulkBudget = new ScanBudget(Math.max(2, environment.getComputeExecutor().getParallelism() / 2));
     waiters = new BatchWaiters(environment.getEventLoop(), this::readStatus);
   }
 
@@ -187,15 +188,19 @@ public final class LedgerReader {
         query.batch(),
         kind == ShardQuery.Kind.CHANGED_ROWS || kind == ShardQuery.Kind.REJECTS ? 1 : 0,
         batch -> {
-          if (scanCount >= MAX_SCAN_COUNT) {
+          boolean lookup =
+              query.partition().isPresent() && query.template().getFilterFieldsCount() > 0;
+          ScanBudget budget = lookup ? lookupBudget : bulkBudget;
+          if (!budget.tryOpenScan()) {
             onFailure.accept(
                 new ReadFailure(
-                    ReadFailure.Kind.UNAVAILABLE, MAX_SCAN_COUNT + " reads are running"));
+                    ReadFailure.Kind.UNAVAILABLE,
+                    "%d %s are running"
+                        .formatted(ScanBudget.MAX_SCAN_COUNT, lookup ? "lookups" : "scans")));
             return;
           }
           onSuccess.accept(
-              new RowScan<>(
-                  environment, router, planScan(query, batch), encoder, acquirePermit(query)));
+              new RowScan<>(environment, router, planScan(query, batch), encoder, budget));
         },
         onFailure);
   }
@@ -259,21 +264,6 @@ public final class LedgerReader {
             }
           });
     }
-  }
-
-  /** Bulk scans share half of the compute threads, so that lookups and writes do not wait. */
-  private RowScan.Permit acquirePermit(RowQuery query) {
-    boolean lookup = query.partition().isPresent() && query.template().getFilterFieldsCount() > 0;
-    int bulkCount = lookup ? 0 : 1;
-    int threadCount = environment.getComputeExecutor().getParallelism() / 2;
-    scanCount++;
-    bulkScanCount += bulkCount;
-    return new RowScan.Permit(
-        () -> Math.max(2, threadCount / Math.max(1, bulkScanCount)),
-        () -> {
-          scanCount--;
-          bulkScanCount -= bulkCount;
-        });
   }
 
   private RowScan.Plan planScan(RowQuery query, long batch) {

@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,18 +56,16 @@ public final class RowScan<T> {
   record Plan(
       ShardQuery query, Schema schema, SortedMap<Integer, Deque<Integer>> partitionsByShard) {}
 
-  /** The number of tasks that the scan may run at once, and the callback that returns it. */
-  record Permit(IntSupplier parallelism, Runnable onClosed) {}
-
   private final NodeEnvironment environment;
   private final QueryRouter router;
   private final Plan plan;
   private final PageEncoder<T> encoder;
-  private final Permit permit;
+  private final ScanBudget budget;
   private final EventLoop.@Nullable Timer pinTimer;
   private final Deque<PackedRows> chunks = new ArrayDeque<>();
   private final Deque<T> pages = new ArrayDeque<>();
   private final Set<Integer> unansweredShards;
+  private final Deque<Integer> unqueriedShards;
   private final Map<Integer, Long> positionsByShard = new HashMap<>();
   private int partitionsPerQuery = 1;
   private int queryCount;
@@ -83,12 +80,12 @@ public final class RowScan<T> {
       QueryRouter router,
       Plan plan,
       PageEncoder<T> encoder,
-      Permit permit) {
+      ScanBudget budget) {
     this.environment = environment;
     this.router = router;
     this.plan = plan;
     this.encoder = encoder;
-    this.permit = permit;
+    this.budget = budget;
     boolean pins =
         plan.query().getKind() == ShardQuery.Kind.TOTALS
             && plan.partitionsByShard().values().stream().mapToInt(Deque::size).sum() > 1;
@@ -102,7 +99,8 @@ public final class RowScan<T> {
       pinBatch();
     }
     unansweredShards = new TreeSet<>(plan.partitionsByShard().keySet());
-    unansweredShards.forEach(this::sendQuery);
+    unqueriedShards = new ArrayDeque<>(unansweredShards);
+    startTasks();
   }
 
   public long getBatch() {
@@ -133,7 +131,7 @@ public final class RowScan<T> {
       if (pinTimer != null) {
         pinTimer.cancel();
       }
-      permit.onClosed().run();
+      budget.closeScan(this);
     }
   }
 
@@ -157,18 +155,28 @@ public final class RowScan<T> {
       }
       consumer.accept(Optional.ofNullable(pages.poll()));
     }
-    int parallelism = permit.parallelism().getAsInt();
+    startTasks();
+  }
+
+  /** Reads and encodes ahead, as far as the budget allows. */
+  void startTasks() {
+    int parallelism = budget.getScanParallelism();
+    while (!closed && !unqueriedShards.isEmpty() && budget.tryStartTask(this)) {
+      sendQuery(unqueriedShards.removeFirst());
+    }
     while (!closed
         && !chunks.isEmpty()
         && queryCount + encodingCount < parallelism
-        && pages.size() <= parallelism) {
+        && pages.size() <= parallelism
+        && budget.tryStartTask(this)) {
       encodeNextPage();
     }
     while (!closed
         && failure == null
         && !plan.partitionsByShard().isEmpty()
         && queryCount + encodingCount < parallelism
-        && chunks.size() < 8 * parallelism) {
+        && chunks.size() < 8 * parallelism
+        && budget.tryStartTask(this)) {
       sendNextQuery();
     }
   }
@@ -220,6 +228,7 @@ public final class RowScan<T> {
         small
             ? Math.min(MAX_PARTITIONS_PER_QUERY, 2 * partitionsPerQuery)
             : Math.max(1, partitionsPerQuery / 2);
+    budget.finishTask();
     advanceScan();
   }
 
@@ -237,12 +246,14 @@ public final class RowScan<T> {
             page -> {
               encodingCount--;
               pages.add(page);
+              budget.finishTask();
               advanceScan();
             },
             cause -> {
               encodingCount--;
               failure =
                   new ReadFailure(ReadFailure.Kind.UNAVAILABLE, "cannot encode a page: " + cause);
+              budget.finishTask();
               advanceScan();
             });
   }
