@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.cli.send.SendCommand;
 import io.tallystream.cluster.LaunchOptions;
 import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.NodeHttpClient;
@@ -42,7 +43,7 @@ public final class ClassArchiveTraining {
       NodeMain.startNode(config, node);
     }
     Path file = Files.writeString(directory.resolve("records.csv"), RECORDS);
-    runCommand("send", file.toString(), "--directory", arguments[0], "--timeout", "10s");
+    runCommand(new SendCommand(), file.toString(), "--directory", arguments[0], "--timeout", "10s");
     for (int pollCount = 0;
         pollCount < MAX_STATUS_POLLS && !isBatchReleased(cluster);
         pollCount++) {
@@ -52,7 +53,7 @@ public final class ClassArchiveTraining {
     for (String path : List.of("/ready", "/metrics", "/v1/totals")) {
       httpClient.fetchText(config.getNode("ledger-0"), path);
     }
-    System.exit(runCommand("cluster", "status", "--directory", arguments[0], "--json"));
+    System.exit(runCommand(new ClusterCommand(), "status", "--directory", arguments[0], "--json"));
   }
 
   private static boolean isBatchReleased(LocalCluster cluster) {
@@ -60,7 +61,8 @@ public final class ClassArchiveTraining {
     return report != null && report.path("released_batch").asLong() > 0;
   }
 
-  private static int runCommand(String... arguments) {
-    return TallyCommand.createCommandLine().execute(arguments);
+  /** The root command would load the benchmark harness, which nodes do not have. */
+  private static int runCommand(Object command, String... arguments) {
+    return TallyCommand.createCommandLine(command).execute(arguments);
   }
 }

@@ -64,7 +64,11 @@ public final class TallyCommand {
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new TallyCommand())
+    return createCommandLine(new TallyCommand());
+  }
+
+  static CommandLine createCommandLine(Object rootCommand) {
+    return new CommandLine(rootCommand)
         .registerConverter(Duration.class, new DurationConverter())
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -228,11 +228,11 @@ class KafkaIT {
   }
 
   @Test
-  void nodesHaveNoKafkaClientOnTheirClasspath() throws IOException {
+  void nodesHaveNoKafkaClientOrHarnessOnTheirClasspath() throws IOException {
     long pid = kafka.cluster.openCluster().findProcess("worker-0").orElseThrow().pid();
     assertThat(Files.readString(Path.of("/proc/" + pid + "/cmdline")))
         .contains("tallystream-worker")
-        .doesNotContain("kafka-clients");
+        .doesNotContain("kafka-clients", "tallystream-benchmarks");
   }
 
   /** The group has the name of its topic. */

@@ -73,7 +73,7 @@ public final class NodeCommand {
     return file;
   }
 
-  /** A node has this JVM's classpath, so the launcher script's class data archive fits it too. */
+  /** The launcher script creates its class data archive with the nodes' classpath. */
   private static List<String> listClassArchiveOptions() {
     return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("-XX:SharedArchiveFile="))
@@ -81,7 +81,9 @@ public final class NodeCommand {
   }
 
   private static String getClasspath() {
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+    String classpath =
+        System.getProperty("tallystream.nodeClasspath", System.getProperty("java.class.path"));
+    return Arrays.stream(classpath.split(File.pathSeparator, -1))
         .filter(entry -> !entry.isEmpty())
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
