@@ -36,7 +36,10 @@ final class MapTask implements OperatorContext {
   private final Rejections rejections = new Rejections();
   private final SectionWriter sectionWriter;
   private final int eventTimeField;
-  private final int[] inputPartitionFields;
+
+  /** Present if a record's partition is known before any function has run. */
+  private final @Nullable RecordRanks ranks;
+
   private final int[] outputPartitionFields;
   private final byte[] requested;
 
@@ -62,10 +65,7 @@ final class MapTask implements OperatorContext {
     original = new RowBatch(program.schemas.inputSchema());
     sectionWriter = new SectionWriter(program, chain.getOutput());
     eventTimeField = program.schemas.inputSchema().findEventTimeIndex();
-    inputPartitionFields =
-        program.partitionsByInputFields
-            ? Program.getFieldIndexes(program.schemas.inputSchema(), program.partitionFields)
-            : new int[0];
+    ranks = program.partitionsByInputFields ? new RecordRanks(program) : null;
     outputPartitionFields =
         Program.getFieldIndexes(
             chain.getOutput().getColumns().getSchema(), program.partitionFields);
@@ -106,17 +106,23 @@ final class MapTask implements OperatorContext {
     nextExclusion = 0;
     nextQuarantine = 0;
     rangeIndex = range.getRangeIndex();
-    sectionWriter.startRange(getPlanRules());
+    if (ranks != null) {
+      ranks.startRange();
+    }
+    sectionWriter.startRange(getPlanRules(), range.getRecordCount(), ranks);
     reader.openRange(blocks);
     while (reader.readRecords(input.getColumns())) {
       input.resetOrigins();
       rejections.clear();
+      if (ranks != null) {
+        ranks.startChunk(input.getColumns());
+      }
       if (complete) {
         mapWholeChunk(range, summary);
       } else {
         mapRequestedRecords(range, summary);
       }
-      computePartitions(chain.getOutput(), outputPartitionFields);
+      computeOutputPartitions();
       sectionWriter.appendRows(partitions, reader);
     }
     if (range.getRejectsOnly()
@@ -161,13 +167,14 @@ final class MapTask implements OperatorContext {
     removePlaceholders(unusedSummary);
     rejectInvalidTimes();
     rejectQuarantinedRecords(range);
-    if (program.partitionsByInputFields) {
-      computePartitions(input, inputPartitionFields);
+    if (ranks != null) {
+      int[] inputPartitions = ranks.getPartitions();
+      int[] origins = input.getOrigins();
       int[] selection = input.getSelection();
       int selectedCount = 0;
       for (int rowIndex = 0; rowIndex < input.getRowCount(); rowIndex++) {
         selection[selectedCount] = rowIndex;
-        selectedCount += requested[partitions[rowIndex]];
+        selectedCount += requested[inputPartitions[origins[rowIndex]]];
       }
       input.retainSelection(selectedCount);
     }
@@ -289,11 +296,26 @@ final class MapTask implements OperatorContext {
             > exclusion.getConflictAfterMillis();
   }
 
-  private void computePartitions(RowBatch batch, int[] fieldIndexes) {
-    int rowCount = batch.getRowCount();
-    hashes = RowBatch.ensureLength(hashes, rowCount);
+  private void computeOutputPartitions() {
+    RowBatch output = chain.getOutput();
+    int rowCount = output.getRowCount();
     partitions = RowBatch.ensureLength(partitions, rowCount);
+    if (ranks != null) {
+      int[] inputPartitions = ranks.getPartitions();
+      int[] origins = output.getOrigins();
+      for (int index = 0; index < rowCount; index++) {
+        partitions[index] = inputPartitions[origins[index]];
+      }
+      return;
+    }
+    hashes = RowBatch.ensureLength(hashes, rowCount);
     KeyHash.computePartitions(
-        batch.getColumns(), fieldIndexes, 0, rowCount, program.partitionCount, hashes, partitions);
+        output.getColumns(),
+        outputPartitionFields,
+        0,
+        rowCount,
+        program.partitionCount,
+        hashes,
+        partitions);
   }
 }

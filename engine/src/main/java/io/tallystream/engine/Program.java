@@ -38,6 +38,7 @@ final class Program {
   private final List<Transform> mapTransforms;
   private final List<Transform> reduceTransforms;
   private final boolean filtersAfterShuffle;
+  private final boolean reducesWithFunctions;
 
   Program(Pipeline pipeline, long versionNumber, int partitionCount) {
     if (partitionCount < 1) {
@@ -56,6 +57,9 @@ final class Program {
     mapTransforms =
         transforms.stream().takeWhile(step -> !(step instanceof Transform.Join)).toList();
     reduceTransforms = transforms.subList(mapTransforms.size(), transforms.size());
+    reducesWithFunctions =
+        !reduceTransforms.isEmpty()
+            || !pipeline.aggregates().stream().allMatch(Aggregate.BuiltIn.class::isInstance);
     shuffleSchema = selectShuffleFields();
     expandsRecords = mapTransforms.stream().anyMatch(Transform.FlatMap.class::isInstance);
     filtersAfterShuffle = reduceTransforms.stream().anyMatch(Transform.Filter.class::isInstance);
@@ -81,6 +85,17 @@ final class Program {
     return expandsRecords ? shufflesSplits(rules) : filtersAfterShuffle;
   }
 
+  /**
+   * Returns whether sections may identify records by {@link RecordRanks}. A reducer that calls
+   * functions needs record indexes, to name a poison record.
+   */
+  boolean shufflesRanks(PlanRules rules) {
+    return rules != PlanRules.VERSION_1
+        && partitionsByInputFields
+        && !reducesWithFunctions
+        && pipeline.finalPredicate().isEmpty();
+  }
+
   OperatorChain createMapChain() {
     return OperatorChain.createMapChain(pipeline, mapTransforms);
   }
@@ -101,15 +116,12 @@ final class Program {
     }
     List<Field> used = new ArrayList<>(partitionFields);
     pipeline.window().ifPresent(window -> used.add(window.timeField()));
-    boolean callsFunctions = !reduceTransforms.isEmpty();
     for (Aggregate aggregate : pipeline.aggregates()) {
       if (aggregate instanceof Aggregate.BuiltIn builtIn) {
         used.addAll(builtIn.inputFields());
-      } else {
-        callsFunctions = true;
       }
     }
-    if (callsFunctions) {
+    if (reducesWithFunctions) {
       used.addAll(available.fields());
     }
     return new Schema(

@@ -12,7 +12,10 @@ import java.util.SortedMap;
  * from its block afterwards.
  */
 public interface ReduceResult {
-  /** Returns the record indexes that the reducer rejected, by range index; usually none. */
+  /**
+   * Returns the records that the reducer rejected, by range index; usually none. Each is a record
+   * index or a reference of {@link RecordRanks}.
+   */
   SortedMap<Integer, List<Integer>> getRejectedRecordIndexes();
 
   /**

@@ -27,7 +27,8 @@ import java.util.TreeMap;
 
 /** The reduce stage, with buffers that are reused by all partitions. Not thread-safe. */
 final class ReduceTask {
-  private static final int MAX_ROWS_PER_RECORD = 1 << 20;
+  /** The most rows of one record, and the most records of a range with ranks. */
+  static final int MAX_EQUAL_ROW_COUNT = 1 << 20;
 
   /** Sections are decoded until a chunk has this many rows, whose state fits the L2 cache. */
   private static final int TARGET_CHUNK_ROWS = 1024;
@@ -114,6 +115,7 @@ final class ReduceTask {
     final Expiry expiry;
     final boolean hasSiteIds;
     final boolean hasSplits;
+    final boolean mayHaveRanks;
     final Columns splitRecords = new Columns(SplitRecords.SCHEMA, 0);
     final BatchSummary summary = new BatchSummary(program.rejectSchema);
     final SortedMap<Integer, SortedMap<Integer, String>> reasonsByRange = new TreeMap<>();
@@ -128,6 +130,7 @@ final class ReduceTask {
       expiry = Expiry.advanceExpiry(state, program, this);
       hasSiteIds = program.shufflesSiteIds(getPlanRules());
       hasSplits = program.shufflesSplits(getPlanRules());
+      mayHaveRanks = program.shufflesRanks(getPlanRules());
     }
 
     @Override
@@ -148,8 +151,8 @@ final class ReduceTask {
     /** Appends a section, in the layout of {@link SectionWriter}, to the chunk. */
     void readSection(int rangeIndex, ByteSlice section) {
       ByteReader reader = new ByteReader(section);
-      // Rows of different records take at least a bit each; only one record's rows can take none.
-      long maxCount = Math.max(MAX_ROWS_PER_RECORD, 8L * section.length());
+      // Equal rows with ranks, and one record's rows, can take no bits. Others take at least one.
+      long maxCount = Math.max(MAX_EQUAL_ROW_COUNT, 8L * section.length());
       int count = reader.readCount((int) Math.min(Integer.MAX_VALUE, maxCount));
       if (count > 0) {
         int firstRow = input.getRowCount();
@@ -157,7 +160,14 @@ final class ReduceTask {
         rangeIndexes = RowBatch.ensureLength(rangeIndexes, firstRow + count);
         recordIndexes = RowBatch.ensureLength(recordIndexes, firstRow + count);
         Arrays.fill(rangeIndexes, firstRow, firstRow + count, rangeIndex);
+        boolean ranked = mayHaveRanks && reader.readByte() != 0;
         BitPacking.readColumn(reader, recordIndexes, firstRow, count);
+        for (int index = 0; ranked && index < count; index++) {
+          long rank = recordIndexes[firstRow + index] + index;
+          recordIndexes[firstRow + index] =
+              Integer.toUnsignedLong(
+                  RecordRanks.createReference(rank, state.partition, program.partitionCount));
+        }
         if (hasSiteIds) {
           siteIds = RowBatch.ensureLength(siteIds, firstRow + count);
           BitPacking.readColumn(reader, siteIds, firstRow, count);

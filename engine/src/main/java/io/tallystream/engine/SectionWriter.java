@@ -9,6 +9,7 @@ import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.runtime.Checksums;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups a range's rows by partition, in their order, and encodes one section per partition.
@@ -17,7 +18,8 @@ import java.util.BitSet;
  * and, if the {@link Program} needs them, the site ids and the splits, each as a packed column; in
  * the home partition, the range's {@link BatchSummary} up to the end. A row's split is 0 if all
  * rows of its record have one partition, and otherwise the number of their partitions times the
- * job's partition count, plus the partition of the first row.
+ * job's partition count, plus the partition of the first row. If the program shuffles ranks, a byte
+ * precedes the record indexes; if it is 1, the counts of {@link RecordRanks} replace them.
  */
 final class SectionWriter {
   private final Program program;
@@ -35,6 +37,11 @@ final class SectionWriter {
   private long[] siteIds = new long[0];
   private long[] splits = new long[0];
   private long[] sorted = new long[0];
+  private boolean mayWriteRanks;
+
+  /** Present if {@link #recordIndexes} holds counts of dropped records instead. */
+  private @Nullable RecordRanks ranks;
+
   private boolean writesSiteIds;
   private boolean writesSplits;
 
@@ -50,7 +57,13 @@ final class SectionWriter {
     boundaries = new int[program.partitionCount + 1];
   }
 
-  void startRange(PlanRules rules) {
+  /** {@code inputRanks} is present if the program partitions by input fields. */
+  void startRange(PlanRules rules, long recordCount, @Nullable RecordRanks inputRanks) {
+    mayWriteRanks = program.shufflesRanks(rules);
+    ranks =
+        mayWriteRanks && RecordRanks.hasReferences(recordCount, program.partitionCount)
+            ? inputRanks
+            : null;
     writesSiteIds = program.shufflesSiteIds(rules);
     compact = rules != PlanRules.VERSION_1;
     writesSplits = program.shufflesSplits(rules);
@@ -71,7 +84,13 @@ final class SectionWriter {
     int firstRecordIndex = reader.getFirstRecordIndex();
     for (int index = 0; index < count; index++) {
       boundaries[partitions[index] + 1]++;
-      recordIndexes[firstRow + index] = (long) firstRecordIndex + origins[index];
+    }
+    if (ranks != null) {
+      ranks.countDropped(source, recordIndexes, firstRow);
+    } else {
+      for (int index = 0; index < count; index++) {
+        recordIndexes[firstRow + index] = (long) firstRecordIndex + origins[index];
+      }
     }
     if (writesSplits) {
       appendSplits(partitions, firstRow);
@@ -149,6 +168,9 @@ final class SectionWriter {
     output.writeVarLong(count);
     if (count > 0) {
       rows.writeRows(firstRow, count, compact, output);
+      if (mayWriteRanks) {
+        output.writeByte(ranks != null ? 1 : 0);
+      }
       BitPacking.writeColumn(recordIndexes, firstRow, count, output);
       if (writesSiteIds) {
         BitPacking.writeColumn(siteIds, firstRow, count, output);

@@ -85,6 +85,10 @@ public final class TaskScreen {
   }
 
   private synchronized void addRecord(String stepName, long recordKey, Error error) {
+    // Only the engine's own steps see a record without its index.
+    if (RecordRanks.isReference((int) recordKey)) {
+      throw error;
+    }
     reasonsByRecordKey.putIfAbsent(
         recordKey, REASON_PREFIX + stepName + " " + describeError.apply(error));
     if (reasonsByRecordKey.size() > request.getMaxPoisonCount()) {

@@ -115,6 +115,12 @@ final class VersionedJob implements CompiledJob {
 
   @Override
   public List<ByteSlice> extractRecordGroups(List<ByteSlice> blocks, List<List<Integer>> groups) {
+    return groups.stream().flatMap(List::stream).anyMatch(RecordRanks::isReference)
+        ? extractByIndex(blocks, new RecordRanks(initial).resolveReferences(blocks, groups))
+        : extractByIndex(blocks, groups);
+  }
+
+  private List<ByteSlice> extractByIndex(List<ByteSlice> blocks, List<List<Integer>> groups) {
     int[] recordIndexes =
         groups.stream().flatMap(List::stream).mapToInt(Integer::intValue).sorted().toArray();
     Columns records = new Columns(getInputSchema(), 0);

@@ -1,0 +1,125 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.engine.operator.RowBatch;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Identifies a record by its rank among those records of its range that have the same partition,
+ * whether or not they reach the shuffle. A row's rank is its index in its section plus the records
+ * dropped before it, so a section needs only that count, which is nearly always 0. A record index
+ * would take a fifth of the section. Not thread-safe.
+ *
+ * <p>A <em>reference</em> combines a rank and a partition in a negative integer, which reducers use
+ * in place of the record index.
+ */
+final class RecordRanks {
+  private final Program program;
+  private final int[] partitionFields;
+  private final int[] droppedCounts;
+  private long[] hashes = new long[0];
+
+  /** The partition of each record of the current chunk. */
+  private int[] partitions = new int[0];
+
+  private int recordCount;
+
+  /** The input schema of {@code program} must have its partition fields. */
+  RecordRanks(Program program) {
+    this.program = program;
+    partitionFields =
+        Program.getFieldIndexes(program.schemas.inputSchema(), program.partitionFields);
+    droppedCounts = new int[program.partitionCount];
+  }
+
+  /** Returns whether every record of a range has a reference. */
+  static boolean hasReferences(long rangeRecordCount, int partitionCount) {
+    return rangeRecordCount
+        <= Math.min(ReduceTask.MAX_EQUAL_ROW_COUNT, Integer.MAX_VALUE / partitionCount);
+  }
+
+  static int createReference(long rank, int partition, int partitionCount) {
+    return Integer.MIN_VALUE + (int) (rank * partitionCount + partition);
+  }
+
+  static boolean isReference(int recordIndex) {
+    return recordIndex < 0;
+  }
+
+  void startRange() {
+    Arrays.fill(droppedCounts, 0);
+  }
+
+  /** Takes the next chunk, before any of its records is dropped. */
+  void startChunk(Columns records) {
+    recordCount = records.getRowCount();
+    hashes = RowBatch.ensureLength(hashes, recordCount);
+    partitions = RowBatch.ensureLength(partitions, recordCount);
+    KeyHash.computePartitions(
+        records, partitionFields, 0, recordCount, program.partitionCount, hashes, partitions);
+  }
+
+  /** Returns the partition of each record of the chunk, by origin. */
+  int[] getPartitions() {
+    return partitions;
+  }
+
+  /**
+   * Writes to {@code target}, from {@code firstIndex}, how many records of its partition were
+   * dropped before each of {@code rows}, which are what is left of the chunk.
+   */
+  void countDropped(RowBatch rows, long[] target, int firstIndex) {
+    int[] origins = rows.getOrigins();
+    int nextOrigin = 0;
+    for (int index = 0; index < rows.getRowCount(); index++) {
+      while (nextOrigin < origins[index]) {
+        droppedCounts[partitions[nextOrigin++]]++;
+      }
+      target[firstIndex + index] = droppedCounts[partitions[nextOrigin++]];
+    }
+    while (nextOrigin < recordCount) {
+      droppedCounts[partitions[nextOrigin++]]++;
+    }
+  }
+
+  /** Returns {@code groups} with each reference replaced by its record's index in the range. */
+  List<List<Integer>> resolveReferences(List<ByteSlice> blocks, List<List<Integer>> groups) {
+    int[] references =
+        groups.stream()
+            .flatMap(List::stream)
+            .mapToInt(Integer::intValue)
+            .sorted()
+            .distinct()
+            .toArray();
+    // A reference that matches no record is past the end of the range.
+    int[] recordIndexes = new int[references.length];
+    Arrays.setAll(
+        recordIndexes,
+        index -> isReference(references[index]) ? Integer.MAX_VALUE : references[index]);
+    int[] ranks = new int[program.partitionCount];
+    Columns records = new Columns(program.schemas.inputSchema(), 0);
+    RangeReader reader = new RangeReader();
+    reader.openRange(blocks);
+    while (reader.readRecords(records)) {
+      startChunk(records);
+      for (int origin = 0; origin < recordCount; origin++) {
+        int partition = partitions[origin];
+        int reference = createReference(ranks[partition]++, partition, program.partitionCount);
+        int found = Arrays.binarySearch(references, reference);
+        if (found >= 0 && isReference(reference)) {
+          recordIndexes[found] = reader.getFirstRecordIndex() + origin;
+        }
+      }
+    }
+    return groups.stream()
+        .map(
+            group ->
+                group.stream()
+                    .map(index -> recordIndexes[Arrays.binarySearch(references, index)])
+                    .toList())
+        .toList();
+  }
+}
