@@ -8,6 +8,7 @@ import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.QueryableSink;
 import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.ledger.audit.AuditSchemas;
+import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.DamagedItemException;
 import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.store.StorageTasks;
@@ -25,19 +26,28 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * After a reseed, copies the earlier manifests and rejects from the audit trail to a {@link
- * QueryableSink}. It goes from the newest batch backward, so that the sink can stop at its own
- * retention limit, and runs in the background, so that totals are readable meanwhile.
+ * Has a {@link QueryableSink} keep the rejects that the audit trail stores, and after a reseed
+ * copies the earlier manifests to it. These go from the newest batch backward, so that the sink can
+ * stop at its own retention limit. It runs in the background, so that totals are readable
+ * meanwhile.
  */
 final class SinkAuditRestorer {
   private static final int BATCHES_PER_STEP = 32;
+  private static final long STEP_BYTES = 8 << 20;
+
+  /** What one call of the sink counts toward {@link #STEP_BYTES}. */
+  private static final long TRANSACTION_BYTES = STEP_BYTES / 256;
 
   private final ShardStorage storage;
   private final StorageTasks.Lane auditTasks;
 
   /** Every reseed raises the generation. */
-  private long restoredGeneration = -1;
+  private long generation = -1;
 
+  /** The sink keeps the rejects that the trail stores up to this batch. */
+  private long keptBatch;
+
+  private boolean restored;
   private boolean running;
 
   SinkAuditRestorer(ShardStorage storage, StorageTasks.Lane auditTasks) {
@@ -47,19 +57,66 @@ final class SinkAuditRestorer {
 
   /** Call it regularly, on the main event loop. */
   void startStepIfDue(DurableShardState view) {
-    long generation = view.status().getGeneration();
-    if (storage.sink() instanceof QueryableSink sink
-        && view.readable()
-        && generation != restoredGeneration
-        && !running) {
+    if (!(storage.sink() instanceof QueryableSink sink) || !view.readable() || running) {
+      return;
+    }
+    long publishedBatch = view.status().getPublishedBatch();
+    if (view.status().getGeneration() != generation) {
+      generation = view.status().getGeneration();
+      keptBatch = 0;
+      restored = false;
+    }
+    if (!restored || keptBatch < publishedBatch) {
       running = true;
       auditTasks.submitTask(
-          () -> restoreBatches(sink),
-          missingBatch -> {
+          () -> runStep(sink, publishedBatch),
+          complete -> {
             running = false;
-            restoredGeneration = missingBatch == 0 ? generation : -1;
+            restored = complete;
           });
     }
+  }
+
+  /** Returns whether the sink lacks no earlier batch. Its views fail until then. */
+  private boolean runStep(QueryableSink sink, long publishedBatch) throws IOException {
+    boolean caughtUp = keepRejects(sink, publishedBatch);
+    return restored || (caughtUp && restoreBatches(sink) == 0);
+  }
+
+  /** Returns whether the sink now keeps every reject that the trail stores. */
+  private boolean keepRejects(QueryableSink sink, long publishedBatch) throws IOException {
+    AuditStore store = storage.auditStore();
+    long lastBatch = Math.min(publishedBatch, store.getPosition().getBatch());
+    long readBytes = 0;
+    for (long batch = store.findRejectBatch(keptBatch + 1);
+        batch != 0 && batch <= lastBatch;
+        batch = store.findRejectBatch(batch + 1)) {
+      if (readBytes >= STEP_BYTES) {
+        return false;
+      }
+      SortedMap<Long, SortedMap<Integer, PackedRows>> rejectsByBatch = new TreeMap<>();
+      try {
+        for (PartitionRows entry : store.readRejects(batch, true, true)) {
+          readBytes += entry.getSerializedSize();
+          rejectsByBatch
+              .computeIfAbsent(entry.getBatch(), key -> new TreeMap<>())
+              .put(entry.getPartition(), toPacked(entry.getRows()));
+        }
+      } catch (DamagedItemException awaitingRepair) {
+        return false;
+      }
+      sink.keepRejects(batch, rejectsByBatch);
+      readBytes += TRANSACTION_BYTES;
+      keptBatch = batch;
+    }
+    keptBatch = lastBatch;
+    // Rejects that a later batch has carried are not kept yet.
+    if (store.getPosition().getBatch() > lastBatch) {
+      return false;
+    }
+    long firstBatch = store.findRejectBatch(1);
+    sink.releaseRejects(firstBatch == 0 ? lastBatch + 1 : firstBatch);
+    return true;
   }
 
   /** Returns the batch that is missing afterward, or 0. */

@@ -17,7 +17,7 @@ public interface QueryableSink extends Sink {
 
   /**
    * Returns the newest batch whose manifest and rejects a reseed dropped and the sink still needs,
-   * or 0. This call and the next two come from one thread, concurrently with writes.
+   * or 0. This call and those below come from one thread, concurrently with writes.
    */
   long getMissingAuditBatch() throws IOException;
 
@@ -33,4 +33,19 @@ public interface QueryableSink extends Sink {
 
   /** If {@code batch} is the missing batch, notes that it and all earlier ones have expired. */
   void endAuditRestore(long batch) throws IOException;
+
+  /**
+   * Keeps rejects that may be open beyond the retention of their batch, and stores those of a
+   * partition and batch that it lacks. It does nothing unless {@code keptBatch} is published.
+   *
+   * @param rejectsByBatch by their own batch, which is at most {@code keptBatch}, and partition
+   */
+  void keepRejects(long keptBatch, SortedMap<Long, SortedMap<Integer, PackedRows>> rejectsByBatch)
+      throws IOException;
+
+  /**
+   * Allows the deletion of the rejects that neither belong to nor were kept at {@code
+   * firstKeptBatch} or later.
+   */
+  void releaseRejects(long firstKeptBatch) throws IOException;
 }

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Writes the rows behind the views of manifests and rejects. */
 final class AuditLog {
@@ -33,11 +34,12 @@ final class AuditLog {
     packed.decodeInto(rejects);
     int fieldCount = rejects.getSchema().getFieldCount();
     buffer
-        .startRow(4 + fieldCount)
+        .startRow(5 + fieldCount)
         .addInt(shard)
         .addLong(batch)
         .addInt(partition)
         .addArrays(rejects, fieldCount)
+        .addNull()
         .addNull();
     return ArrayCodec.estimateStoredBytes(rejects);
   }
@@ -99,16 +101,61 @@ final class AuditLog {
       // The retention limit has deleted the successor, or would delete this batch.
       return replaceMissingBatch(session, batch, 0);
     }
-    CopyBuffer rejects = new CopyBuffer(0);
-    long byteCount = getRowBytes(manifest);
-    for (Map.Entry<Integer, PackedRows> entry : rejectsByPartition.entrySet()) {
-      byteCount += addRejects(rejects, batch, entry.getKey(), entry.getValue());
-    }
-    // Partitions with an earlier seed committed this batch again.
-    session.executeUpdate("DELETE FROM reject_chunks WHERE shard = ? AND batch = ?", shard, batch);
-    session.copyRows("reject_chunks", rejects);
+    long byteCount =
+        getRowBytes(manifest) + insertMissingRejects(session, batch, rejectsByPartition);
+
     insertRow(session, batch, manifest, endOffset.get(), byteCount);
     return replaceMissingBatch(session, batch, batch - 1);
+  }
+
+  void keepRejects(
+      Session session,
+      long keptBatch,
+      SortedMap<Long, SortedMap<Integer, PackedRows>> rejectsByBatch)
+      throws SQLException {
+
+    if (session
+        .findLong(
+            "SELECT 1 FROM shards WHERE shard = ? AND published_batch >= ? FOR KEY SHARE",
+            shard,
+            keptBatch)
+        .isPresent()) {
+      for (Map.Entry<Long, SortedMap<Integer, PackedRows>> entry : rejectsByBatch.entrySet()) {
+        insertMissingRejects(session, entry.getKey(), entry.getValue());
+        session.executeUpdate(
+            "UPDATE reject_chunks SET kept_batch = ? WHERE shard = ? AND batch = ? AND partition = ANY (?) AND coalesce(kept_batch, batch) < ?",
+            keptBatch,
+            shard,
+            entry.getKey(),
+            entry.getValue().keySet().stream().mapToInt(Integer::intValue).toArray(),
+            keptBatch);
+      }
+    }
+  }
+
+  void releaseRejects(Session session, long firstKeptBatch) throws SQLException {
+    HistoryTrimmer.deleteRejects(session, shard, firstKeptBatch);
+  }
+
+  /** Returns the size of the rejects that it inserted. */
+  private long insertMissingRejects(
+      Session session, long batch, SortedMap<Integer, PackedRows> rejectsByPartition)
+      throws SQLException {
+    SortedMap<Integer, PackedRows> missing = new TreeMap<>(rejectsByPartition);
+    session
+        .queryRows(
+            row -> row.getInt(1),
+            "SELECT partition FROM reject_chunks WHERE shard = ? AND batch = ?",
+            shard,
+            batch)
+        .forEach(missing::remove);
+    CopyBuffer buffer = new CopyBuffer(0);
+    long byteCount = 0;
+    for (Map.Entry<Integer, PackedRows> entry : missing.entrySet()) {
+      byteCount += addRejects(buffer, batch, entry.getKey(), entry.getValue());
+    }
+    session.copyRows("reject_chunks", buffer);
+    return byteCount;
   }
 
   /** Returns {@code nextBatch}. */

@@ -47,15 +47,6 @@ final class HistoryTrimmer {
         shard,
         shard,
         shard);
-    session.executeUpdate(
-        "DELETE FROM reject_chunks WHERE shard = ? AND batch < least("
-            + FIRST_HISTORY_BATCH
-            + ", "
-            + FIRST_AUDIT_BATCH
-            + ")",
-        shard,
-        shard,
-        shard);
     return session
         .queryRows(
             row ->
@@ -78,6 +69,24 @@ final class HistoryTrimmer {
             shard,
             MAX_DELETED_CHUNKS)
         .get(0);
+  }
+
+  /**
+   * Deletes rejects that both logs have expired, and that were last kept before {@code
+   * firstKeptBatch}.
+   */
+  static void deleteRejects(Session session, int shard, long firstKeptBatch) throws SQLException {
+    session.executeUpdate(
+        "DELETE FROM reject_chunks WHERE ctid = ANY (ARRAY(SELECT ctid FROM reject_chunks WHERE shard = ? AND coalesce(kept_batch, batch) < least(?, "
+            + FIRST_HISTORY_BATCH
+            + ", "
+            + FIRST_AUDIT_BATCH
+            + ") LIMIT ?))",
+        shard,
+        firstKeptBatch,
+        shard,
+        shard,
+        MAX_DELETED_CHUNKS);
   }
 
   /** Deletes the oldest batches while the log exceeds {@code maxBytes}, but never the newest. */

@@ -175,6 +175,18 @@ public final class PostgresSink implements QueryableSink {
   }
 
   @Override
+  public void keepRejects(
+      long keptBatch, SortedMap<Long, SortedMap<Integer, PackedRows>> rejectsByBatch)
+      throws IOException {
+    runWrite(session -> audit.keepRejects(session, keptBatch, rejectsByBatch));
+  }
+
+  @Override
+  public void releaseRejects(long firstKeptBatch) throws IOException {
+    runWrite(session -> audit.releaseRejects(session, firstKeptBatch));
+  }
+
+  @Override
   public Optional<PublishedBatch> readBatch(long batch) throws IOException {
     return pool.runRead(session -> reader.readBatch(session, batch));
   }

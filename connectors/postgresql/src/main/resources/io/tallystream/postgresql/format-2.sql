@@ -26,7 +26,9 @@ UPDATE shards SET identity = regexp_replace(identity, '^format=1 ', 'format=2 ')
 
 -- One checksum per array, so that a lookup verifies only the arrays that it reads.
 ALTER TABLE total_chunks ADD checksums bigint[];
-ALTER TABLE reject_chunks ADD checksums bigint[];
+-- kept_batch is the latest batch at which one of the rejects may have been open, if it is known.
+ALTER TABLE reject_chunks ADD checksums bigint[], ADD kept_batch bigint;
+CREATE INDEX ON reject_chunks (shard, coalesce(kept_batch, batch));
 UPDATE total_chunks new SET checksums = ${output.checksums};
 UPDATE reject_chunks new SET checksums = ${reject.checksums};
 

@@ -155,7 +155,7 @@ WHERE shard = 0 AND (SELECT get_audited_batch()) >= 0;
 
 CREATE OR REPLACE VIEW rejects AS
 SELECT ${reject.decoded}, batch AS _batch, partition AS _partition
-FROM (SELECT batch, partition, ${reject.unnested} FROM ${reject.checked} c JOIN manifests USING (batch)) rejected
+FROM (SELECT batch, partition, ${reject.unnested} FROM ${reject.checked} c WHERE batch <= (SELECT get_audited_batch())) rejected
 WHERE (SELECT get_audited_batch()) >= 0;
 
 -- The driver splits no statement after BEGIN ATOMIC, so this one is last.

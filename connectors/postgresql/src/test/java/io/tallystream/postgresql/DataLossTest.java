@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
@@ -182,6 +183,22 @@ class DataLossTest {
                 database,
                 "SELECT sum(byte_count) - max(end_offset) + min(end_offset - byte_count) FROM audit_log"))
         .isZero();
+  }
+
+  @Test
+  void keepsRejectsBeyondTheManifestsUntilTheyAreReleased() throws Exception {
+    SortedMap<Integer, PackedRows> rejects = listRejects(1);
+    String countQuery = "SELECT count(*) FROM rejects WHERE _batch = 1";
+    long expectedCount = runSql(database, countQuery);
+    QueryableSink sink = reseedAtBatch(9);
+    sink.keepRejects(7, new TreeMap<>(Map.of(1L, rejects)));
+    sink.endAuditRestore(9);
+
+    sink.keepRejects(8, new TreeMap<>(Map.of(1L, rejects)));
+    sink.releaseRejects(8);
+    assertThat(runSql(database, countQuery)).isPositive().isEqualTo(expectedCount);
+    sink.releaseRejects(9);
+    assertThat(runSql(database, countQuery)).isZero();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.QueryableSink;
 import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.conformance.SinkDriver;
@@ -115,6 +116,7 @@ class PostgresSinkTest {
         Connection connection = database.openConnection()) {
       driver.publishBatches(100);
       driver.compactStorage(new Retention(100, 100, 100, 0));
+      ((QueryableSink) driver.getSink()).releaseRejects(101);
       for (String table :
           List.of("total_chunks", "reject_chunks", "commits", "history_log", "audit_log")) {
         assertThat(new Session(connection).findLong("SELECT count(*) FROM " + table).orElseThrow())

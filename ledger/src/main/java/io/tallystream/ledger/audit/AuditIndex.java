@@ -1,15 +1,18 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.api.data.KeyHash;
 import io.tallystream.protocol.proto.AuditBatchRange;
 import io.tallystream.protocol.proto.AuditIndexUpdate;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.StoredAuditItem;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -27,7 +30,7 @@ final class AuditIndex {
   final NavigableMap<Long, Long> rejectBytesByBatch = new TreeMap<>();
 
   /** By the carrying batch, the batches whose carried rejects are yet to be deleted. */
-  private final NavigableMap<Long, AuditBatchRange> replacedRanges = new TreeMap<>();
+  private final NavigableMap<Long, List<Long>> replacedBatches = new TreeMap<>();
 
   private long firstBatch;
   private long lastBatch;
@@ -65,7 +68,7 @@ final class AuditIndex {
    * Returns what {@link #getCarriedBatch} may advance to once {@code archivedBatch} is archived.
    */
   long findCarriedBatch(long archivedBatch) {
-    Long batch = replacedRanges.floorKey(archivedBatch);
+    Long batch = replacedBatches.floorKey(archivedBatch);
     return batch == null ? carriedBatch : batch;
   }
 
@@ -80,6 +83,18 @@ final class AuditIndex {
         .filter(item -> item.getBatch() <= carriedBatch && item.getPayload().getLength() > 0)
         .map(item -> item.toBuilder().setBatch(batch).build())
         .toList();
+  }
+
+  /** Returns a hash that is equal in the copies that hold the same rejects in {@code batch}. */
+  long hashRejects(long batch) {
+    long hash = KeyHash.combineHash(0, batch);
+    for (StoredAuditItem item : itemsByBatch.getOrDefault(batch, List.of())) {
+      if (item.getKind() == AuditItem.Kind.CARRIED_REJECTS_VALUE
+          && item.getPayload().getLength() > 0) {
+        hash = KeyHash.combineHash(hash, item.getChecksum());
+      }
+    }
+    return hash;
   }
 
   long sumRejectBytes(long endBatch) {
@@ -102,9 +117,9 @@ final class AuditIndex {
         addItem(item);
       }
     }
-    NavigableMap<Long, AuditBatchRange> dueRanges = replacedRanges.headMap(carriedBatch, true);
-    dueRanges.values().forEach(this::deleteRejects);
-    dueRanges.clear();
+    NavigableMap<Long, List<Long>> due = replacedBatches.headMap(carriedBatch, true);
+    due.values().forEach(batches -> batches.forEach(this::deleteRejects));
+    due.clear();
   }
 
   AuditIndexUpdate toImage() {
@@ -137,8 +152,16 @@ final class AuditIndex {
     }
     if (item.hasReplacedBatches()) {
       AuditBatchRange range = item.getReplacedBatches();
-      forgetRejects(range.getFirstBatch(), range.getLastBatch() + 1);
-      replacedRanges.put(item.getBatch(), range);
+      Set<Long> hashes = new HashSet<>(range.getRejectHashesList());
+      List<Long> batches =
+          rejectBytesByBatch
+              .subMap(range.getFirstBatch(), range.getLastBatch() + 1)
+              .keySet()
+              .stream()
+              .filter(batch -> hashes.contains(hashRejects(batch)))
+              .toList();
+      batches.forEach(batch -> forgetRejects(batch, batch + 1));
+      replacedBatches.put(item.getBatch(), batches);
     }
   }
 
@@ -149,14 +172,12 @@ final class AuditIndex {
   }
 
   /** An item of a retained batch stays, empty, because a position counts the batch's items. */
-  private void deleteRejects(AuditBatchRange range) {
-    long endBatch = range.getLastBatch() + 1;
-    for (List<StoredAuditItem> items :
-        itemsByBatch.subMap(range.getFirstBatch(), endBatch).values()) {
-      items.replaceAll(item -> isRejects(item) ? item.toBuilder().clearPayload().build() : item);
-    }
-    if (range.getFirstBatch() < firstBatch) {
-      removeExpiredItems(range.getFirstBatch(), Math.min(endBatch, firstBatch));
+  private void deleteRejects(long batch) {
+    itemsByBatch
+        .getOrDefault(batch, new ArrayList<>())
+        .replaceAll(item -> isRejects(item) ? item.toBuilder().clearPayload().build() : item);
+    if (batch < firstBatch) {
+      removeExpiredItems(batch, batch + 1);
     }
   }
 
@@ -177,7 +198,7 @@ final class AuditIndex {
     return isFinalRows(item)
         || (keepsRejects && isRejects(item) && item.getPayload().getLength() > 0)
         || (item.hasReplacedBatches()
-            && (item.getBatch() >= carriedBatch || replacedRanges.containsKey(item.getBatch())));
+            && (item.getBatch() >= carriedBatch || replacedBatches.containsKey(item.getBatch())));
   }
 
   private static long sumValues(Map<Long, Long> values) {

@@ -187,6 +187,7 @@ public final class AuditScrubber {
         .setShardIndex(shardIndex)
         .setBatch(item.getBatch())
         .setKind(item.getKind())
+        .setChecksum(item.getChecksum())
         .setItemIndex(siblings.indexOf(item))
         .addAllItemLengths(siblings.stream().map(other -> other.getPayload().getLength()).toList())
         .build();

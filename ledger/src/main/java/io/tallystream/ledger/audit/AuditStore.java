@@ -19,6 +19,7 @@ import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.PartitionRowsPage;
 import io.tallystream.protocol.proto.StoredAuditItem;
+import io.tallystream.runtime.Checksums;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -304,6 +305,10 @@ public final class AuditStore implements Closeable {
     return index.sumRejectBytes(endBatch);
   }
 
+  synchronized long hashRejects(long batch) {
+    return index.hashRejects(batch);
+  }
+
   /** Returns whether a later batch holds what is left of the rejects of retained {@code batch}. */
   synchronized boolean areRejectsCarried(long batch) {
     return !index.rejectBytesByBatch.containsKey(batch)
@@ -336,6 +341,9 @@ public final class AuditStore implements Closeable {
     if (kind == AuditItem.Kind.SUMMARY_VALUE) {
       item.setMark(
           ByteStrings.parseMessage(BatchSummary.parser(), ByteStrings.toSlice(payload)).getMark());
+    }
+    if (kind == AuditItem.Kind.CARRIED_REJECTS_VALUE) {
+      item.setChecksum(Checksums.computeCrc32c(ByteStrings.toSlice(payload)));
     }
     item.setInRejectLog(AuditIndex.isRejects(item.build()));
     pendingItems.add(

@@ -21,6 +21,9 @@ final class RejectKeeper {
   /** Bounds the time for which one step delays recording and queries. */
   private static final long STEP_BYTES = 8 << 20;
 
+  /** Bounds the list of replaced batches, which the index holds. */
+  private static final int MAX_CARRIED_BATCH_COUNT = 1024;
+
   private final AuditStore store;
   private final JobSchemas schemas;
   private final Schema rejectSchema;
@@ -101,12 +104,15 @@ final class RejectKeeper {
       endBatch = Math.min(endBatch, store.getFirstBatch() + 1);
     }
     long firstBatch = store.findRejectBatch(1);
-    long lastBatch = 0;
+    AuditBatchRange.Builder replaced = AuditBatchRange.newBuilder().setFirstBatch(firstBatch);
     PageWriter pages =
         new PageWriter(store, batch, AuditItem.Kind.CARRIED_REJECTS, options.pageBytes());
     long readBytes = 0;
     for (long source = firstBatch;
-        source != 0 && source < endBatch && readBytes < STEP_BYTES;
+        source != 0
+            && source < endBatch
+            && readBytes < STEP_BYTES
+            && replaced.getRejectHashesCount() < MAX_CARRIED_BATCH_COUNT;
         source = store.findRejectBatch(source + 1)) {
       List<PartitionRows> entries;
       try {
@@ -125,13 +131,11 @@ final class RejectKeeper {
                       entry.toBuilder().setRows(RowCodec.encodeRows(openRows)), openRows));
         }
       }
-      lastBatch = source;
+      replaced.setLastBatch(source).addRejectHashes(store.hashRejects(source));
     }
-    if (lastBatch > 0) {
+    if (replaced.getLastBatch() > 0) {
       pages.flushPage();
-      store.replaceRejects(
-          batch,
-          AuditBatchRange.newBuilder().setFirstBatch(firstBatch).setLastBatch(lastBatch).build());
+      store.replaceRejects(batch, replaced.build());
     }
   }
 
