@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.io.IOException;
@@ -141,7 +142,7 @@ public final class ArchiveHost {
               value ->
                   messenger.sendMessage(
                       sender,
-                      Messenger.Lane.BULK,
+                      Priority.SPARE_COPY,
                       Envelope.newBuilder()
                           .setLedger(LedgerMessage.newBuilder().setArchiveResponse(value))
                           .build()));

@@ -7,6 +7,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.transport.Priority;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -35,7 +36,7 @@ record RepairSender(ClusterSpec cluster, String nodeName, Messenger messenger) {
   void sendRepair(String recipient, AuditRepair repair) {
     messenger.sendMessage(
         recipient,
-        Messenger.Lane.BULK,
+        Priority.SPARE_COPY,
         Envelope.newBuilder().setLedger(LedgerMessage.newBuilder().setAuditRepair(repair)).build());
   }
 }

@@ -8,7 +8,6 @@ import io.tallystream.ledger.read.LedgerStatus;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
 import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -26,6 +25,8 @@ import io.tallystream.protocol.proto.Publish;
 import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.transport.NetworkMessenger;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
@@ -304,10 +305,7 @@ final class LedgerFixture {
         .getEnvironment()
         .getEventLoop()
         .execute(
-            () ->
-                messengers
-                    .get(sender)
-                    .sendMessage("ledger-" + shard, Messenger.Lane.DEFAULT, message));
+            () -> messengers.get(sender).sendMessage("ledger-" + shard, Priority.CONTROL, message));
   }
 
   private CommitStatus awaitResult(int partition, long attempt, List<Envelope.Builder> requests) {

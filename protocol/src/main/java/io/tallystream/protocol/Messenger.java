@@ -2,6 +2,8 @@ package io.tallystream.protocol;
 
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.transport.LinkProgress;
+import io.tallystream.protocol.transport.Priority;
 import java.util.function.Consumer;
 
 /**
@@ -23,39 +25,48 @@ public interface Messenger {
     return sender.split(ALIAS_SEPARATOR, 2)[0];
   }
 
-  /** Each lane has its own connection to a peer, so bulk transfers do not delay other messages. */
-  enum Lane {
-    DEFAULT,
-    BULK
-  }
-
   /** Receives the messages of one type. */
   interface Handler {
     void handleMessage(String sender, Envelope envelope);
   }
 
-  /** Observes the messages to other nodes. */
+  /** Observes the messages to other nodes, after they were queued. */
   interface SendListener {
-    void handleSend(String nodeName, Lane lane, Envelope envelope);
+    void handleSend(String nodeName, Priority priority, Envelope envelope);
   }
 
   /**
    * Queues {@code envelope}; drops it if the peer is unreachable or its queue is full, or if it
-   * exceeds {@link #MAX_ENVELOPE_BYTES}. A node may send to itself.
+   * exceeds {@link #MAX_ENVELOPE_BYTES}. A node may send to itself. Large {@code bytes} fields are
+   * not copied, so their arrays must not change.
    */
-  void sendMessage(String nodeName, Lane lane, Envelope envelope);
+  void sendMessage(String nodeName, Priority priority, Envelope envelope);
 
-  default void sendMessage(String nodeName, Envelope.Builder envelope) {
-    sendMessage(nodeName, Lane.DEFAULT, envelope.build());
+  /** Sends {@code builder} with the default priority of its type. */
+  default void sendMessage(String nodeName, Envelope.Builder builder) {
+    Envelope envelope = builder.build();
+    sendMessage(nodeName, Priority.getDefault(envelope), envelope);
   }
 
   /**
-   * Returns whether a producer of map output for {@code nodeName} may start. What it then sends is
-   * not dropped at the queue's bound.
+   * Returns whether a producer of messages with {@code priority} for {@code nodeName} may start.
    */
-  default boolean hasCapacity(String nodeName) {
+  default boolean hasCredit(String nodeName, Priority priority) {
     return true;
   }
+
+  /** Returns whether messages wait for a peer that has stopped reading, as a paused one does. */
+  default boolean isSilent(String nodeName, Priority priority) {
+    return false;
+  }
+
+  /** Returns the totals of the link that carries {@code priority} to and from {@code nodeName}. */
+  default LinkProgress getProgress(String nodeName, Priority priority) {
+    return LinkProgress.NONE;
+  }
+
+  /** Adds a listener that runs when a peer that had no credit has some, or has become silent. */
+  default void addCreditListener(Runnable listener) {}
 
   /** Sets the only handler of {@code type}. Messages without a handler are dropped. */
   void setHandler(Envelope.BodyCase type, Handler handler);

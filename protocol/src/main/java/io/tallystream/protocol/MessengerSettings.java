@@ -12,15 +12,7 @@ public final class MessengerSettings {
           64 << 20,
           1 << 10,
           1L << 32,
-          "Unsent bytes for one peer and lane, above which messages other than shuffle and commits are dropped. Map tasks wait from a quarter of it.");
-
-  public static final Setting MAX_RECONNECT_DELAY_MILLIS =
-      new Setting(
-          "peer_reconnect_delay_millis",
-          250,
-          1,
-          60_000,
-          "Longest time between the starts of two connection attempts to one peer.");
+          "Unsent bytes for one peer and connection, above which messages other than shuffle and commits are dropped. Map tasks wait from a quarter of it.");
 
   /** 0 gives the lowest latency and costs more CPU per frame; journal/site-socket-polling.md. */
   public static final Setting SITE_POLL_INTERVAL_MILLIS =
@@ -33,8 +25,7 @@ public final class MessengerSettings {
               + " interval of 100 ms or more applies it to all connections and raises it to at"
               + " least a third of that interval. 0 turns polling off.");
 
-  public static final List<Setting> ALL =
-      List.of(SITE_POLL_INTERVAL_MILLIS, MAX_QUEUED_BYTES, MAX_RECONNECT_DELAY_MILLIS);
+  public static final List<Setting> ALL = List.of(SITE_POLL_INTERVAL_MILLIS, MAX_QUEUED_BYTES);
 
   private MessengerSettings() {}
 }

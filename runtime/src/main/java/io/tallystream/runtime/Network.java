@@ -17,7 +17,7 @@ public interface Network {
   /** Who is at the other end, which selects limits, socket options and credentials. */
   enum Audience {
     /** Cluster nodes and administration commands; messages of up to 256 MiB. */
-    NODES(256 << 20, 1_000, 3_000),
+    NODES(256 << 20, 1_000, 2_800),
     /** Sites; many connections, and messages of up to 4 MiB. */
     SITES(4 << 20, 10_000, 60_000);
 

@@ -51,8 +51,8 @@ class DecoderInventoryTest {
               "LengthClasses", "LengthClassesTest.damagedColumnIsRefusedOrDecodesWithinItsBounds"),
           entry("LogFileScanner", FILES),
           entry(
-              "MessengerCodec",
-              "MessengerCodecTest.arbitraryBytesWithValidChecksumFailOnlyAsMalformed"),
+              "FrameReader", "FrameReaderTest.arbitraryBytesWithValidChecksumFailOnlyAsMalformed"),
+          entry("Frames", "FrameReaderTest.arbitraryBytesWithValidChecksumFailOnlyAsMalformed"),
           entry("PackedRows", "DecoderFuzzTest.fuzzesBinaryRows"),
           entry("PackedStreams", "AuditStateTest.decodersRefuseMutatedInputCleanly"),
           entry("PendingOutput", "DecoderFuzzTest.fuzzesFetchedRejects"),

@@ -30,10 +30,10 @@ class MessageSizeTest extends ScenarioTestBase {
   }
 
   @SeededTest
-  void sendsLargeSliceInFragments(long seed) {
+  void sendsLargeSliceInChunks(long seed) {
     shape.putSetting(MessengerSettings.MAX_QUEUED_BYTES, LIMIT_BYTES);
     assertThat(measureLargestMessage(seed, BodyCase.SLICE, 0)).isGreaterThan(4 * LIMIT_BYTES);
-    assertThat(getCount("messenger_fragmented_messages_total")).isPositive();
+    assertThat(getCount("messenger_chunked_messages_total")).isPositive();
   }
 
   /** Returns the largest size of a {@code type} message while a backlog is processed. */

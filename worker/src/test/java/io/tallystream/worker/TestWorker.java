@@ -2,7 +2,6 @@ package io.tallystream.worker;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.http.HttpRoutes;
-import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.MembershipTracker;
@@ -11,6 +10,7 @@ import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;

@@ -4,9 +4,10 @@ import com.google.protobuf.ByteString;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Slice;
+import io.tallystream.protocol.transport.NetworkMessenger;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,7 +54,7 @@ public final class NodeTrafficBenchmark {
     Messenger.Handler replier =
         (sender, received) -> {
           messageCount.incrementAndGet();
-          messenger.sendMessage(sender, Messenger.Lane.DEFAULT, envelope);
+          messenger.sendMessage(sender, Priority.CONTROL, envelope);
         };
     environment.getEventLoop().execute(() -> messenger.setHandler(envelope.getBodyCase(), replier));
     return () ->

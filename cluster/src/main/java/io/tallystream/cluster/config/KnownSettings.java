@@ -29,7 +29,8 @@ public final class KnownSettings {
           .toList();
 
   /** Settings of earlier releases, which a configuration file may still have. */
-  static final Set<String> REMOVED_NAMES = Set.of("retained_slice_bytes");
+  static final Set<String> REMOVED_NAMES =
+      Set.of("peer_reconnect_delay_millis", "retained_slice_bytes");
 
   private KnownSettings() {}
 

@@ -14,6 +14,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.MetricsRequest;
 import io.tallystream.protocol.proto.ReportRequest;
 import io.tallystream.protocol.proto.ReportResponse;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.TaskExecutor;
 import java.util.HashMap;
@@ -148,9 +149,7 @@ public final class CoordinatorMonitor {
                   .setRequestNumber(request.getRequestNumber())
                   .setJson(json);
           messenger.sendMessage(
-              follower,
-              Messenger.Lane.BULK,
-              Envelope.newBuilder().setReportResponse(response).build());
+              follower, Priority.QUERY, Envelope.newBuilder().setReportResponse(response).build());
         });
   }
 

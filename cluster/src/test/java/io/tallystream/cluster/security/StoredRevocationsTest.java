@@ -6,6 +6,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.Principal.Kind;
 import io.tallystream.runtime.process.ProcessEnvironment;
@@ -38,7 +39,7 @@ class StoredRevocationsTest {
   /** Delivers nothing, so that the node cannot fetch the list from a coordinator. */
   private static final class DisconnectedMessenger implements Messenger {
     @Override
-    public void sendMessage(String nodeName, Lane lane, Envelope envelope) {}
+    public void sendMessage(String nodeName, Priority priority, Envelope envelope) {}
 
     @Override
     public void setHandler(Envelope.BodyCase type, Handler handler) {}

@@ -11,6 +11,7 @@ import io.tallystream.protocol.proto.RaftPong;
 import io.tallystream.protocol.proto.RaftPosition;
 import io.tallystream.protocol.proto.RaftProbe;
 import io.tallystream.protocol.proto.RaftProbeResponse;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.io.IOException;
@@ -325,7 +326,7 @@ public final class RaftMetadataLog implements MetadataLog {
     boolean bulk = message.getSerializedSize() >= MIN_BULK_MESSAGE_BYTES;
     messenger.sendMessage(
         peerName,
-        bulk ? Messenger.Lane.BULK : Messenger.Lane.DEFAULT,
+        bulk ? Priority.SPARE_COPY : Priority.CONTROL,
         Envelope.newBuilder().setRaft(message).build());
   }
 

@@ -1,10 +1,10 @@
 package io.tallystream.coordinator.log;
 
 import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;

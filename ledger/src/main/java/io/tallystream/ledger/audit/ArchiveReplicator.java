@@ -14,6 +14,7 @@ import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
@@ -327,7 +328,7 @@ public final class ArchiveReplicator {
     LedgerMessage.Builder message =
         LedgerMessage.newBuilder().setArchiveRequest(request.setShardIndex(local.shardIndex()));
     messenger.sendMessage(
-        host.node.name(), Messenger.Lane.BULK, Envelope.newBuilder().setLedger(message).build());
+        host.node.name(), Priority.SPARE_COPY, Envelope.newBuilder().setLedger(message).build());
   }
 
   private void restorePage(Host host, AuditPage page) {

@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.QueryRequest;
 import io.tallystream.protocol.proto.QueryResponse;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.LinkedHashMap;
@@ -108,8 +109,7 @@ public final class QueryRouter {
   public void announceBatch(long batch) {
     for (String name : nodeNames) {
       if (!name.equals(nodeName)) {
-        sendMessage(
-            name, Messenger.Lane.DEFAULT, LedgerMessage.newBuilder().setPublishedBatch(batch));
+        sendMessage(name, Priority.CONTROL, LedgerMessage.newBuilder().setPublishedBatch(batch));
       }
     }
   }
@@ -221,7 +221,7 @@ public final class QueryRouter {
             .setOffset(outgoing.received.size())
             .setExecutionId(outgoing.executionId);
     sendMessage(
-        outgoing.node, Messenger.Lane.DEFAULT, LedgerMessage.newBuilder().setQueryRequest(request));
+        outgoing.node, Priority.CONTROL, LedgerMessage.newBuilder().setQueryRequest(request));
   }
 
   private void sendPart(String recipient, QueryRequest request, Execution execution) {
@@ -242,11 +242,14 @@ public final class QueryRouter {
             .setOffset(offset)
             .setTotalBytes(result.size())
             .setPart(result.substring(offset, end));
-    Messenger.Lane lane =
-        request.getQuery().getKind() == ShardQuery.Kind.PROGRESS
-            ? Messenger.Lane.DEFAULT
-            : Messenger.Lane.BULK;
-    sendMessage(recipient, lane, LedgerMessage.newBuilder().setQueryResponse(response));
+    Priority priority =
+        switch (request.getQuery().getKind()) {
+          case PROGRESS, COPY_HEAD -> Priority.CONTROL;
+          case COPY_COMMITS -> Priority.PUBLICATION;
+          case COPY_TOTALS -> Priority.SPARE_COPY;
+          default -> Priority.QUERY;
+        };
+    sendMessage(recipient, priority, LedgerMessage.newBuilder().setQueryResponse(response));
   }
 
   private void checkTimeouts() {
@@ -280,7 +283,7 @@ public final class QueryRouter {
         && eventLoop.getMonotonicMillis() - outgoing.advancedMillis >= RESEND_INTERVAL_MILLIS;
   }
 
-  private void sendMessage(String recipient, Messenger.Lane lane, LedgerMessage.Builder message) {
-    messenger.sendMessage(recipient, lane, Envelope.newBuilder().setLedger(message).build());
+  private void sendMessage(String recipient, Priority priority, LedgerMessage.Builder message) {
+    messenger.sendMessage(recipient, priority, Envelope.newBuilder().setLedger(message).build());
   }
 }

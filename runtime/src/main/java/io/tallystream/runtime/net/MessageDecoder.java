@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +16,21 @@ final class MessageDecoder {
 
   private final int maxMessageBytes;
   private final int initialCapacity;
+  private final @Nullable IntFunction<@Nullable ByteSlice> bufferFinder;
   private int prefixByteCount;
   private int messageLength;
   private byte @Nullable [] message;
   private int receivedBytes;
 
-  MessageDecoder(int maxMessageBytes, int initialCapacity) {
+  /** Replaces {@code message} if the handler has a buffer for it. */
+  private @Nullable ByteSlice providedBuffer;
+
+  /** {@code bufferFinder} may return the destination of a message of the given length. */
+  MessageDecoder(
+      int maxMessageBytes,
+      int initialCapacity,
+      @Nullable IntFunction<@Nullable ByteSlice> bufferFinder) {
+    this.bufferFinder = bufferFinder;
     this.maxMessageBytes = maxMessageBytes;
     this.initialCapacity = initialCapacity;
   }
@@ -44,6 +54,15 @@ final class MessageDecoder {
               .formatted(Integer.toUnsignedString(messageLength), maxMessageBytes));
     }
     int count = Math.min(input.remaining(), messageLength - receivedBytes);
+    if (bufferFinder != null && message == null && providedBuffer == null) {
+      providedBuffer = bufferFinder.apply(messageLength);
+    }
+    ByteSlice buffer = providedBuffer;
+    if (buffer != null) {
+      input.get(buffer.array(), buffer.offset() + receivedBytes, count);
+      receivedBytes += count;
+      return receivedBytes < messageLength ? null : finishMessage(buffer);
+    }
     byte[] target = message;
     if (target == null || target.length < receivedBytes + count) {
       long capacity = Math.max(initialCapacity, (long) GROWTH_FACTOR * (receivedBytes + count));
@@ -56,10 +75,15 @@ final class MessageDecoder {
       message = target;
       return null;
     }
+    return finishMessage(ByteSlice.wrap(target));
+  }
+
+  private ByteSlice finishMessage(ByteSlice complete) {
+    providedBuffer = null;
     message = null;
     prefixByteCount = 0;
     messageLength = 0;
     receivedBytes = 0;
-    return ByteSlice.wrap(target);
+    return complete;
   }
 }

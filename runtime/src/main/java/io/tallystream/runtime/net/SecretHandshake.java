@@ -83,6 +83,11 @@ final class SecretHandshake implements Connection, ConnectionHandler {
   }
 
   @Override
+  public @Nullable ByteSlice findBuffer(int length) {
+    return proved ? Objects.requireNonNull(handler).findBuffer(length) : null;
+  }
+
+  @Override
   public void handleClose() {
     closed = true;
     Objects.requireNonNull(handler).handleClose();

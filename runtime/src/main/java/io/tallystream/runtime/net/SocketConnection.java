@@ -53,7 +53,13 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     this.network = network;
     this.audience = audience;
     int initialCapacity = audience == Audience.NODES ? 4 << 20 : 16 << 10;
-    decoder = new MessageDecoder(audience.getMaxMessageBytes(), initialCapacity);
+    decoder =
+        new MessageDecoder(
+            audience.getMaxMessageBytes(),
+            initialCapacity,
+            audience == Audience.NODES
+                ? length -> Objects.requireNonNull(handler).findBuffer(length)
+                : null);
   }
 
   void setHandler(ConnectionHandler newHandler) {

@@ -20,7 +20,7 @@ class MessageFramingTest {
       @ForAll @IntRange(min = 1, max = 100) int readSize) {
     MessageQueue queue = new MessageQueue();
     messages.forEach(message -> queue.addMessage(ByteSlice.wrap(message)));
-    MessageDecoder decoder = new MessageDecoder(1 << 20, 8);
+    MessageDecoder decoder = new MessageDecoder(1 << 20, 8, null);
     List<byte[]> decoded = new ArrayList<>();
 
     while (queue.getByteCount() > 0) {
@@ -43,7 +43,7 @@ class MessageFramingTest {
 
   @Property(tries = 5_000)
   void arbitraryInputAllocatesInProportionToItsSize(@ForAll byte[] bytes) {
-    MessageDecoder decoder = new MessageDecoder(1 << 30, 8);
+    MessageDecoder decoder = new MessageDecoder(1 << 30, 8, null);
     ByteBuffer input = ByteBuffer.wrap(bytes);
     try {
       while (input.hasRemaining()) {

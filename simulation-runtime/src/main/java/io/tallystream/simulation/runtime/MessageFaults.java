@@ -3,6 +3,8 @@ package io.tallystream.simulation.runtime;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.transport.LinkProgress;
+import io.tallystream.protocol.transport.Priority;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -109,11 +111,11 @@ public final class MessageFaults {
     }
 
     @Override
-    public void sendMessage(String recipient, Lane lane, Envelope envelope) {
+    public void sendMessage(String recipient, Priority priority, Envelope envelope) {
       if (process.isRunning()) {
         Message message = new Message(nodeName, recipient, envelope);
         sendListeners.forEach(listener -> listener.accept(message));
-        delegate.sendMessage(recipient, lane, envelope);
+        delegate.sendMessage(recipient, priority, envelope);
       }
     }
 
@@ -136,8 +138,23 @@ public final class MessageFaults {
     }
 
     @Override
-    public boolean hasCapacity(String peerName) {
-      return delegate.hasCapacity(peerName);
+    public boolean hasCredit(String peerName, Priority priority) {
+      return delegate.hasCredit(peerName, priority);
+    }
+
+    @Override
+    public boolean isSilent(String peerName, Priority priority) {
+      return delegate.isSilent(peerName, priority);
+    }
+
+    @Override
+    public LinkProgress getProgress(String peerName, Priority priority) {
+      return delegate.getProgress(peerName, priority);
+    }
+
+    @Override
+    public void addCreditListener(Runnable listener) {
+      delegate.addCreditListener(listener);
     }
 
     @Override

@@ -277,8 +277,13 @@ final class SimulatedSocket implements Connection {
       simulator.reportFailure(
           new AssertionError(process.getHost() + " modified a message after sending it"));
     }
-    Objects.requireNonNull(receiver.handler)
-        .handleMessage(ByteSlice.wrap(packet.message.toByteArray()));
+    ConnectionHandler receiverHandler = Objects.requireNonNull(receiver.handler);
+    ByteSlice buffer = receiverHandler.findBuffer(packet.message.length());
+    if (buffer == null) {
+      buffer = ByteSlice.wrap(new byte[packet.message.length()]);
+    }
+    buffer.asByteBuffer().put(packet.message.asByteBuffer());
+    receiverHandler.handleMessage(buffer);
   }
 
   private static long computeChecksum(ByteSlice message) {

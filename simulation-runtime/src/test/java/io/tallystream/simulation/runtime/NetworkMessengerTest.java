@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.NetworkMessenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -13,6 +12,7 @@ import io.tallystream.protocol.proto.Envelope.BodyCase;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.Revocations;
 import io.tallystream.protocol.proto.Slice;
+import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.Network.Audience;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -135,7 +135,7 @@ class NetworkMessengerTest {
   }
 
   @Test
-  void refusesFragmentedMessageOfAnotherRole() {
+  void refusesChunkedMessageOfAnotherRole() {
     Map<String, Long> settings = Map.of("peer_queue_bytes", 1024L);
     startNode("first", SPEC);
     SimulatedHost second =

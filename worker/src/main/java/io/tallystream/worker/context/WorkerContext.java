@@ -8,6 +8,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.NodeEnvironment;
@@ -97,7 +98,7 @@ public record WorkerContext(
     return host.equals(otherHost) || (host.startsWith("127.") && otherHost.startsWith("127."));
   }
 
-  public void sendMessage(String nodeName, Messenger.Lane lane, StorageMessage.Builder message) {
-    messenger.sendMessage(nodeName, lane, Envelope.newBuilder().setStorage(message).build());
+  public void sendMessage(String nodeName, Priority priority, StorageMessage.Builder message) {
+    messenger.sendMessage(nodeName, priority, Envelope.newBuilder().setStorage(message).build());
   }
 }

@@ -1,6 +1,5 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
@@ -12,6 +11,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.SeedRequest;
+import io.tallystream.protocol.transport.Priority;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -202,7 +202,7 @@ final class LedgerWriter {
             .messenger()
             .sendMessage(
                 getHolderName(attempt),
-                Messenger.Lane.BULK,
+                Priority.SPARE_COPY,
                 Envelope.newBuilder()
                     .setSeedRequest(
                         chunk.toBuilder()

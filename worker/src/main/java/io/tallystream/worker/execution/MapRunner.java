@@ -9,6 +9,7 @@ import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.protocol.proto.Routes;
 import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -24,9 +25,6 @@ final class MapRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(MapRunner.class);
   private static final int MAX_PENDING_COUNT = 16_384;
 
-  /** How often the queues of full connections are checked again. */
-  private static final long RETRY_MILLIS = 5;
-
   private final ExecutorContext context;
   private final TaskScreener screener;
   private final MapQueue<Runnable> queue = new MapQueue<>();
@@ -35,11 +33,11 @@ final class MapRunner {
   private long routesVersion;
   private List<String> degradedWorkers = List.of();
   private int runningCount;
-  private boolean retryScheduled;
 
   MapRunner(ExecutorContext context, TaskScreener screener) {
     this.screener = screener;
     this.context = context;
+    context.messenger().addCreditListener(this::startTasks);
   }
 
   int getPendingCount() {
@@ -49,6 +47,7 @@ final class MapRunner {
   void handlePoll(WorkerPoll poll) {
     degradedWorkers = poll.getHealth().getDegradedWorkersList();
     cancelTasks(poll.getLeastAppliedBatch());
+    startTasks();
   }
 
   /** Drops the tasks of the batches up to {@code lastBatch} that have not started. */
@@ -119,37 +118,22 @@ final class MapRunner {
   private void startTasks() {
     while (queue.getTaskCount() > 0
         && runningCount < 2 * context.environment().getComputeExecutor().getParallelism()) {
-      Runnable task = queue.takeTask(this::hasCapacity);
+      Runnable task = queue.takeTask(this::hasCredit);
       if (task == null) {
-        scheduleRetry();
+        context
+            .getMetric("map_backpressure_waits_total", "Times that map tasks waited for credit.")
+            .increment();
         return;
       }
       task.run();
     }
   }
 
-  /** A degraded worker is being replaced, and must not hold up the output for the others. */
-  private boolean hasCapacity(String recipient) {
-    return degradedWorkers.contains(recipient) || context.messenger().hasCapacity(recipient);
-  }
-
-  private void scheduleRetry() {
-    if (!retryScheduled) {
-      retryScheduled = true;
-      context
-          .getMetric(
-              "map_backpressure_waits_total", "Times that map tasks waited for a full queue.")
-          .increment();
-      context
-          .environment()
-          .getEventLoop()
-          .schedule(
-              RETRY_MILLIS,
-              () -> {
-                retryScheduled = false;
-                startTasks();
-              });
-    }
+  /** A degraded or silent worker must not hold up the output for the others. */
+  private boolean hasCredit(String recipient) {
+    return degradedWorkers.contains(recipient)
+        || context.messenger().hasCredit(recipient, Priority.PUBLICATION)
+        || context.messenger().isSilent(recipient, Priority.PUBLICATION);
   }
 
   private void runMap(BatchLaunch launch, PlanRange range, ShuffleRoutes targets) {

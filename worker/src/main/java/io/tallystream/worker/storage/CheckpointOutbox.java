@@ -1,9 +1,9 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.proto.CheckpointOffer;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.WorkerContext;
 import java.util.Collections;
@@ -112,7 +112,7 @@ final class CheckpointOutbox {
     CheckpointOffer message = CheckpointOffer.newBuilder().setCheckpoint(checkpoint).build();
     for (String holder : offer.remainingHolders) {
       context.sendMessage(
-          holder, Lane.DEFAULT, StorageMessage.newBuilder().setCheckpointOffer(message));
+          holder, Priority.CONTROL, StorageMessage.newBuilder().setCheckpointOffer(message));
     }
   }
 }

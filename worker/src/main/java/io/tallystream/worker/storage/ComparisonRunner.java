@@ -5,11 +5,11 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
-import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.proto.ComparisonOrder;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.Verdict;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ final class ComparisonRunner {
     List<BlockGroup> groups = groupByBlock(listComparisons(order), Comparison::resend);
     submitTask(
         order.getOriginalHolder(),
-        Lane.BULK,
+        Priority.QUERY,
         () -> {
           ComparisonOrder.Builder forwarded = order.toBuilder().setLeader(leader);
           List<FrameRange> resends = new ArrayList<>();
@@ -93,7 +93,7 @@ final class ComparisonRunner {
         groupByBlock(byHasOriginal.getOrDefault(true, List.of()), Comparison::original);
     submitTask(
         order.getLeader(),
-        Lane.DEFAULT,
+        Priority.CONTROL,
         () -> {
           RecordComparator comparator = new RecordComparator(schema);
           ResendReport.Builder report =
@@ -172,7 +172,7 @@ final class ComparisonRunner {
     }
   }
 
-  private void submitTask(String recipient, Lane lane, Callable<Envelope> task) {
+  private void submitTask(String recipient, Priority priority, Callable<Envelope> task) {
     if (pendingCount >= MAX_PENDING_COUNT) {
       return;
     }
@@ -184,7 +184,7 @@ final class ComparisonRunner {
             task,
             envelope -> {
               pendingCount--;
-              context.messenger().sendMessage(recipient, lane, envelope);
+              context.messenger().sendMessage(recipient, priority, envelope);
             },
             failure -> {
               pendingCount--;

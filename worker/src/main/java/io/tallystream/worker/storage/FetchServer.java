@@ -2,10 +2,10 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
 import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.worker.blob.StoredBlob;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
@@ -53,7 +53,8 @@ final class FetchServer {
         byteCount += offered.get(end).length();
       }
       response.setChunkCount(offered.size()).setParentBatch(image.parentBatch());
-      sendResponse(sender, response, offered.subList(request.getFirstChunk(), end));
+      sendResponse(
+          sender, Priority.CHECKPOINT, response, offered.subList(request.getFirstChunk(), end));
     } else if (checkpoints.containsCheckpoint(request.getCheckpoint())) {
       List<StoredBlob> chunks = checkpoints.listChunks(request.getCheckpoint());
       List<StoredBlob> page =
@@ -64,13 +65,13 @@ final class FetchServer {
           .setParentBatch(checkpoints.getParentBatch(request.getCheckpoint()));
       readAndRespond(sender, response, checkpoints.createReader(page));
     } else {
-      sendResponse(sender, response, List.of());
+      sendResponse(sender, Priority.CONTROL, response, List.of());
     }
   }
 
   private void readAndRespond(String recipient, FetchResponse.Builder response, Reader reader) {
     if (readCount >= MAX_CONCURRENT_READS) {
-      sendResponse(recipient, response, List.of());
+      sendResponse(recipient, Priority.CONTROL, response, List.of());
       return;
     }
     readCount++;
@@ -87,14 +88,14 @@ final class FetchServer {
             },
             items -> {
               readCount--;
-              sendResponse(recipient, response, items);
+              sendResponse(recipient, Priority.SPARE_COPY, response, items);
             });
   }
 
   private void sendResponse(
-      String recipient, FetchResponse.Builder response, List<ByteSlice> items) {
+      String recipient, Priority priority, FetchResponse.Builder response, List<ByteSlice> items) {
     items.forEach(item -> response.addItems(ByteStrings.wrapSlice(item)));
     context.sendMessage(
-        recipient, Lane.BULK, StorageMessage.newBuilder().setFetchResponse(response));
+        recipient, priority, StorageMessage.newBuilder().setFetchResponse(response));
   }
 }

@@ -1,12 +1,12 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.ReplicaStatus;
 import io.tallystream.protocol.proto.ReplicateBlock;
 import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
@@ -70,6 +70,7 @@ final class ReplicaServer {
   }
 
   private void sendStatus(String writer, ReplicaStatus.Builder status) {
-    context.sendMessage(writer, Lane.DEFAULT, StorageMessage.newBuilder().setReplicaStatus(status));
+    context.sendMessage(
+        writer, Priority.CONTROL, StorageMessage.newBuilder().setReplicaStatus(status));
   }
 }

@@ -2,7 +2,6 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
@@ -11,6 +10,7 @@ import io.tallystream.protocol.proto.ReplicaProbe;
 import io.tallystream.protocol.proto.ReplicaStatus;
 import io.tallystream.protocol.proto.ReplicateBlock;
 import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.StorageSettings;
@@ -212,7 +212,9 @@ final class Replicator implements BlockLog {
                 .setIndex(block.index)
                 .setBlock(ByteStrings.wrapSlice(block.content));
         context.sendMessage(
-            peer.name(), Lane.DEFAULT, StorageMessage.newBuilder().setReplicateBlock(message));
+            peer.name(),
+            Priority.REPLICATION,
+            StorageMessage.newBuilder().setReplicateBlock(message));
         sendCount++;
       }
     }
@@ -316,7 +318,7 @@ final class Replicator implements BlockLog {
     for (String suspect : selector.takeDueProbes(context.getMonotonicMillis(), intervalMillis)) {
       context.sendMessage(
           suspect,
-          Lane.DEFAULT,
+          Priority.CONTROL,
           StorageMessage.newBuilder().setReplicaProbe(ReplicaProbe.getDefaultInstance()));
     }
   }

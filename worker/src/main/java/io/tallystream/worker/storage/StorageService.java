@@ -2,7 +2,6 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
@@ -10,6 +9,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.io.Reader;
@@ -172,7 +172,9 @@ public final class StorageService implements WorkerStorage {
         diskSpace,
         () ->
             context.sendMessage(
-                source, Lane.DEFAULT, StorageMessage.newBuilder().setCheckpointStored(checkpoint)));
+                source,
+                Priority.CONTROL,
+                StorageMessage.newBuilder().setCheckpointStored(checkpoint)));
   }
 
   private void runMaintenance() {

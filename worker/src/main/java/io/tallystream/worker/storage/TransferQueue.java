@@ -2,10 +2,10 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.Messenger.Lane;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
 import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.StorageSettings;
@@ -176,7 +176,7 @@ final class TransferQueue {
           context.getEventLoop().schedule(FETCH_TIMEOUT_MILLIS, () -> failTransfer(running));
       context.sendMessage(
           running.transfer.getSource(),
-          Lane.BULK,
+          Priority.CONTROL,
           StorageMessage.newBuilder().setFetchRequest(request));
     }
   }

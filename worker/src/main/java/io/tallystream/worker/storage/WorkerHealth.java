@@ -2,13 +2,13 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.HealthIntervals;
-import io.tallystream.protocol.LinkMonitor;
 import io.tallystream.protocol.RecentPeak;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.HealthOrders;
 import io.tallystream.protocol.proto.HealthReport;
 import io.tallystream.protocol.proto.LoadTest;
 import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.DiskFile;
 import io.tallystream.runtime.TaskExecutor;

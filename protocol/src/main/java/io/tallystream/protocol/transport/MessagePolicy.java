@@ -1,4 +1,4 @@
-package io.tallystream.protocol;
+package io.tallystream.protocol.transport;
 
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
@@ -32,8 +32,6 @@ final class MessagePolicy {
       case LINK_PROBE -> true;
       case SILENT_COORDINATOR -> sender != Role.COORDINATOR;
       case MEMBERSHIP_RESPONSE -> sender != Role.LEDGER;
-      // The policy applies to the envelope that the fragments form.
-      case FRAGMENT -> true;
       // A revocation list is signed, and a newer version's unknown message has no handler.
       case REVOCATIONS, BODY_NOT_SET -> true;
     };

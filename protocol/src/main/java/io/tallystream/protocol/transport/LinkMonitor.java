@@ -1,8 +1,11 @@
-package io.tallystream.protocol;
+package io.tallystream.protocol.transport;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tallystream.protocol.Messenger.Lane;
+import io.tallystream.protocol.HealthIntervals;
+import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.MessengerSettings;
+import io.tallystream.protocol.RecentPeak;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -31,27 +34,40 @@ public final class LinkMonitor {
 
   private static final long IDLE_TIMEOUT_MILLIS = 10_000;
   private static final long MIN_REPORTED_WAIT_MILLIS = 100;
+
+  /** A node that sends and receives one window in this time is busy: 35 MB/s by default. */
+  private static final long BUSY_WINDOW_MILLIS = 60;
+
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
-  /** One lane to one peer. Times are on the clock of {@link #getActiveMillis}. */
+  /**
+   * The foreground or background link to one peer. Times are on the clock of {@link
+   * #getActiveMillis}.
+   */
   private final class Link {
     final RecentPeak finishedWait = new RecentPeak(intervals.getRetentionMillis());
     boolean usedSinceProbe;
     long usedMillis;
     long probedMillis;
     long waitingSinceMillis = NOT_WAITING;
+    long transferredBytes;
+    boolean moving;
+
+    /** The last tick at which this link was moving data while the node was busy. */
+    long busyMillis;
 
     long getOpenWaitMillis(long nowMillis) {
-      return Math.max(0, nowMillis - waitingSinceMillis);
+      return Math.max(0, nowMillis - Math.max(waitingSinceMillis, busyMillis));
     }
   }
 
   private final EventLoop eventLoop;
   private final Messenger messenger;
   private final HealthIntervals intervals;
+  private final int windowBytes;
   private final List<String> coordinators;
   private final List<String> ledgerNodes;
-  private final Map<Lane, Map<String, Link>> linksByLane = new EnumMap<>(Lane.class);
+  private final Map<Priority, Map<String, Link>> linksByPriority = new EnumMap<>(Priority.class);
   private long tickCount;
   private long lastTickMillis;
   private long resumedMillis;
@@ -61,6 +77,8 @@ public final class LinkMonitor {
     this.eventLoop = eventLoop;
     this.messenger = messenger;
     intervals = HealthIntervals.fromCluster(cluster);
+    windowBytes =
+        FlowControl.getWindowBytes(cluster.getSetting(MessengerSettings.MAX_QUEUED_BYTES));
     coordinators = cluster.getNodes(Role.COORDINATOR).stream().map(NodeSpec::name).toList();
     ledgerNodes = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
     lastTickMillis = eventLoop.getMonotonicMillis();
@@ -76,9 +94,9 @@ public final class LinkMonitor {
         (sender, envelope) -> monitor.handleProbe(sender, envelope.getLinkProbe()));
     if (role != Role.COORDINATOR) {
       messenger.setSendListener(
-          (peer, lane, envelope) -> {
+          (peer, priority, envelope) -> {
             if (role == Role.WORKER || monitor.coordinators.contains(peer)) {
-              monitor.recordMessage(peer, lane, envelope);
+              monitor.recordMessage(peer, priority, envelope);
             }
           });
     }
@@ -100,7 +118,7 @@ public final class LinkMonitor {
   public List<LinkWait> listWaits() {
     long nowMillis = getActiveMillis();
     Map<String, Long> waitsByPeer = new TreeMap<>();
-    for (Map<String, Link> links : linksByLane.values()) {
+    for (Map<String, Link> links : linksByPriority.values()) {
       links.forEach(
           (peer, link) -> {
             long waitMillis =
@@ -119,51 +137,57 @@ public final class LinkMonitor {
 
   /** Measures the links to the coordinators as if a message had been sent to each. */
   public void watchCoordinators() {
-    coordinators.forEach(coordinator -> useLink(coordinator, Lane.DEFAULT));
+    coordinators.forEach(coordinator -> useLink(coordinator, Priority.PUBLICATION));
   }
 
   /** Sends a probe that carries {@code byteCount} bytes in each direction. */
   public void sendLoad(String peer, int byteCount) {
     sendProbe(
-        peer, Lane.DEFAULT, useLink(peer, Lane.DEFAULT), Math.max(MIN_PADDING_BYTES, byteCount));
+        peer,
+        Priority.PUBLICATION,
+        useLink(peer, Priority.PUBLICATION),
+        Math.max(MIN_PADDING_BYTES, byteCount));
   }
 
-  private void recordMessage(String peer, Lane lane, Envelope envelope) {
-    // A seed fills its queue with whole partitions by design.
-    if (!envelope.hasLinkProbe()
-        && !envelope.hasSilentCoordinator()
-        && !envelope.hasSeedRequest()) {
+  private void recordMessage(String peer, Priority priority, Envelope envelope) {
+    if (!envelope.hasLinkProbe() && !envelope.hasSilentCoordinator()) {
       sentBytes += Integer.toUnsignedLong(envelope.getSerializedSize());
-      useLink(peer, lane);
+      useLink(peer, getProbePriority(priority.isBackground()));
     }
   }
 
-  private Link useLink(String peer, Lane lane) {
-    Link link = getLinks(lane).computeIfAbsent(peer, absent -> new Link());
+  /** Background data waits by design, so its probe follows only what has been sent. */
+  private static Priority getProbePriority(boolean background) {
+    return background ? Priority.BACKGROUND_CONTROL : Priority.PUBLICATION;
+  }
+
+  private Link useLink(String peer, Priority priority) {
+    Link link = getLinks(priority).computeIfAbsent(peer, absent -> new Link());
     link.usedSinceProbe = true;
     link.usedMillis = tickCount * intervals.probeMillis();
     return link;
   }
 
-  private Map<String, Link> getLinks(Lane lane) {
-    return linksByLane.computeIfAbsent(lane, absent -> new LinkedHashMap<>());
+  private Map<String, Link> getLinks(Priority priority) {
+    return linksByPriority.computeIfAbsent(priority, absent -> new LinkedHashMap<>());
   }
 
   private void handleProbe(String sender, LinkProbe probe) {
-    Lane lane = probe.getBulk() ? Lane.BULK : Lane.DEFAULT;
+    Priority priority = getProbePriority(probe.getBackground());
     if (!probe.getReply()) {
       LinkProbe.Builder reply =
           probe.toBuilder().setReply(true).setRunningMillis(getRunningMillis());
-      messenger.sendMessage(sender, lane, Envelope.newBuilder().setLinkProbe(reply).build());
+      messenger.sendMessage(sender, priority, Envelope.newBuilder().setLinkProbe(reply).build());
       return;
     }
-    Link link = getLinks(lane).get(sender);
+    Link link = getLinks(priority).get(sender);
     long sentMillis = probe.getSentMillis();
     // Any other reply is repeated, or is meant for an earlier start of this node.
     if (link != null && sentMillis >= link.waitingSinceMillis && sentMillis <= link.probedMillis) {
       long nowMillis = getActiveMillis();
       link.finishedWait.addSample(
-          Math.min(nowMillis - sentMillis, probe.getRunningMillis()), nowMillis);
+          Math.min(nowMillis - Math.max(sentMillis, link.busyMillis), probe.getRunningMillis()),
+          nowMillis);
       link.waitingSinceMillis = sentMillis < link.probedMillis ? link.probedMillis : NOT_WAITING;
     }
   }
@@ -175,16 +199,17 @@ public final class LinkMonitor {
     lastTickMillis = eventLoop.getMonotonicMillis();
     tickCount++;
     long nowMillis = getActiveMillis();
+    markBusyLinks(nowMillis);
     List<String> silentCoordinators = new ArrayList<>();
-    linksByLane.forEach(
-        (lane, links) -> {
+    linksByPriority.forEach(
+        (priority, links) -> {
           links
               .entrySet()
               .removeIf(entry -> isObsolete(entry.getKey(), entry.getValue(), nowMillis));
           links.forEach(
               (peer, link) -> {
-                probeIfDue(peer, lane, link, nowMillis);
-                if (lane == Lane.DEFAULT
+                probeIfDue(peer, priority, link, nowMillis);
+                if (priority == Priority.PUBLICATION
                     && link.getOpenWaitMillis(nowMillis) >= intervals.getSlowWaitMillis()
                     && coordinators.contains(peer)) {
                   silentCoordinators.add(peer);
@@ -192,6 +217,25 @@ public final class LinkMonitor {
               });
         });
     silentCoordinators.forEach(silent -> reportSilence(silent, silentCoordinators));
+  }
+
+  /** A wait behind a burst is load, not a fault, while the node transfers at a high rate. */
+  private void markBusyLinks(long nowMillis) {
+    Map<String, Link> links = getLinks(Priority.PUBLICATION);
+    long tickBytes = 0;
+    for (Map.Entry<String, Link> entry : links.entrySet()) {
+      Link link = entry.getValue();
+      long totalBytes =
+          messenger.getProgress(entry.getKey(), Priority.PUBLICATION).transferredBytes();
+      link.moving = totalBytes > link.transferredBytes;
+      tickBytes += link.moving ? totalBytes - link.transferredBytes : 0;
+      link.transferredBytes = totalBytes;
+    }
+    if (tickBytes * BUSY_WINDOW_MILLIS >= windowBytes * intervals.probeMillis()) {
+      for (Link link : links.values()) {
+        link.busyMillis = link.moving ? nowMillis : link.busyMillis;
+      }
+    }
   }
 
   /** A broken link to a deposed leader or ledger node is idle, and is measured until it works. */
@@ -202,15 +246,15 @@ public final class LinkMonitor {
   }
 
   /** An unanswered probe is repeated, since it may have been lost with its connection. */
-  private void probeIfDue(String peer, Lane lane, Link link, long nowMillis) {
+  private void probeIfDue(String peer, Priority priority, Link link, long nowMillis) {
     boolean waiting = link.waitingSinceMillis != NOT_WAITING;
     if ((waiting || link.usedSinceProbe)
         && nowMillis - link.probedMillis >= intervals.getSlowWaitMillis() / 2) {
-      sendProbe(peer, lane, link, waiting ? MIN_PADDING_BYTES : 0);
+      sendProbe(peer, priority, link, waiting ? MIN_PADDING_BYTES : 0);
     }
   }
 
-  private void sendProbe(String peer, Lane lane, Link link, int paddingBytes) {
+  private void sendProbe(String peer, Priority priority, Link link, int paddingBytes) {
     link.usedSinceProbe = false;
     link.probedMillis = getActiveMillis();
     link.waitingSinceMillis = Math.min(link.waitingSinceMillis, link.probedMillis);
@@ -218,21 +262,21 @@ public final class LinkMonitor {
     LinkProbe.Builder probe =
         LinkProbe.newBuilder()
             .setSentMillis(link.probedMillis)
-            .setBulk(lane == Lane.BULK)
+            .setBackground(priority.isBackground())
             .setPadding(padding);
-    messenger.sendMessage(peer, lane, Envelope.newBuilder().setLinkProbe(probe).build());
+    messenger.sendMessage(peer, priority, Envelope.newBuilder().setLinkProbe(probe).build());
   }
 
-  /** Tells the silent coordinator too, on the lane that no large packet has blocked. */
+  /** Tells the silent coordinator too, on the connection that no large packet has blocked. */
   private void reportSilence(String silent, List<String> silentCoordinators) {
     Envelope report =
         Envelope.newBuilder()
             .setSilentCoordinator(SilentCoordinator.newBuilder().setName(silent))
             .build();
-    messenger.sendMessage(silent, Lane.BULK, report);
+    messenger.sendMessage(silent, Priority.BACKGROUND_CONTROL, report);
     for (String coordinator : coordinators) {
       if (!silentCoordinators.contains(coordinator)) {
-        messenger.sendMessage(coordinator, Lane.DEFAULT, report);
+        messenger.sendMessage(coordinator, Priority.CONTROL, report);
       }
     }
   }

@@ -1,0 +1,40 @@
+package io.tallystream.protocol.transport;
+
+import io.tallystream.protocol.proto.Envelope;
+
+/**
+ * The order in which messages to one peer are sent. Background priorities have a connection of
+ * their own, so that their data is never ahead of other messages in a socket buffer, and they yield
+ * to publication on all links of both nodes. Every priority has a guaranteed minimum share.
+ */
+public enum Priority {
+  /** Polls, reports, launches, consensus and confirmations. They wait for no credit. */
+  CONTROL,
+  /** New blocks. Admission control bounds their rate, and a delay would replace the replica. */
+  REPLICATION,
+  /** Commits, and then map output, oldest batch first. */
+  PUBLICATION,
+  /** Small messages that must take the background connection. They wait for no credit. */
+  BACKGROUND_CONTROL,
+  /** Repairs, seeds, snapshots and the audit archive. */
+  SPARE_COPY,
+  CHECKPOINT,
+  /** Scans, exports and comparisons. */
+  QUERY;
+
+  /** Returns the priority of {@code envelope} if its sender names none. */
+  public static Priority getDefault(Envelope envelope) {
+    return switch (envelope.getBodyCase()) {
+      case SLICE, RELAY_SLICE, COMMIT_REQUEST, RECORD_LOOKUP_RESULT -> PUBLICATION;
+      default -> CONTROL;
+    };
+  }
+
+  public boolean isBackground() {
+    return compareTo(BACKGROUND_CONTROL) >= 0;
+  }
+
+  boolean needsCredit() {
+    return this != CONTROL && this != BACKGROUND_CONTROL;
+  }
+}
