@@ -74,6 +74,22 @@ class HttpServerTest {
   }
 
   @Test
+  void answersAReadThatFailsOnTheMainLoopWithoutHalting() throws IOException {
+    routes.addRoute(
+        "GET",
+        "/failing",
+        Access.READ,
+        HttpHandler.runOnLoop(
+            environment.getEventLoop(),
+            (request, responder) -> {
+              throw new IllegalStateException("count=4400000");
+            }));
+
+    assertThat(exchangeText("GET /failing HTTP/1.1\r\n\r\nGET /items/2 HTTP/1.1\r\n" + CLOSE))
+        .containsSubsequence("500 Internal Server Error", "200 OK", "<2>");
+  }
+
+  @Test
   void answersPipelinedRequestsInOrder() throws IOException {
     String response =
         exchangeText("GET /items/1?q=%20a HTTP/1.1\r\n\r\nGET /items/2 HTTP/1.1\r\n" + CLOSE);

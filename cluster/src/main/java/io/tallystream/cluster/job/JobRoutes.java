@@ -63,17 +63,15 @@ public final class JobRoutes {
   }
 
   private HttpHandler runOnLeader(HttpHandler handler) {
-    return (request, responder) ->
-        environment
-            .getEventLoop()
-            .execute(
-                () -> {
-                  if (coordinator.isLeading() && validationCount < MAX_VALIDATION_COUNT) {
-                    handler.handleRequest(request, responder);
-                  } else {
-                    responder.sendResponse(createUnavailable());
-                  }
-                });
+    return HttpHandler.runOnLoop(
+        environment.getEventLoop(),
+        (request, responder) -> {
+          if (coordinator.isLeading() && validationCount < MAX_VALIDATION_COUNT) {
+            handler.handleRequest(request, responder);
+          } else {
+            responder.sendResponse(createUnavailable());
+          }
+        });
   }
 
   private void sendStatus(HttpRequest unusedRequest, HttpResponder responder) {

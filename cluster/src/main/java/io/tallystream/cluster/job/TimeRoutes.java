@@ -45,18 +45,15 @@ public final class TimeRoutes {
   }
 
   private HttpHandler runOnLeader(HttpHandler handler) {
-    return (request, responder) ->
-        context
-            .environment()
-            .getEventLoop()
-            .execute(
-                () -> {
-                  if (coordinator.isLeading()) {
-                    handler.handleRequest(request, responder);
-                  } else {
-                    responder.sendResponse(HttpResponse.createUnavailable(UNAVAILABLE));
-                  }
-                });
+    return HttpHandler.runOnLoop(
+        context.environment().getEventLoop(),
+        (request, responder) -> {
+          if (coordinator.isLeading()) {
+            handler.handleRequest(request, responder);
+          } else {
+            responder.sendResponse(HttpResponse.createUnavailable(UNAVAILABLE));
+          }
+        });
   }
 
   private void sendStatus(HttpRequest unusedRequest, HttpResponder responder) {

@@ -2,6 +2,7 @@ package io.tallystream.cluster.node;
 
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.http.Access;
+import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpResponse;
 import java.util.function.Supplier;
 
@@ -34,10 +35,8 @@ final class HealthRoutes {
             "GET",
             path,
             Access.PUBLIC,
-            (request, responder) ->
-                context
-                    .environment()
-                    .getEventLoop()
-                    .execute(() -> responder.sendResponse(response.get())));
+            HttpHandler.runOnLoop(
+                context.environment().getEventLoop(),
+                (request, responder) -> responder.sendResponse(response.get())));
   }
 }

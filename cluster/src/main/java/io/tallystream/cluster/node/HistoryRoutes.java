@@ -67,11 +67,7 @@ final class HistoryRoutes {
             method,
             path,
             access,
-            (request, responder) ->
-                context
-                    .environment()
-                    .getEventLoop()
-                    .execute(() -> handler.handleRequest(request, responder)));
+            HttpHandler.runOnLoop(context.environment().getEventLoop(), handler));
   }
 
   private static HttpResponse createResponse(Object body) {

@@ -3,6 +3,7 @@ package io.tallystream.cluster.node;
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.http.Access;
+import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.runtime.NodeEnvironment;
@@ -24,10 +25,9 @@ final class PendingRoute {
             "GET",
             "/v1/pending",
             Access.READ,
-            (request, responder) ->
-                environment
-                    .getEventLoop()
-                    .execute(() -> answerRequest(environment, coordinator, responder)));
+            HttpHandler.runOnLoop(
+                environment.getEventLoop(),
+                (request, responder) -> answerRequest(environment, coordinator, responder)));
   }
 
   private static void answerRequest(

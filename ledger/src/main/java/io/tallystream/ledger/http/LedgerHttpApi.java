@@ -6,6 +6,7 @@ import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.formats.FieldValues;
 import io.tallystream.http.Access;
+import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
@@ -95,7 +96,8 @@ public final class LedgerHttpApi {
     QueryParameters parameters = new QueryParameters(request);
     Runnable read = route.prepareRead(parameters, responder);
     parameters.refuseUnknownNames();
-    environment.getEventLoop().execute(read);
+    HttpHandler.runOnLoop(environment.getEventLoop(), (sameRequest, sameResponder) -> read.run())
+        .handleRequest(request, responder);
   }
 
   /** Clients poll the status often, and waking the main loop costs more than answering. */

@@ -3,6 +3,7 @@ package io.tallystream.worker.execution;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.http.Access;
+import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
@@ -33,8 +34,7 @@ final class LookupTableRoutes {
         "GET",
         JobCommands.LOOKUP_TABLE_PATH,
         Access.ADMIN,
-        (request, responder) ->
-            context.environment().getEventLoop().execute(() -> handleRequest(request, responder)));
+        HttpHandler.runOnLoop(context.environment().getEventLoop(), this::handleRequest));
   }
 
   private void handleRequest(HttpRequest request, HttpResponder responder) {
