@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.process.Cgroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +82,7 @@ class JvmSizingTest {
     Files.writeString(group.resolve("cpu.max"), "150000 100000\n");
     Path membershipFile = Files.writeString(root.resolve("cgroup"), "0::/pod/node\n");
 
-    MachineLimits limits = LARGE_MACHINE.applyCgroup(root, membershipFile);
+    MachineLimits limits = LARGE_MACHINE.applyCgroups(Cgroup.listGroups(root, membershipFile));
 
     assertThat(limits).isEqualTo(new MachineLimits(2, GIB, 20_000, 32_768));
     NodeSpec worker = new NodeSpec("worker-0", Role.WORKER, "rack", "host", 1, 2, 3);

@@ -71,6 +71,7 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
   private final EventLoop mainLoop;
   private final TaskExecutor computeExecutor;
   private final NettyNetwork network;
+  private @Nullable CpuQuotaMeter cpuQuotaMeter;
 
   private ProcessEnvironment(Options options, @Nullable FileSystemDisk disk) {
     super(new SecureRandom());
@@ -198,7 +199,10 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
 
   @Override
   public MachineCpuTime readMachineCpuTime() {
-    return ProcStat.readCpuTime();
+    if (cpuQuotaMeter == null) {
+      cpuQuotaMeter = new CpuQuotaMeter(Cgroup.listGroups());
+    }
+    return cpuQuotaMeter.applyQuotas(ProcStat.readCpuTime(), System.nanoTime() / 1000);
   }
 
   @Override
