@@ -13,7 +13,7 @@ On one CPU no batch was released in 248 s. On thirty machines the rate stopped a
 | part | rule | replaces |
 |---|---|---|
 | Capacity (`PublicationMeter`) | Records published per second in which a batch was unpublished. | |
-| Input rate (`AdmissionPolicy`) | Capacity × (2 − backlog delay / target), at least half the capacity; only within 10 s of a late batch. | |
+| Input rate (`AdmissionPolicy`) | Capacity × (1.5 − backlog delay / (2 × target)), at least half the capacity; only within 10 s of a late batch. | |
 | Busy notice | A connection whose input has waited 200 ms is told so. | Client timeouts, second connections and resends |
 | Worker timeout (`FailureDetector`) | The larger of 5 × the median answer delay, and the replay's cost × utilization⁴. | The terms for records per batch and for idle CPU |
 | `BackgroundBudget` | One load figure, with a threshold for each kind of work. | `isOverloaded`, `hasSpareCpu`, the site balancer's own history |
@@ -57,6 +57,22 @@ A real loss costs the same. At 2 million/s with 6 workers on 8 cores, four pause
 for 2.19 to 2.36, 1.88 to 2.22 and 2.23 to 2.41 s with it. Where the log was read, each was suspected after 300 ms. Allowing 64 map tasks per thread gained nothing.
 
 The backlog of a 40 s ledger outage at 2 million/s cleared in 7.5 s before and 8.4 s after, one run each. It took 9.6 s while the outage's backlog did not count as load, because 167 speculative attempts started.
+
+## Uneven input, and the controller's gain
+
+The simulator's overload scenario has 12 sites on 4 workers, which can map 100 records/s together. In 4 of 24 seeds the goodput stayed near 65, because the sites were uneven and each range was mapped by its receiver.
+The admitted rate also swung between 20 and 120. The figures are the worst 20 s with a pause in any seed, and the mean of all.
+
+| design | worst | mean |
+|---|---|---|
+| the receiver maps; gain 1 | 57 | 82 |
+| gain 0.5 alone | 46 | 84 |
+| the replica with the fewest records in unreduced batches maps, from a ratio of 1.1; gain 1 | 74 | 81 |
+| the same from a ratio of 1.3, under load only; gain 0.5 | 64 | 81 |
+| the replica with the shortest reported queue maps; gain 0.5 (10 seeds) | 70 | 81 |
+| **each batch balanced by itself, from a ratio of 1.3, under load only; gain 0.5** | 68; the next seed 79 | 86 |
+
+Balancing across batches cost the even seeds about 5%. The likely cause is that it counts finished tasks, so a worker that just ended a long batch looks idle. The one seed at 68 was not diagnosed.
 
 ## What failed
 

@@ -25,7 +25,8 @@ final class ExampleProject {
     linkEntries(userRepository, repository, "io");
     linkEntries(userRepository.resolve("io"), repository.resolve("io"), "tallystream");
     installFile(ROOT.resolve("pom.xml"), "parent", "pom");
-    for (String module : List.of("api", "runtime", "protocol", "engine")) {
+    for (String module :
+        List.of("api", "runtime", "table", "site-protocol", "protocol", "engine")) {
       installFile(ROOT.resolve(module + "/pom.xml"), module, "pom");
       installFile(
           ROOT.resolve("%s/target/tallystream-%s-%s.jar".formatted(module, module, VERSION)),

@@ -13,6 +13,9 @@ record AdmissionPolicy(long targetDelayMillis) {
   /** A long backlog shrinks at half the capacity, and sites get answers meanwhile. */
   private static final double MIN_CAPACITY_FRACTION = 0.5;
 
+  /** A change of the rate shows only a batch later, so a gain of 1 makes the rate oscillate. */
+  private static final double GAIN = 0.5;
+
   /** The part of the rate that ignores recent input, so that a worker with none can gain some. */
   private static final double RESERVED_FRACTION = 0.25;
 
@@ -28,7 +31,8 @@ record AdmissionPolicy(long targetDelayMillis) {
   double computeRate(double capacityPerSecond, double delayMillis, long punctualMillis) {
     double headroom = Math.pow(2, Math.max(0, punctualMillis / DOUBLING_MILLIS - 1));
     return capacityPerSecond
-        * Math.max(MIN_CAPACITY_FRACTION, 2 * headroom - delayMillis / targetDelayMillis);
+        * Math.max(
+            MIN_CAPACITY_FRACTION, 2 * headroom - 1 + GAIN * (1 - delayMillis / targetDelayMillis));
   }
 
   /**

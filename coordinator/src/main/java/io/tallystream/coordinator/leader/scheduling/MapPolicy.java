@@ -3,7 +3,6 @@ package io.tallystream.coordinator.leader.scheduling;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
-import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.LaunchMaps;
@@ -80,11 +79,31 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
         return;
       }
       if (!targets.isEmpty()) {
-        BitSet ranges = new BitSet();
-        ranges.set(0, metadata.getPlan(batch).getRangesCount());
-        commands.add(createLaunch(batch, ranges, null, targets, LaunchReason.NEXT_BATCH));
+        commands.add(new LaunchMaps(batch, assignMappers(batch), targets, LaunchReason.NEXT_BATCH));
       }
     }
+  }
+
+  private SortedMap<Integer, Optional<WorkerView>> assignMappers(long batch) {
+    List<PlanRange> ranges = metadata.getPlan(batch).getRangesList();
+    SortedMap<Integer, Optional<WorkerView>> mappers = new TreeMap<>();
+    MapperBalancer balancer = new MapperBalancer();
+    for (PlanRange range : ranges) {
+      Optional<WorkerView> mapper = chooseMapper(range, null, batch + mappers.size());
+      mapper.ifPresent(worker -> balancer.addTask(worker, range.getRecordCount()));
+      mappers.put(mappers.size(), mapper);
+    }
+    if (!state.budget.hasCapacityFor(Work.SPECULATION)) {
+      mappers.replaceAll(
+          (index, mapper) ->
+              mapper.map(
+                  worker ->
+                      balancer.balanceTask(
+                          worker,
+                          listLiveReplicas(ranges.get(index)),
+                          ranges.get(index).getRecordCount())));
+    }
+    return mappers;
   }
 
   private boolean fitsReplayWindow(Attempt attempt, long batch) {
@@ -185,11 +204,7 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
   }
 
   private LaunchMaps createLaunch(
-      long batch,
-      BitSet ranges,
-      @Nullable Launch previous,
-      List<Attempt> targets,
-      LaunchReason reason) {
+      long batch, BitSet ranges, Launch previous, List<Attempt> targets, LaunchReason reason) {
     BatchPlan plan = metadata.getPlan(batch);
     SortedMap<Integer, Optional<WorkerView>> mappers = new TreeMap<>();
     ranges.stream()
@@ -198,9 +213,7 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
                 mappers.put(
                     index,
                     chooseMapper(
-                        plan.getRanges(index),
-                        previous == null ? null : previous.findMapper(index),
-                        batch + index)));
+                        plan.getRanges(index), previous.findMapper(index), batch + index)));
     return new LaunchMaps(batch, mappers, targets, reason);
   }
 
@@ -210,19 +223,25 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
    */
   private Optional<WorkerView> chooseMapper(
       PlanRange range, @Nullable WorkerView previous, long rotation) {
-    BlockInterval interval = range.getBlocks();
-    SegmentView segment = state.blocks.getSegment(interval);
-    List<WorkerView> replicas = segment.listLiveReplicas(interval.getStart(), interval.getEnd());
+    List<WorkerView> replicas = listLiveReplicas(range);
     if (replicas.isEmpty()) {
       return Optional.empty();
     }
     if (previous != null && replicas.contains(previous)) {
       return Optional.of(replicas.get((replicas.indexOf(previous) + 1) % replicas.size()));
     }
-    WorkerView writer = segment.findLiveWriter();
+    WorkerView writer = state.blocks.getSegment(range.getBlocks()).findLiveWriter();
     return Optional.of(
         writer != null && replicas.contains(writer)
             ? writer
             : replicas.get((int) (rotation % replicas.size())));
+  }
+
+  private List<WorkerView> listLiveReplicas(PlanRange range) {
+    BlockInterval interval = range.getBlocks();
+    return state
+        .blocks
+        .getSegment(interval)
+        .listLiveReplicas(interval.getStart(), interval.getEnd());
   }
 }

@@ -11,10 +11,10 @@ class AdmissionPolicyTest {
   @ParameterizedTest
   @CsvSource({
     // delayMillis, punctualMillis, expectedRate
-    "    0,    0, 2000",
+    "    0,    0, 1500",
     " 2000,    0, 1000",
     " 2000, 2000, 1000",
-    " 2500,    0,  750",
+    " 3000,    0,  750",
     "90000,    0,  500",
     " 2000, 4000, 3000",
     " 2000, 6000, 7000",
