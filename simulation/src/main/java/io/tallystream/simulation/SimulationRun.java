@@ -1,5 +1,8 @@
 package io.tallystream.simulation;
 
+import io.tallystream.protocol.RunList;
+import java.util.ArrayList;
+import java.util.List;
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.DurableState;
 import io.tallystream.simulation.cluster.LedgerReader;
@@ -104,7 +107,7 @@ public final class SimulationRun {
       new LedgerLossPhase(this).runPhase();
     }
     stopInput();
-    waitUntil("a pause without batches", this::runWithoutBatch);
+    waitUntil("a pause without unplanned blocks", this::runPause);
     long batchAfterPause = history.getPlannedBatch() + 1;
     finishRun();
     simulator.schedule(
@@ -195,11 +198,14 @@ public final class SimulationRun {
     waitUntilDrained();
   }
 
-  /** Runs for one pause, and returns false if a backlog of resends was planned meanwhile. */
-  private boolean runWithoutBatch() {
+  /** Returns false if unplanned blocks of resends may have held the watermark during the pause. */
+  private boolean runPause() {
     long plannedBatch = history.getPlannedBatch();
     simulator.runFor(WATERMARK_PAUSE_MILLIS + 4 * cluster.getSpec().batchIntervalMillis());
-    return history.getPlannedBatch() == plannedBatch;
+    List<RunList> unplannedRuns = new ArrayList<>();
+    new DurableState(cluster)
+        .visitBlockRuns(history::getPlannedBlocks, (domain, runs) -> unplannedRuns.add(runs));
+    return history.getPlannedBatch() == plannedBatch && unplannedRuns.isEmpty();
   }
 
   private void waitUntilDrained() {

@@ -59,13 +59,15 @@ public final class Resizer {
         });
   }
 
-  /** Retires a removed worker, and starts it once more on an empty disk, as a reboot would. */
+  /** Retires a removed worker, and reboots it on an empty disk, unless it has never started. */
   public void restartRemovedWorker(SimulatedNode worker) {
     worker.retireNode();
     worker.setMember(false);
     worker.getHost().getDisk().wipeDisk();
     simulator.recordFault("removed_worker_restart", worker);
-    worker.getHost().restartProcess();
+    if (worker.getStartMillis() > 0) {
+      worker.getHost().restartProcess();
+    }
   }
 
   /** Adds or removes a worker. The first one stays, so that the sites know a receiver. */
