@@ -193,7 +193,8 @@ public final class HealthTracker {
             && !(suspected && peer.suspicion.isDegraded())) {
           // The time for which the peer was silent or paused is the failure detector's subject.
           long waitMillis = wait.getWaitMillis() - (nowMillis - peer.heardMillis);
-          waitMillis = Math.min(waitMillis, peer.heardMillis - peer.resumedMillis);
+          long reconnectedMillis = peer.resumedMillis + 2 * slowMillis;
+          waitMillis = Math.min(waitMillis, peer.heardMillis - reconnectedMillis);
           links.add(new Link(worker.name, wait.getPeer(), Math.max(0, waitMillis)));
         }
       }
