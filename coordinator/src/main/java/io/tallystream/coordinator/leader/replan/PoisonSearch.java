@@ -133,6 +133,7 @@ public final class PoisonSearch {
             reducePlanHashes.add(task.getPlanHash());
           } else if (!mapPlanHashes.contains(task.getPlanHash())) {
             mapPlanHashes.addAll(planHashes);
+            nextRequestMillis = Long.MIN_VALUE;
           }
           context.alarms.raiseAlarm(
               JobAlarms.JOB_ERROR,
