@@ -1,8 +1,6 @@
 package io.tallystream.simulation;
 
 import io.tallystream.protocol.RunList;
-import java.util.ArrayList;
-import java.util.List;
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.DurableState;
 import io.tallystream.simulation.cluster.LedgerReader;
@@ -23,6 +21,8 @@ import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.simulation.workload.JobOperator;
 import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.simulation.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 

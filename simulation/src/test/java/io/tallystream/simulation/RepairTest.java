@@ -95,6 +95,22 @@ class RepairTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  @SeededTest
+  void removesWorkerWhileNewBlocksLackTheirThirdCopy(long seed) {
+    shape.setWorkerCount(4);
+    startCluster(seed);
+    ActiveFault lag =
+        faults.withholdMessages(
+            message ->
+                message.envelope().getStorage().hasReplicateBlock()
+                    && message.recipient().equals("worker-0"));
+    faults.getResizer().removeWorker(getWorker(3));
+    waitForResize();
+    lag.endFault();
+    run.auditDurableState();
+    run.finishRun();
+  }
+
   /** Random slowdowns end within 10 s, so no random seed blocks a recovery for this long. */
   @SeededTest
   void resumesAfterDiskBlocksRecoveryForMinutes(long seed) {

@@ -141,7 +141,7 @@ public final class MembershipManager {
             .orElse(null);
     long version = logged.getVersion();
     if (drained == null
-        || !state.repair.hasAllCopies()
+        || !state.repair.isDrained()
         || !state.workers.getWorkers().stream()
             .allMatch(
                 worker ->

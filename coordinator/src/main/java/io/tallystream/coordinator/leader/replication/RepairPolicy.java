@@ -42,6 +42,7 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
     final int copyCount;
     final List<Command> commands = new ArrayList<>();
     boolean complete = true;
+    boolean drained = true;
 
     Round(int copyCount) {
       this.copyCount = copyCount;
@@ -73,7 +74,7 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
     for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {
       repairCheckpoint(round, partition);
     }
-    round.commands.add(new FinishRepairRound(round.complete, ends));
+    round.commands.add(new FinishRepairRound(round.complete, round.drained, ends));
     return round.commands;
   }
 
@@ -105,6 +106,7 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
       return;
     }
     round.complete = false;
+    round.drained = false;
     IntervalSet outside = new IntervalSet();
     outside.addInterval(0, range.getStart());
     outside.addInterval(range.getEnd(), Long.MAX_VALUE);
@@ -163,6 +165,10 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
       return List.of();
     }
     round.complete = false;
+    if (replicas.stream().anyMatch(WorkerView::isDraining)
+        || WorkerRegistry.countDomains(eligible) < state.cluster.getDurableDomainCount()) {
+      round.drained = false;
+    }
     if (replicas.stream().noneMatch(replica -> replica.isLive())) {
       return List.of();
     }

@@ -90,9 +90,11 @@ public sealed interface Command {
    * Records the result of a round of repair.
    *
    * @param complete whether nothing lacked a copy
+   * @param drained whether nothing depends on a draining worker
    * @param segmentEnds by segment, the end of the blocks that the round has seen
    */
-  record FinishRepairRound(boolean complete, Map<SegmentId, Long> segmentEnds) implements Command {}
+  record FinishRepairRound(boolean complete, boolean drained, Map<SegmentId, Long> segmentEnds)
+      implements Command {}
 
   /** Records that {@code target} takes a partition once it has a fresh checkpoint. */
   record StartMove(int partition, WorkerView target) implements Command {}

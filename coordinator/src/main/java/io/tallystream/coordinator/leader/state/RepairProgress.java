@@ -25,6 +25,7 @@ public final class RepairProgress {
   private long validRoundCount;
 
   private boolean complete;
+  private boolean drained;
   private boolean verified;
 
   RepairProgress(WorkerRegistry workers, BackgroundBudget budget) {
@@ -37,16 +38,18 @@ public final class RepairProgress {
    * the last change of that, nothing lacked a copy.
    */
   public boolean isComplete() {
-    return hasAllCopies()
+    return complete
+        && hasScannedAll()
         && verified
         && workers.getWorkers().stream().allMatch(WorkerView::isHealthy);
   }
 
-  /** Returns whether eligible workers hold every copy of the data that the leader knows of. */
-  public boolean hasAllCopies() {
-    return complete
-        && roundMillis > budget.getLastChangeMillis()
-        && validRoundCount >= FULL_SCAN_ROUND_COUNT;
+  /**
+   * Returns whether eligible workers hold all data durably, and every copy of what a draining
+   * worker holds. Under load, some other block may lack its third copy at any time.
+   */
+  public boolean isDrained() {
+    return drained && hasScannedAll();
   }
 
   /** Returns the end of the blocks of {@code segment} whose replication has had time to finish. */
@@ -68,6 +71,7 @@ public final class RepairProgress {
     roundMillis = nowMillis;
     roundCount++;
     complete = round.complete();
+    drained = round.drained();
     verified =
         workers.getWorkers().stream()
             .noneMatch(worker -> worker.live && worker.report.getStorage().getUnverified());
@@ -78,5 +82,9 @@ public final class RepairProgress {
   /** Forgets that repair was complete, because a worker's inventory was replaced. */
   void invalidate() {
     validRoundCount = 0;
+  }
+
+  private boolean hasScannedAll() {
+    return roundMillis > budget.getLastChangeMillis() && validRoundCount >= FULL_SCAN_ROUND_COUNT;
   }
 }
