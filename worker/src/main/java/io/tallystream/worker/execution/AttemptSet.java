@@ -3,6 +3,7 @@ package io.tallystream.worker.execution;
 import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.AttemptSpec;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,16 +37,14 @@ final class AttemptSet {
     return attempt != null && attempt.spec.getAttempt() == attemptId ? attempt : null;
   }
 
-  boolean contains(PartitionAttempt attempt) {
-    return findAttempt(attempt.partition) == attempt;
-  }
-
   void applyAssignment(Assignment assignment) {
     Set<Long> assignedIds =
         assignment.getAttemptsList().stream()
             .map(AttemptSpec::getAttempt)
             .collect(Collectors.toSet());
-    getAttempts().removeIf(attempt -> !assignedIds.contains(attempt.spec.getAttempt()));
+    List.copyOf(getAttempts()).stream()
+        .filter(attempt -> !assignedIds.contains(attempt.spec.getAttempt()))
+        .forEach(this::removeAttempt);
     long previousHighestId = highestAttemptId;
     for (AttemptSpec spec : assignment.getAttemptsList()) {
       if (spec.getAttempt() > previousHighestId) {
@@ -53,7 +52,7 @@ final class AttemptSet {
         highestAttemptId = Math.max(highestAttemptId, spec.getAttempt());
       }
       PartitionAttempt attempt = findAttempt(spec.getPartition(), spec.getAttempt());
-      if (attempt != null && spec.getViewNumber() > attempt.target.getViewNumber()) {
+      if (attempt != null && spec.getViewNumber() > attempt.getTarget().getViewNumber()) {
         attempt.redirectWrites(spec);
       }
     }
@@ -61,16 +60,21 @@ final class AttemptSet {
 
   /** Discards {@code attempt} and its state. The leader sees it missing and starts another. */
   void failAttempt(PartitionAttempt attempt, String reason) {
-    if (attemptsByPartition.remove(attempt.partition, attempt)) {
+    if (removeAttempt(attempt)) {
       LOGGER.warn(
           "Attempt {} of partition={} failed after batch={}: {}",
           attempt.spec.getAttempt(),
           attempt.partition,
-          attempt.appliedBatch,
+          attempt.getAppliedBatch(),
           reason);
       context
           .getMetric("attempt_failures_total", "Attempts whose state was discarded after an error.")
           .increment();
     }
+  }
+
+  private boolean removeAttempt(PartitionAttempt attempt) {
+    attempt.markEnded();
+    return attemptsByPartition.remove(attempt.partition, attempt);
   }
 }

@@ -197,7 +197,7 @@ public final class Executor {
     for (CheckpointOrder order : poll.getCheckpointOrdersList()) {
       PartitionAttempt attempt = attempts.findAttempt(order.getPartition());
       if (attempt != null) {
-        attempt.checkpointHolders = order.getHoldersList();
+        attempt.checkpoints.requestCheckpoint(order.getHoldersList());
       }
     }
     if (poll.getBrief()) {
@@ -264,13 +264,13 @@ public final class Executor {
     worker.getEventLoop().schedule(TICK_MILLIS, this::runTick);
     long leastAppliedBatch =
         attempts.getAttempts().stream()
-            .mapToLong(attempt -> attempt.appliedBatch)
+            .mapToLong(attempt -> attempt.getAppliedBatch())
             .min()
             .orElse(Long.MAX_VALUE);
     inbox.removeExpired(
         partition -> {
           PartitionAttempt attempt = attempts.findAttempt(partition);
-          return attempt == null ? Long.MAX_VALUE : attempt.appliedBatch;
+          return attempt == null ? Long.MAX_VALUE : attempt.getAppliedBatch();
         },
         leastAppliedBatch,
         context.getMonotonicMillis());
@@ -333,8 +333,8 @@ public final class Executor {
     report.setJobSamples(jobSampler.getStatus()).addAllScreenings(screener.listScreenings());
     Map<Long, BitSet> receivedByBatch = new TreeMap<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
-      long nextBatch = attempt.appliedBatch + 1;
-      boolean awaitingInput = !attempt.busy && !inbox.isComplete(attempt.partition, nextBatch);
+      long nextBatch = attempt.getAppliedBatch() + 1;
+      boolean awaitingInput = attempt.isIdle() && !inbox.isComplete(attempt.partition, nextBatch);
       report.addAttempts(attempt.getProgress(awaitingInput));
       if (awaitingInput) {
         receivedByBatch.merge(

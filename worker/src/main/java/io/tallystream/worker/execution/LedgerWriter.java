@@ -71,12 +71,8 @@ final class LedgerWriter {
   void setCopiedBatch(long batch) {
     if (copiedBatch != batch) {
       copiedBatch = batch;
-      attempts.getAttempts().forEach(this::dropCopiedOutputs);
+      attempts.getAttempts().forEach(attempt -> attempt.dropCopiedOutputs(batch));
     }
-  }
-
-  private void dropCopiedOutputs(PartitionAttempt attempt) {
-    attempt.keptOutputs.removeIf(kept -> kept.batch <= copiedBatch);
   }
 
   void handleDisconnect(String peer) {
@@ -121,7 +117,7 @@ final class LedgerWriter {
     pending.dueMillis =
         nowMillis
             + (RESPONSE_TIMEOUT_MILLIS << Math.min(pending.sendCount++, MAX_BACKOFF_EXPONENT));
-    AttemptSpec target = write.attempt().target;
+    AttemptSpec target = write.attempt().getTarget();
     RequestKey key =
         new RequestKey(
             ClusterSpec.getShardIndex(write.attempt().partition, shardCount),
@@ -173,16 +169,11 @@ final class LedgerWriter {
   }
 
   private void confirmWrite(PartitionAttempt attempt, CommitResult result) {
-    if (result.getSeed() && attempt.isSeeding()) {
-      attempt.seedChunks = List.of();
-      attempt.committedBatch = attempt.appliedBatch;
-    } else if (!result.getSeed() && result.getBatch() > attempt.committedBatch) {
-      // The hash chain makes the confirmation of a batch cover the earlier ones.
-      while (!attempt.outputs.isEmpty() && attempt.outputs.getFirst().batch <= result.getBatch()) {
-        attempt.keptOutputs.add(attempt.outputs.removeFirst());
-      }
-      dropCopiedOutputs(attempt);
-      attempt.committedBatch = result.getBatch();
+    if (result.getSeed()) {
+      attempt.confirmSeed();
+    } else {
+      attempt.confirmCommit(result.getBatch());
+      attempt.dropCopiedOutputs(copiedBatch);
     }
   }
 
@@ -195,9 +186,9 @@ final class LedgerWriter {
   }
 
   private void sendSeed(PartitionAttempt attempt, long nowMillis) {
-    if (!attempt.seedChunks.isEmpty() && attempt.seedDueMillis <= nowMillis) {
+    if (!attempt.getSeedChunks().isEmpty() && attempt.seedDueMillis <= nowMillis) {
       attempt.seedDueMillis = nowMillis + SEED_TIMEOUT_MILLIS;
-      for (SeedRequest chunk : attempt.seedChunks) {
+      for (SeedRequest chunk : attempt.getSeedChunks()) {
         context
             .messenger()
             .sendMessage(
@@ -206,8 +197,8 @@ final class LedgerWriter {
                 Envelope.newBuilder()
                     .setSeedRequest(
                         chunk.toBuilder()
-                            .setEpoch(epoch + attempt.target.getViewNumber())
-                            .setGeneration(attempt.target.getGeneration()))
+                            .setEpoch(epoch + attempt.getTarget().getViewNumber())
+                            .setGeneration(attempt.getTarget().getGeneration()))
                     .build());
       }
     }
@@ -227,6 +218,6 @@ final class LedgerWriter {
   }
 
   private static String getHolderName(PartitionAttempt attempt) {
-    return attempt.target.getLedgerNode();
+    return attempt.getTarget().getLedgerNode();
   }
 }

@@ -10,6 +10,7 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.LookupTablePage;
+import io.tallystream.worker.execution.PartitionAttempt.Task;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -48,8 +49,8 @@ final class LookupTableRoutes {
     } else {
       LookupTablePage.Builder page = LookupTablePage.newBuilder();
       for (PartitionAttempt attempt : attempts.getAttempts()) {
-        if (!attempt.busy && attempt.state != null) {
-          page.addPartitions(describePartition(attempt.partition, attempt.state, name.get()));
+        if (attempt.canStartTask(Task.READ_LOOKUP_TABLE)) {
+          page.addPartitions(describePartition(attempt.partition, attempt.getState(), name.get()));
         }
       }
       responder.sendResponse(createResponse(page));
@@ -58,18 +59,18 @@ final class LookupTableRoutes {
 
   private void sendRows(String name, int partition, HttpResponder responder) {
     PartitionAttempt attempt = attempts.findAttempt(partition);
-    if (attempt == null || attempt.busy || attempt.state == null) {
+    if (attempt == null || !attempt.canStartTask(Task.READ_LOOKUP_TABLE)) {
       responder.sendResponse(createResponse(LookupTablePage.newBuilder()));
       return;
     }
-    PartitionState state = attempt.state;
+    PartitionState state = attempt.getState();
     Consumer<HttpResponse> finishRead =
         response -> {
-          attempt.busy = false;
+          attempt.finishTask();
           responder.sendResponse(response);
           onIdle.run();
         };
-    attempt.busy = true;
+    attempt.startTask(Task.READ_LOOKUP_TABLE);
     context
         .environment()
         .getComputeExecutor()

@@ -4,60 +4,79 @@ import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.SeedRequest;
-import io.tallystream.worker.storage.CheckpointImage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** This worker's computation of one partition. Its fields belong to the main event loop. */
+/**
+ * This worker's computation of one partition: its phase, and the one task that may own its state.
+ * Used on the main event loop.
+ */
 final class PartitionAttempt {
+  /** The phases, in order. An attempt can end in any of them. */
+  enum Phase {
+    /** It has no state yet. */
+    LOADING,
+    /** Its shard has yet to confirm the loaded rows. Skipped unless the shard lost them. */
+    SEEDING,
+    RUNNING,
+    /** It failed or left the assignment. A task that is still running has no effect. */
+    ENDED
+  }
+
+  /** The tasks that own the state, each with the phases in which it may start. */
+  enum Task {
+    LOAD(Phase.LOADING),
+    EXPORT_SEED(Phase.SEEDING),
+    REDUCE(Phase.RUNNING),
+    CHECKPOINT(Phase.RUNNING),
+    SCREEN(Phase.RUNNING),
+    READ_LOOKUP_TABLE(Phase.SEEDING, Phase.RUNNING);
+
+    private final Phase firstPhase;
+    private final Phase lastPhase;
+
+    Task(Phase phase) {
+      this(phase, phase);
+    }
+
+    Task(Phase firstPhase, Phase lastPhase) {
+      this.firstPhase = firstPhase;
+      this.lastPhase = lastPhase;
+    }
+  }
+
   final AttemptSpec spec;
   final int partition;
 
   /** Outputs that the ledger has not confirmed, in batch order. */
   final Deque<UncommittedOutput> outputs = new ArrayDeque<>();
 
-  /** Confirmed outputs that the shard's hot copy may lack, in batch order. */
-  final Deque<UncommittedOutput> keptOutputs = new ArrayDeque<>();
-
-  /** Supplies the ledger node, the view number and the generation of the attempt's writes. */
-  AttemptSpec target;
-
-  /** Null while the checkpoint is loading; a task owns it while {@link #busy}. */
-  @Nullable PartitionState state;
-
-  boolean busy;
-  long appliedBatch;
-
-  /** The branch of the history that planned {@link #appliedBatch}. */
-  int branchId;
-
-  /** The last batch that needs no commit from this attempt; -1 until its seed is confirmed. */
-  long committedBatch;
+  final AttemptCheckpoints checkpoints = new AttemptCheckpoints();
 
   /** Whether the shard has answered RETRY since it last announced capacity. */
   boolean commitRefused;
 
-  long inputBytes;
-
-  /** The size of {@link #state} after the latest task. */
-  long stateBytes;
-
-  /** The chunks of the seed while it awaits confirmation, and when they are next sent. */
-  List<SeedRequest> seedChunks = List.of();
-
+  /** When the seed is next sent. */
   long seedDueMillis;
 
-  /** The holders of an ordered checkpoint; empty if none is ordered. */
-  List<String> checkpointHolders = List.of();
+  /** Confirmed outputs that the shard's hot copy may lack, in batch order. */
+  private final Deque<UncommittedOutput> keptOutputs = new ArrayDeque<>();
 
-  /** An image that is stored once its batch is published with this attempt's output. */
-  @Nullable CheckpointImage checkpointImage;
-
-  /** The images that this attempt has stored since its last full one. */
-  @Nullable CheckpointChain checkpointChain;
+  private Phase phase = Phase.LOADING;
+  private @Nullable Task runningTask;
+  private @Nullable PartitionState state;
+  private AttemptSpec target;
+  private long appliedBatch;
+  private int branchId;
+  private long committedBatch;
+  private long inputBytes;
+  private long stateBytes;
+  private List<SeedRequest> seedChunks = List.of();
 
   PartitionAttempt(AttemptSpec spec) {
     this.spec = spec;
@@ -68,9 +87,116 @@ final class PartitionAttempt {
     committedBatch = spec.getSeed() ? -1 : Math.max(appliedBatch, spec.getCommitAfterBatch());
   }
 
-  /** Call only while no task owns the state. */
-  void measureState() {
+  Phase getPhase() {
+    return phase;
+  }
+
+  /** Returns whether no task owns the state. */
+  boolean isIdle() {
+    return runningTask == null;
+  }
+
+  boolean canStartTask(Task task) {
+    return isIdle() && (phase == task.firstPhase || phase == task.lastPhase);
+  }
+
+  /** Returns the loaded state, which only the running task may use if there is one. */
+  PartitionState getState() {
+    return Objects.requireNonNull(state, "the attempt has not loaded its state");
+  }
+
+  /** Returns the ledger node, the view number and the generation of the attempt's writes. */
+  AttemptSpec getTarget() {
+    return target;
+  }
+
+  long getAppliedBatch() {
+    return appliedBatch;
+  }
+
+  /** Returns the branch of the history that planned the applied batch. */
+  int getBranchId() {
+    return branchId;
+  }
+
+  /**
+   * Returns the last batch that needs no commit from this attempt; -1 until its seed is confirmed.
+   */
+  long getCommittedBatch() {
+    return committedBatch;
+  }
+
+  /** Returns the chunks of the seed while it awaits confirmation. */
+  List<SeedRequest> getSeedChunks() {
+    return seedChunks;
+  }
+
+  /** Returns whether a seed takes memory. */
+  boolean holdsSeed() {
+    return runningTask == Task.EXPORT_SEED || !seedChunks.isEmpty();
+  }
+
+  void startTask(Task task) {
+    if (!canStartTask(task)) {
+      throw new IllegalStateException(
+          "task=%s cannot start for partition=%d with phase=%s and runningTask=%s"
+              .formatted(task, partition, phase, runningTask));
+    }
+    runningTask = task;
+  }
+
+  void finishTask() {
+    runningTask = null;
     stateBytes = state == null ? 0 : state.getRetainedBytes();
+  }
+
+  void setLoadedState(PartitionState loaded) {
+    if (phase == Phase.LOADING) {
+      state = loaded;
+      stateBytes = loaded.getRetainedBytes();
+      phase = spec.getSeed() ? Phase.SEEDING : Phase.RUNNING;
+    }
+  }
+
+  void setSeedChunks(List<SeedRequest> chunks) {
+    seedChunks = chunks;
+  }
+
+  void confirmSeed() {
+    if (phase == Phase.SEEDING) {
+      phase = Phase.RUNNING;
+      seedChunks = List.of();
+      committedBatch = appliedBatch;
+    }
+  }
+
+  /** Adds the size of a batch's input to its moving average. */
+  void recordInput(long byteCount) {
+    inputBytes += inputBytes == 0 ? byteCount : (byteCount - inputBytes) / 8;
+  }
+
+  /** Records that the batches up to that of {@code lastHeader} were applied. */
+  void addOutputs(BatchHeader lastHeader, List<UncommittedOutput> newOutputs) {
+    appliedBatch = lastHeader.getBatch();
+    branchId = lastHeader.getBranchId();
+    outputs.addAll(newOutputs);
+  }
+
+  /** The hash chain makes the confirmation of a batch cover the earlier ones. */
+  void confirmCommit(long batch) {
+    while (!outputs.isEmpty() && outputs.getFirst().batch <= batch) {
+      keptOutputs.add(outputs.removeFirst());
+    }
+    committedBatch = Math.max(committedBatch, batch);
+  }
+
+  /** Drops the confirmed outputs that the hot copy has too. */
+  void dropCopiedOutputs(long copiedBatch) {
+    keptOutputs.removeIf(kept -> kept.batch <= copiedBatch);
+  }
+
+  void markEnded() {
+    phase = Phase.ENDED;
   }
 
   /** Writes to the holder of a later view from now on, beginning with the kept outputs. */
@@ -89,10 +215,6 @@ final class PartitionAttempt {
     }
   }
 
-  boolean isSeeding() {
-    return committedBatch < 0;
-  }
-
   AttemptProgress getProgress(boolean awaitingInput) {
     return AttemptProgress.newBuilder()
         .setAttempt(spec.getAttempt())
@@ -101,11 +223,11 @@ final class PartitionAttempt {
         .setViewNumber(target.getViewNumber())
         .setAppliedBatch(appliedBatch)
         .setCommittedBatch(committedBatch)
-        .setLoading(state == null || isSeeding())
+        .setLoading(phase != Phase.RUNNING)
         .setAwaitingInput(awaitingInput)
         .setInputBytes(inputBytes)
         .setStateBytes(stateBytes)
-        .setCheckpointing(!checkpointHolders.isEmpty())
+        .setCheckpointing(checkpoints.isPending())
         .build();
   }
 }

@@ -2,13 +2,12 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.engine.PartitionState;
-import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.AttemptSpec;
-import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.SeedRequest;
+import io.tallystream.worker.execution.PartitionAttempt.Task;
 import io.tallystream.worker.execution.ShuffleInbox.BatchInput;
-import io.tallystream.worker.storage.CheckpointImage;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,34 +61,29 @@ final class ReduceRunner {
 
   /** Starts the next task of every idle attempt that has one. */
   void startTasks() {
-    long seedCount =
-        attempts.getAttempts().stream()
-            .filter(
-                attempt ->
-                    attempt.isSeeding()
-                        && attempt.state != null
-                        && (attempt.busy || !attempt.seedChunks.isEmpty()))
-            .count();
+    long seedCount = attempts.getAttempts().stream().filter(PartitionAttempt::holdsSeed).count();
     List<Work> group = new ArrayList<>();
     long groupBytes = 0;
     for (PartitionAttempt attempt : attempts.getAttempts()) {
-      PartitionState state = attempt.state;
-      if (attempt.busy) {
-        continue;
-      }
-      if (state == null) {
+      if (attempt.canStartTask(Task.LOAD)) {
         loadState(attempt);
-      } else if (attempt.isSeeding()) {
-        if (attempt.seedChunks.isEmpty() && seedCount++ < MAX_CONCURRENT_SEEDS) {
+      } else if (attempt.canStartTask(Task.EXPORT_SEED)) {
+        if (!attempt.holdsSeed() && seedCount++ < MAX_CONCURRENT_SEEDS) {
+          PartitionState state = attempt.getState();
           submitTask(
-              List.of(attempt),
+              attempt,
+              Task.EXPORT_SEED,
               () -> createSeed(attempt.spec, state),
-              chunks -> attempt.seedChunks = chunks);
+              attempt::setSeedChunks);
         }
-      } else if (!attempt.checkpointHolders.isEmpty() && attempt.checkpointImage == null) {
-        writeImage(attempt, state);
-      } else {
-        Work work = takeWork(attempt, state);
+      } else if (attempt.canStartTask(Task.CHECKPOINT) && attempt.checkpoints.needsImage()) {
+        submitTask(
+            attempt,
+            Task.CHECKPOINT,
+            attempt.checkpoints.createImageTask(context, attempt),
+            attempt.checkpoints::setImage);
+      } else if (attempt.canStartTask(Task.REDUCE)) {
+        Work work = takeWork(attempt, attempt.getState());
         if (work == null) {
           continue;
         }
@@ -110,81 +104,28 @@ final class ReduceRunner {
     }
   }
 
-  /**
-   * Stores the checkpoints whose batch is published and was confirmed to match this attempt's
-   * output, so that no stored checkpoint holds state that the ledger may still discard.
-   */
+  /** Stores the checkpoints whose batch is published with their attempt's output. */
   void storeCheckpoints(long publishedBatch) {
     for (PartitionAttempt attempt : attempts.getAttempts()) {
-      CheckpointImage image = attempt.checkpointImage;
-      if (image != null
-          && image.checkpoint().getBatch() <= Math.min(publishedBatch, attempt.committedBatch)) {
-        if (image.checkpoint().getBatch() > 0) {
-          storeImage(attempt, image);
-        }
-        attempt.checkpointImage = null;
-        attempt.checkpointHolders = List.of();
-      }
-    }
-  }
-
-  private void writeImage(PartitionAttempt attempt, PartitionState state) {
-    CheckpointChain chain = attempt.checkpointChain;
-    long batch = state.getBatch();
-    Callable<CheckpointImage> task;
-    if (chain != null
-        && HistoryMarks.getBranchId(chain.latest()) == attempt.branchId
-        && state.canWriteIncrement()
-        && chain.acceptsIncrement(
-            batch,
-            attempt.checkpointHolders,
-            context.cluster().getSetting(ExecutionSettings.CHECKPOINT_INCREMENT_PERCENT))
-        && context.storage().canExtendCheckpoint(chain.latest())) {
-      CheckpointRef checkpoint = chain.latest().toBuilder().setBatch(batch).build();
-      task =
-          () -> new CheckpointImage(checkpoint, chain.latest().getBatch(), state.writeIncrement());
-    } else {
-      CheckpointRef checkpoint =
-          CheckpointRef.newBuilder()
-              .setPartition(attempt.partition)
-              .setBatch(batch)
-              .setImageId(
-                  HistoryMarks.createImageId(
-                      attempt.branchId, context.environment().getRandom().nextInt()))
-              .build();
-      task = () -> new CheckpointImage(checkpoint, 0, state.writeCheckpoint());
-    }
-    submitTask(List.of(attempt), task, image -> attempt.checkpointImage = image);
-  }
-
-  private void storeImage(PartitionAttempt attempt, CheckpointImage image) {
-    context.storage().storeCheckpoint(image, attempt.checkpointHolders);
-    context
-        .getMetric("checkpoints_taken_total", "Checkpoints that this worker sent to their holders.")
-        .increment();
-    if (attempt.checkpointChain == null || image.parentBatch() == 0) {
-      attempt.checkpointChain = CheckpointChain.startChain(image, attempt.checkpointHolders);
-    } else {
-      attempt.checkpointChain = attempt.checkpointChain.addIncrement(image);
-      context
-          .getMetric("checkpoints_incremental_total", "Checkpoints that held only changed rows.")
-          .increment();
+      attempt.checkpoints.storeIfConfirmed(
+          context, Math.min(publishedBatch, attempt.getCommittedBatch()));
     }
   }
 
   private void loadState(PartitionAttempt attempt) {
     if (!attempt.spec.hasCheckpoint()) {
-      attempt.state = context.job().createState(attempt.partition);
+      attempt.setLoadedState(context.job().createState(attempt.partition));
       context.environment().getEventLoop().execute(onProgress);
       return;
     }
     WorkerStorage.Reader reader =
         context.storage().createCheckpointReader(attempt.spec.getCheckpoint());
     submitTask(
-        List.of(attempt),
+        attempt,
+        Task.LOAD,
         () -> context.job().readCheckpoint(reader.readAll()),
         state -> {
-          attempt.state = state;
+          attempt.setLoadedState(state);
           context
               .getMetric("checkpoints_loaded_total", "Attempts that started from a checkpoint.")
               .increment();
@@ -219,8 +160,8 @@ final class ReduceRunner {
   private @Nullable Work takeWork(PartitionAttempt attempt, PartitionState state) {
     JobSandbox.Limit workLimit = null;
     List<BatchInput> inputs = new ArrayList<>();
-    for (long batch = attempt.appliedBatch + 1;
-        batch <= attempt.committedBatch + (isolatesBatches() ? 1 : MAX_PENDING_OUTPUTS);
+    for (long batch = attempt.getAppliedBatch() + 1;
+        batch <= attempt.getCommittedBatch() + (isolatesBatches() ? 1 : MAX_PENDING_OUTPUTS);
         batch++) {
       BatchInput input = inbox.findInput(attempt.partition, batch);
       if (input == null) {
@@ -236,10 +177,7 @@ final class ReduceRunner {
       workLimit = limit;
       inbox.removeInput(attempt.partition, batch);
       inputs.add(input);
-      attempt.inputBytes +=
-          attempt.inputBytes == 0
-              ? input.byteCount()
-              : (input.byteCount() - attempt.inputBytes) / 8;
+      attempt.recordInput(input.byteCount());
     }
     return workLimit == null ? null : new Work(attempt, state, inputs, workLimit);
   }
@@ -252,15 +190,14 @@ final class ReduceRunner {
             group.stream().flatMap(work -> work.inputs().stream()).map(BatchInput::header));
     submitTask(
         group.stream().map(Work::attempt).toList(),
+        Task.REDUCE,
         () -> guard.callJob(() -> group.stream().map(work -> applyInputs(work, guard)).toList()),
         results -> {
           for (int index = 0; index < group.size(); index++) {
             Work work = group.get(index);
-            work.attempt().appliedBatch += work.inputs().size();
-            work.attempt().branchId =
-                work.inputs().get(work.inputs().size() - 1).header().getBranchId();
-            stageTimer.recordReduce(work.attempt().appliedBatch);
-            work.attempt().outputs.addAll(results.get(index));
+            BatchHeader lastHeader = work.inputs().get(work.inputs().size() - 1).header();
+            work.attempt().addOutputs(lastHeader, results.get(index));
+            stageTimer.recordReduce(lastHeader.getBatch());
             context
                 .getMetric(
                     "replayed_batches_total",
@@ -288,8 +225,8 @@ final class ReduceRunner {
   }
 
   private <T> void submitTask(
-      List<PartitionAttempt> owners, Callable<T> task, Consumer<T> onSuccess) {
-    submitTask(owners, task, onSuccess, failure -> {});
+      PartitionAttempt owner, Task kind, Callable<T> task, Consumer<T> onSuccess) {
+    submitTask(List.of(owner), kind, task, onSuccess, failure -> {});
   }
 
   /**
@@ -297,19 +234,19 @@ final class ReduceRunner {
    */
   private <T> void submitTask(
       List<PartitionAttempt> owners,
+      Task kind,
       Callable<T> task,
       Consumer<T> onSuccess,
       Consumer<Throwable> onFailure) {
-    owners.forEach(attempt -> attempt.busy = true);
+    owners.forEach(attempt -> attempt.startTask(kind));
     context
         .environment()
         .getComputeExecutor()
         .submitTask(
             task,
             result -> {
-              owners.forEach(attempt -> attempt.busy = false);
               onSuccess.accept(result);
-              owners.forEach(PartitionAttempt::measureState);
+              owners.forEach(PartitionAttempt::finishTask);
               onProgress.run();
             },
             failure -> {

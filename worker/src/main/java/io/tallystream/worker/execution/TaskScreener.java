@@ -14,6 +14,7 @@ import io.tallystream.protocol.proto.TaskId;
 import io.tallystream.protocol.proto.TaskScreening;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.worker.execution.PartitionAttempt.Task;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -110,13 +111,13 @@ final class TaskScreener {
           (reduce && findSuspect(header).isPresent())
               || (entry != null
                   && entry.status.getFailed()
-                  && (entry.status.getPending() || !mayRetry(entry)));
+                  && (entry.status.getPending() || !isRetryDue(entry)));
       return blocked ? null : getDefaultLimit(header);
     }
     if (entry.status.getResult().equals(CLEAN)) {
       return JobSandbox.Limit.VERIFIED;
     }
-    return entry.status.getResult().getInconclusive() && mayRetry(entry)
+    return entry.status.getResult().getInconclusive() && isRetryDue(entry)
         ? JobSandbox.Limit.TOLERANT
         : null;
   }
@@ -163,16 +164,16 @@ final class TaskScreener {
       ScreeningRequest request =
           startRequest(input.header(), suspect.get().getMaxPoisonCount()).build();
       List<ByteSlice> sections = List.copyOf(input.sections());
-      attempt.busy = true;
+      attempt.startTask(Task.SCREEN);
       addScreening(
           task,
           input.header(),
           () -> context.sandbox().screenTask(request, state.writeCopy(), sections),
-          () -> attempt.busy = false);
+          attempt::finishTask);
     }
   }
 
-  private boolean mayRetry(Entry entry) {
+  private boolean isRetryDue(Entry entry) {
     return context.getMonotonicMillis() - entry.updateMillis >= RETRY_DELAY_MILLIS;
   }
 

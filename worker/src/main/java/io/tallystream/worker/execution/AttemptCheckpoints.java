@@ -1,0 +1,101 @@
+package io.tallystream.worker.execution;
+
+import io.tallystream.engine.PartitionState;
+import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.worker.storage.CheckpointImage;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt's requested checkpoint, from the request until it is stored, and the stored chain.
+ */
+final class AttemptCheckpoints {
+  /** Empty if no checkpoint is requested. */
+  private List<String> replicas = List.of();
+
+  /** An image that is stored once its batch is published with this attempt's output. */
+  private @Nullable CheckpointImage image;
+
+  /** The images that were stored since the last full one. */
+  private @Nullable CheckpointChain chain;
+
+  void requestCheckpoint(List<String> newReplicas) {
+    replicas = newReplicas;
+  }
+
+  boolean isPending() {
+    return !replicas.isEmpty();
+  }
+
+  boolean needsImage() {
+    return isPending() && image == null;
+  }
+
+  /**
+   * Returns the task that writes the image of an idle {@code attempt}, as an increment if the chain
+   * allows it.
+   */
+  Callable<CheckpointImage> createImageTask(ExecutorContext context, PartitionAttempt attempt) {
+    PartitionState state = attempt.getState();
+    long batch = state.getBatch();
+    CheckpointChain stored = chain;
+    if (stored != null
+        && HistoryMarks.getBranchId(stored.latest()) == attempt.getBranchId()
+        && state.canWriteIncrement()
+        && stored.acceptsIncrement(
+            batch,
+            replicas,
+            context.cluster().getSetting(ExecutionSettings.CHECKPOINT_INCREMENT_PERCENT))
+        && context.storage().canExtendCheckpoint(stored.latest())) {
+      CheckpointRef checkpoint = stored.latest().toBuilder().setBatch(batch).build();
+      return () ->
+          new CheckpointImage(checkpoint, stored.latest().getBatch(), state.writeIncrement());
+    }
+    CheckpointRef checkpoint =
+        CheckpointRef.newBuilder()
+            .setPartition(attempt.partition)
+            .setBatch(batch)
+            .setImageId(
+                HistoryMarks.createImageId(
+                    attempt.getBranchId(), context.environment().getRandom().nextInt()))
+            .build();
+    return () -> new CheckpointImage(checkpoint, 0, state.writeCheckpoint());
+  }
+
+  void setImage(CheckpointImage written) {
+    image = written;
+  }
+
+  /**
+   * Stores the image if its batch is at most {@code confirmedBatch}, which is published and matches
+   * the attempt's output. So no stored checkpoint holds state that the ledger may still discard.
+   */
+  void storeIfConfirmed(ExecutorContext context, long confirmedBatch) {
+    CheckpointImage written = image;
+    if (written != null && written.checkpoint().getBatch() <= confirmedBatch) {
+      if (written.checkpoint().getBatch() > 0) {
+        storeImage(context, written);
+      }
+      image = null;
+      replicas = List.of();
+    }
+  }
+
+  private void storeImage(ExecutorContext context, CheckpointImage written) {
+    context.storage().storeCheckpoint(written, replicas);
+    context
+        .getMetric(
+            "checkpoints_taken_total", "Checkpoints that this worker sent to their replicas.")
+        .increment();
+    if (chain == null || written.parentBatch() == 0) {
+      chain = CheckpointChain.startChain(written, replicas);
+    } else {
+      chain = chain.addIncrement(written);
+      context
+          .getMetric("checkpoints_incremental_total", "Checkpoints that held only changed rows.")
+          .increment();
+    }
+  }
+}
