@@ -34,6 +34,8 @@ final class BatchChanges {
   private final RowSet touchedRows = new RowSet();
   private final RowSet evictedRows = new RowSet();
   private final RowSet reportedResets = new RowSet();
+  private final RowSet clearedRows = new RowSet();
+  private final ChangeRecorder recorder;
   private final Columns changedOutput;
   private final Columns finalOutput;
   private final StateRow stateRow;
@@ -51,11 +53,16 @@ final class BatchChanges {
     this.program = program;
     pipeline = program.pipeline;
     layout = program.layout;
+    recorder = new ChangeRecorder(layout);
     changedOutput = new Columns(layout.outputSchema, 0);
     finalOutput = new Columns(layout.outputSchema, 0);
     resetOutput = new Columns(layout.outputSchema, 0);
     stateRow =
         new StateRow(layout, new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows());
+  }
+
+  ChangeRecorder getRecorder() {
+    return recorder;
   }
 
   RowSet getTouchedRows() {
@@ -142,7 +149,7 @@ final class BatchChanges {
     CallMonitor monitor = CallMonitor.getCurrent();
     monitor.startStep(STEP_NAME, stateRow, null, operatorContext);
     try {
-      collectTouchedRows(rows, context);
+      collectTouchedRows(rows, firstNewRow, context);
       state.imageChanges.markRows(touchedRows, rows.getRowCount());
       removeEvictedRows(state);
       sweepRows(state, context);
@@ -154,9 +161,10 @@ final class BatchChanges {
   }
 
   /** A changed row that is final is reported only as final, so that each key appears once. */
-  private void collectTouchedRows(RowStore rows, BatchContext context) {
+  private void collectTouchedRows(RowStore rows, int firstNewRow, BatchContext context) {
     if (!layout.hasStatus && pipeline.finalPredicate().isEmpty()) {
       rows.gatherRows(touchedRows.getMembers(), touchedRows.getSize(), changedOutput);
+      recorder.recordBatchRows(rows, firstNewRow, touchedRows.getMembers(), touchedRows.getSize());
       return;
     }
     selection = RowBatch.ensureLength(selection, touchedRows.getSize());
@@ -168,6 +176,7 @@ final class BatchChanges {
       }
     }
     rows.gatherRows(selection, count, changedOutput);
+    recorder.recordBatchRows(rows, firstNewRow, selection, count);
   }
 
   private boolean takeChangedFlag(RowStore rows, int rowIndex) {
@@ -214,8 +223,12 @@ final class BatchChanges {
           && expiry.isExpired(rows.getLong(layout.statusField, rowIndex))) {
         layout.clearPrivateFields(rows, rowIndex);
         state.imageChanges.requireFullImage();
+        clearedRows.reserveRows(rows.getRowCount(), 1);
+        clearedRows.addRow(rowIndex);
       }
     }
+    recorder.recordSweptRows(rows, clearedRows);
+    clearedRows.clear();
     removeEvictedRows(state);
   }
 
@@ -289,6 +302,7 @@ final class BatchChanges {
   private void removeEvictedRows(StateTables state) {
     int[] members = evictedRows.getMembers();
     Arrays.sort(members, 0, evictedRows.getSize());
+    recorder.recordRemovals(state.table.getRows(), members, evictedRows.getSize());
     for (int index = evictedRows.getSize() - 1; index >= 0; index--) {
       state.table.removeRow(members[index]);
       state.imageChanges.requireFullImage();

@@ -2,6 +2,7 @@ package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.PlanRange;
@@ -43,6 +44,9 @@ public interface CompiledJob {
 
   /** Rebuilds a state from the chunks of a full image and of any increments, in order. */
   PartitionState readCheckpoint(List<ByteSlice> chunks);
+
+  /** Rebuilds the state of {@code head} from an image and any later changes of its changelog. */
+  PartitionState readChangelog(PartitionHead head, List<ByteSlice> chunks);
 
   /**
    * Returns the input records at {@code recordIndexes} of a range, in an opaque form for {@link

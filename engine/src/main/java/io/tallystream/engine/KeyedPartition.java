@@ -4,9 +4,12 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.changelog.LookupTables;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,20 +45,28 @@ final class KeyedPartition implements PartitionState {
   @Override
   public long getRetainedBytes() {
     long byteCount = state.table.getRetainedBytes();
-    for (StateTables.Lookup lookup : state.lookups.values()) {
-      byteCount += lookup.current().getRetainedBytes() + lookup.staged().getRetainedBytes();
+    for (RowHashTable version : state.lookups.listVersions()) {
+      byteCount += version.getRetainedBytes();
     }
     return byteCount;
   }
 
   @Override
   public ReduceResult applyBatch(BatchHeader header, List<ByteSlice> sections) {
-    return reduceBatch(header, sections, true);
+    return reduceBatch(header, sections, OutputForm.ROWS);
+  }
+
+  @Override
+  public ReduceResult applyBatchWithChanges(
+      BatchHeader header, List<ByteSlice> sections, int minOmittedRowCount) {
+    return PlanRules.forHeader(header) == PlanRules.VERSION_1
+        ? applyBatch(header, sections)
+        : reduceBatch(header, sections, OutputForm.withChanges(minOmittedRowCount));
   }
 
   @Override
   public void replayBatch(BatchHeader header, List<ByteSlice> sections) {
-    reduceBatch(header, sections, false);
+    reduceBatch(header, sections, OutputForm.NONE);
   }
 
   @Override
@@ -81,6 +92,13 @@ final class KeyedPartition implements PartitionState {
   }
 
   @Override
+  public List<ByteSlice> exportChangelogImage() {
+    return state.hasChangelog
+        ? state.getContent(job.getInitialProgram().layout).writeImage()
+        : List.of();
+  }
+
+  @Override
   public List<EncodedRows> exportRows() {
     StateLayout layout = job.getInitialProgram().layout;
     RowStore rows = state.table.getRows();
@@ -89,13 +107,13 @@ final class KeyedPartition implements PartitionState {
 
   @Override
   public int getLookupRowCount(String tableName) {
-    StateTables.Lookup lookup = state.lookups.get(tableName);
+    LookupTables.Lookup lookup = state.lookups.getTables().get(tableName);
     return lookup == null ? 0 : lookup.current().getRowCount();
   }
 
   @Override
   public List<EncodedRows> exportLookupRows(String tableName) {
-    StateTables.Lookup lookup = state.lookups.get(tableName);
+    LookupTables.Lookup lookup = state.lookups.getTables().get(tableName);
     return lookup == null
         ? List.of()
         : encodeChunks(lookup.current().getRows(), lookup.current().getSchema(), rowIndex -> true);
@@ -121,8 +139,7 @@ final class KeyedPartition implements PartitionState {
     return chunks;
   }
 
-  private ReduceResult reduceBatch(
-      BatchHeader header, List<ByteSlice> sections, boolean encodeRows) {
+  private ReduceResult reduceBatch(BatchHeader header, List<ByteSlice> sections, OutputForm form) {
     if (header.getBatch() != state.batch + 1 || sections.size() != header.getRangeCount()) {
       throw new IllegalArgumentException(
           "partition=%d expected batch=%d with %d sections, got batch=%d with %d"
@@ -136,11 +153,9 @@ final class KeyedPartition implements PartitionState {
     PendingOutput output =
         job.callWithProgram(
             header,
-            program -> {
-              state.updateLookups(program, header);
-              return program.reduceTasks.callWithInstance(
-                  task -> task.reduceBatch(state, header, sections, encodeRows));
-            });
+            program ->
+                program.reduceTasks.callWithInstance(
+                    task -> task.reduceBatch(state, header, sections, form)));
     return header.hasFirstPlanHash() ? coverPlanHash(output, header) : output;
   }
 

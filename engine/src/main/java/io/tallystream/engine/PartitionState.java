@@ -24,6 +24,14 @@ public interface PartitionState {
    */
   ReduceResult applyBatch(BatchHeader header, List<ByteSlice> sections);
 
+  /**
+   * As {@link #applyBatch}, for a sink that stores the state. Unless release 0.1 planned the batch,
+   * the output has the state's changes, and omits the changed rows if they are a substantial part
+   * of the state and at least {@code minOmittedRowCount}.
+   */
+  ReduceResult applyBatchWithChanges(
+      BatchHeader header, List<ByteSlice> sections, int minOmittedRowCount);
+
   /** Changes the state as {@link #applyBatch} does, for a batch whose output is not needed. */
   void replayBatch(BatchHeader header, List<ByteSlice> sections);
 
@@ -44,6 +52,12 @@ public interface PartitionState {
 
   /** Returns a full image that no increment will extend. The next checkpoint is full too. */
   List<ByteSlice> writeCopy();
+
+  /**
+   * Returns the image with which a changelog can start here; empty if the changes of a later batch
+   * will start with one.
+   */
+  List<ByteSlice> exportChangelogImage();
 
   /** Returns the latest output row of every key in the state, as one or more chunks. */
   List<EncodedRows> exportRows();

@@ -10,6 +10,7 @@ import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.Window;
 import io.tallystream.engine.operator.OperatorChain;
 import io.tallystream.engine.operator.OperatorContext;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
@@ -62,9 +63,13 @@ final class ReduceTask {
     updater = new StateUpdater(program, chain.getOutput(), changes);
   }
 
-  /** Applies a batch. Unless {@code encodeRows} is set, the result lacks the output rows. */
   PendingOutput reduceBatch(
-      StateTables state, BatchHeader header, List<ByteSlice> sections, boolean encodeRows) {
+      StateTables state, BatchHeader header, List<ByteSlice> sections, OutputForm form) {
+    ChangeRecorder recorder = changes.getRecorder();
+    if (form.hasChanges()) {
+      recorder.startBatch(state);
+    }
+    recorder.recordLookupChanges(state.updateLookups(program, header));
     Reduction reduction = new Reduction(state, header);
     changes.startBatch(state, reduction, reduction.expiry);
     for (int rangeIndex = 0; rangeIndex < sections.size(); rangeIndex++) {
@@ -93,17 +98,22 @@ final class ReduceTask {
             .setPartition(state.partition)
             .setPreviousHash(state.outputHash)
             .setOutputHash(hash);
-    if (encodeRows && changes.getChangedOutput().getRowCount() > 0) {
+    int changedRowCount = changes.getChangedOutput().getRowCount();
+    if (form.omitsRows(changedRowCount, state.table.getRowCount())) {
+      output.setOmittedRowCount(changedRowCount);
+    } else if (form.hasRows() && changedRowCount > 0) {
       output.setRows(RowCodec.encodeRows(changes.getChangedOutput()));
     }
-    if (encodeRows && changes.getFinalOutput().getRowCount() > 0) {
+    if (form.hasRows() && changes.getFinalOutput().getRowCount() > 0) {
       output.setFinalRows(RowCodec.encodeRows(changes.getFinalOutput()));
     }
-    if (encodeRows && reduction.splitRecords.getRowCount() > 0) {
+    if (form.hasRows() && reduction.splitRecords.getRowCount() > 0) {
       output.setSplitRecords(RowCodec.encodeRows(reduction.splitRecords));
     }
     state.batch = header.getBatch();
     state.outputHash = hash;
+    state.hasChangelog = reduction.getPlanRules() != PlanRules.VERSION_1;
+    output.setStateChanges(recorder.finishBatch(state));
     return new PendingOutput(output.build(), reduction.summary, reduction.reasonsByRange);
   }
 

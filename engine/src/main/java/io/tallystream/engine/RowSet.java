@@ -6,6 +6,7 @@ import io.tallystream.engine.operator.RowBatch;
 final class RowSet {
   private long[] bits = new long[0];
   private int[] members = new int[0];
+  private int[] wordRanks = new int[0];
   private int size;
 
   /** Makes room for {@code addedCount} more calls of {@link #addRow} below {@code rowLimit}. */
@@ -32,6 +33,26 @@ final class RowSet {
 
   int[] getMembers() {
     return members;
+  }
+
+  /**
+   * Stores the members, which are below {@code rowLimit}, in ascending order in {@code sortedRows},
+   * and the index of each in {@link #getMembers} in {@code memberIndexes}.
+   */
+  void sortMembers(int rowLimit, int[] sortedRows, int[] memberIndexes) {
+    int wordCount = (rowLimit + 63) >>> 6;
+    wordRanks = RowBatch.ensureLength(wordRanks, wordCount);
+    for (int wordIndex = 0, rank = 0; wordIndex < wordCount; wordIndex++) {
+      wordRanks[wordIndex] = rank;
+      rank += Long.bitCount(bits[wordIndex]);
+    }
+    for (int index = 0; index < size; index++) {
+      int rowIndex = members[index];
+      int rank =
+          wordRanks[rowIndex >>> 6] + Long.bitCount(bits[rowIndex >>> 6] & ~(-1L << rowIndex));
+      sortedRows[rank] = rowIndex;
+      memberIndexes[rank] = index;
+    }
   }
 
   void clear() {

@@ -10,6 +10,8 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.changelog.LookupTables;
+import io.tallystream.protocol.changelog.TableLayouts;
 import io.tallystream.protocol.proto.StateImageHeader;
 import io.tallystream.protocol.proto.TableLayout;
 import io.tallystream.runtime.Checksums;
@@ -44,16 +46,19 @@ final class StateImages {
   static List<ByteSlice> writeImage(StateTables state, int partitionCount) {
     StateImageHeader.Builder header = createHeader(state, partitionCount);
     List<RowHashTable> tables = new ArrayList<>(List.of(state.table));
-    state.lookups.forEach(
-        (name, lookup) -> {
-          header.addLookups(
-              StateImageHeader.Lookup.newBuilder()
-                  .setTableName(name)
-                  .setCurrent(describeTable(lookup.current()))
-                  .setStaged(describeTable(lookup.staged())));
-          tables.add(lookup.current());
-          tables.add(lookup.staged());
-        });
+    state
+        .lookups
+        .getTables()
+        .forEach(
+            (name, lookup) -> {
+              header.addLookups(
+                  StateImageHeader.Lookup.newBuilder()
+                      .setTableName(name)
+                      .setCurrent(describeTable(lookup.current()))
+                      .setStaged(describeTable(lookup.staged())));
+              tables.add(lookup.current());
+              tables.add(lookup.staged());
+            });
     ImageWriter writer = new ImageWriter(state.table.getRetainedBytes() * 3 / 8);
     writer.writeHeader(header.build());
     tables.forEach(table -> writer.writeTable(table, 0));
@@ -101,7 +106,7 @@ final class StateImages {
           "checkpoint of partitionCount=%d does not match the job's state fields and partitionCount=%d"
               .formatted(header.getPartitionCount(), program.partitionCount));
     }
-    state = new StateTables(header.getPartition(), state.table);
+    state = new StateTables(header.getPartition(), state.table, state.lookups);
     if (header.hasIncrement()) {
       throw new MalformedDataException(
           "checkpoint starts with the increment of batch=" + header.getBatch());
@@ -110,9 +115,13 @@ final class StateImages {
     reader.readTable(state.table, header.getState());
     for (StateImageHeader.Lookup lookup : header.getLookupsList()) {
       RowHashTable current =
-          reader.readTable(createTable(lookup.getCurrent()), lookup.getCurrent());
-      RowHashTable staged = reader.readTable(createTable(lookup.getStaged()), lookup.getStaged());
-      state.lookups.put(lookup.getTableName(), new StateTables.Lookup(current, staged));
+          reader.readTable(TableLayouts.createTable(lookup.getCurrent()), lookup.getCurrent());
+      RowHashTable staged =
+          reader.readTable(TableLayouts.createTable(lookup.getStaged()), lookup.getStaged());
+      state
+          .lookups
+          .getTables()
+          .put(lookup.getTableName(), new LookupTables.Lookup(current, staged));
     }
     while (reader.finishImage()) {
       readIncrement(reader, state);
@@ -144,6 +153,7 @@ final class StateImages {
         .setPartitionCount(partitionCount)
         .setBatch(state.batch)
         .setOutputHash(state.outputHash)
+        .setHasChangelog(state.hasChangelog)
         .setSweepTrigger(state.sweepTrigger)
         .setSweepRemainingRows(state.sweepRemainingRows)
         .setState(describeTable(state.table));
@@ -153,34 +163,19 @@ final class StateImages {
     state.batch = header.getBatch();
     state.outputHash = header.getOutputHash();
     state.expiry = header.hasExpiry() ? header.getExpiry() : null;
+    state.hasChangelog = header.getHasChangelog();
     state.sweepTrigger = header.getSweepTrigger();
     state.sweepRemainingRows = header.getSweepRemainingRows();
   }
 
   private static Schema getValueSchema(RowHashTable table) {
-    List<Field> fields = table.getSchema().fields();
-    return new Schema(fields.subList(table.getKeyFieldCount(), fields.size()));
+    return TableLayouts.getValueSchema(table.getSchema(), table.getKeyFieldCount());
   }
 
   private static TableLayout describeTable(RowHashTable table) {
-    return TableLayout.newBuilder()
-        .addAllStringFields(
-            table.getSchema().fields().stream()
-                .map(field -> field.type() == FieldType.STRING)
-                .toList())
-        .setKeyFieldCount(table.getKeyFieldCount())
+    return TableLayouts.describeSchema(table.getSchema(), table.getKeyFieldCount()).toBuilder()
         .setRowCount(table.getRowCount())
         .build();
-  }
-
-  /** A lookup table may belong to a later version of the job, so its fields get generic names. */
-  private static RowHashTable createTable(TableLayout layout) {
-    List<Field> fields = new ArrayList<>();
-    for (boolean isString : layout.getStringFieldsList()) {
-      String name = "field_" + fields.size();
-      fields.add(isString ? Field.ofString(name) : Field.ofInteger(name));
-    }
-    return new RowHashTable(new Schema(fields), layout.getKeyFieldCount());
   }
 
   private static final class ImageWriter {

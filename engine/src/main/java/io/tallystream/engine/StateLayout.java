@@ -4,6 +4,9 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.protocol.changelog.StateContent;
+import io.tallystream.protocol.changelog.TableLayouts;
+import io.tallystream.protocol.proto.StateShape;
 import io.tallystream.table.RowStore;
 import java.util.List;
 
@@ -14,7 +17,7 @@ import java.util.List;
  */
 final class StateLayout {
   static final long HAS_STATE = 1;
-  static final long HAS_OUTPUT = 2;
+  static final long HAS_OUTPUT = StateContent.HAS_OUTPUT;
 
   /** Set only while a batch is being applied. */
   static final long OUTPUT_CHANGED = 4;
@@ -30,6 +33,7 @@ final class StateLayout {
   final int keyFieldCount;
   final boolean hasStatus;
   final int statusField;
+  private final StateShape shape;
 
   StateLayout(Pipeline pipeline) {
     stateSchema = pipeline.getStateSchema();
@@ -41,6 +45,15 @@ final class StateLayout {
         hasStatus
             ? stateSchema.appendFields(List.of(Field.ofInteger("tallystream_row_status")))
             : stateSchema;
+    shape =
+        StateShape.newBuilder()
+            .setLayout(TableLayouts.describeSchema(tableSchema, keyFieldCount))
+            .setHasStatus(hasStatus)
+            .build();
+  }
+
+  StateShape getShape() {
+    return shape;
   }
 
   boolean hasOutput(RowStore rows, int rowIndex) {

@@ -1,27 +1,28 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.protocol.JobCommands;
-import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.changelog.LookupTables;
+import io.tallystream.protocol.changelog.StateContent;
+import io.tallystream.protocol.changelog.TableLayouts;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.LookupChange;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.StateImageHeader;
+import io.tallystream.protocol.proto.SweepState;
 import io.tallystream.table.RowHashTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a partition carries from one batch to the next. */
 final class StateTables {
-  /** A partition's part of a lookup table, and of the version that is being loaded. */
-  record Lookup(RowHashTable current, RowHashTable staged) {}
-
   final int partition;
   final RowHashTable table;
-  final SortedMap<String, Lookup> lookups = new TreeMap<>();
+  final LookupTables lookups;
   final ImageChanges imageChanges = new ImageChanges();
   long batch;
   long outputHash;
@@ -29,76 +30,108 @@ final class StateTables {
   int sweepRemainingRows;
   StateImageHeader.@Nullable Expiry expiry;
 
-  StateTables(int partition, RowHashTable table) {
+  /** False until a batch with a plan version, whose changes start with an image, is applied. */
+  boolean hasChangelog;
+
+  StateTables(int partition, RowHashTable table, LookupTables lookups) {
     this.partition = partition;
     this.table = table;
+    this.lookups = lookups;
   }
 
   static StateTables createEmpty(Program program, int partition) {
     Objects.checkIndex(partition, program.partitionCount);
     return new StateTables(
-        partition, new RowHashTable(program.layout.tableSchema, program.layout.keyFieldCount));
+        partition,
+        new RowHashTable(program.layout.tableSchema, program.layout.keyFieldCount),
+        new LookupTables());
+  }
+
+  /** Takes over {@code content}. The caller sets the batch and its hash. */
+  static StateTables adoptContent(Program program, int partition, StateContent content) {
+    StateLayout layout = program.layout;
+    if (!content.shape().equals(layout.getShape())) {
+      throw new MalformedDataException(
+          "the ledger's state of partition=%d does not match the job's state fields"
+              .formatted(partition));
+    }
+    StateTables state =
+        new StateTables(
+            partition,
+            new RowHashTable(layout.tableSchema, layout.keyFieldCount, content.rows()),
+            content.lookups());
+    state.sweepTrigger = content.sweep().getTrigger();
+    state.sweepRemainingRows = content.sweep().getRemainingRows();
+    state.expiry = content.sweep().hasExpiry() ? content.sweep().getExpiry() : null;
+    state.hasChangelog = true;
+    return state;
+  }
+
+  StateContent getContent(StateLayout layout) {
+    return new StateContent(layout.getShape(), table.getRows(), getSweepState(), lookups);
+  }
+
+  SweepState getSweepState() {
+    SweepState.Builder sweep =
+        SweepState.newBuilder().setTrigger(sweepTrigger).setRemainingRows(sweepRemainingRows);
+    return (expiry == null ? sweep : sweep.setExpiry(expiry)).build();
   }
 
   RowHashTable getLookupTable(String name) {
-    return Objects.requireNonNull(lookups.get(name)).current();
+    return Objects.requireNonNull(lookups.getTables().get(name)).current();
   }
 
-  /** Keeps the lookup tables that are loaded or joined, and applies the batch's chunks. */
-  void updateLookups(Program program, BatchHeader header) {
-    boolean tableRemoved =
-        lookups
-            .keySet()
-            .removeIf(
-                name ->
-                    !header.getLoadedTableNamesList().contains(name)
-                        && program.lookupTables.stream()
-                            .noneMatch(table -> table.name().equals(name)));
-    if (tableRemoved
-        || !program.lookupTables.stream().allMatch(table -> lookups.containsKey(table.name()))) {
-      imageChanges.requireFullImage();
+  /**
+   * Keeps the lookup tables that are loaded or joined, applies the batch's chunks, and returns what
+   * has changed.
+   */
+  List<LookupChange> updateLookups(Program program, BatchHeader header) {
+    List<LookupChange> changes = new ArrayList<>();
+    for (String name : lookups.getTables().keySet()) {
+      if (!header.getLoadedTableNamesList().contains(name)
+          && program.lookupTables.stream().noneMatch(table -> table.name().equals(name))) {
+        changes.add(LookupChange.newBuilder().setTableName(name).build());
+      }
     }
     for (LookupTable definition : program.lookupTables) {
-      lookups.computeIfAbsent(
-          definition.name(), name -> new Lookup(createTable(definition), createTable(definition)));
+      if (!lookups.getTables().containsKey(definition.name())) {
+        changes.add(createChange(definition).build());
+      }
       for (ControlCommand command : header.getCommandsList()) {
         if (command.getType().equals(JobCommands.LOOKUP_TABLE)) {
           LookupChunk chunk = JobCommands.parseLookupChunk(command);
           if (chunk.getTableName().equals(definition.name())) {
-            applyChunk(definition, chunk);
-            imageChanges.requireFullImage();
+            changes.add(describeChunk(definition, chunk));
           }
         }
       }
     }
+    for (LookupChange change : changes) {
+      lookups.applyChange(change);
+      imageChanges.requireFullImage();
+    }
+    return changes;
   }
 
   /** The coordinator plans only chunks that are valid and that continue the current load. */
-  private void applyChunk(LookupTable definition, LookupChunk chunk) {
-    Lookup lookup = Objects.requireNonNull(lookups.get(definition.name()));
-    RowHashTable staged = chunk.getChunkIndex() == 0 ? createTable(definition) : lookup.staged();
-    Columns rows = new Columns(definition.getSchema(), 0);
+  private LookupChange describeChunk(LookupTable definition, LookupChunk chunk) {
+    LookupChange.Builder change =
+        createChange(definition)
+            .setFirst(chunk.getChunkIndex() == 0)
+            .setLast(chunk.getLast())
+            .setMerge(chunk.getMerge());
     for (LookupChunk.PartitionRows part : chunk.getPartitionsList()) {
       if (part.getPartition() == partition) {
-        RowCodec.appendRows(part.getRows(), rows);
+        change.addRows(part.getRows());
       }
     }
-    staged.putRows(rows, new int[rows.getRowCount()]);
-    RowHashTable current = lookup.current();
-    if (chunk.getLast()) {
-      if (chunk.getMerge()) {
-        rows.clear();
-        staged.getRows().exportRows(0, staged.getRowCount(), rows);
-        current.putRows(rows, new int[rows.getRowCount()]);
-      } else {
-        current = staged;
-      }
-      staged = createTable(definition);
-    }
-    lookups.put(definition.name(), new Lookup(current, staged));
+    return change.build();
   }
 
-  private static RowHashTable createTable(LookupTable definition) {
-    return new RowHashTable(definition.getSchema(), definition.keyFields().size());
+  private static LookupChange.Builder createChange(LookupTable definition) {
+    return LookupChange.newBuilder()
+        .setTableName(definition.name())
+        .setLayout(
+            TableLayouts.describeSchema(definition.getSchema(), definition.keyFields().size()));
   }
 }

@@ -78,6 +78,7 @@ final class StateUpdater {
     RowBatch.appendProjection(input.getColumns(), keyFields, keys);
     rowIndexes = RowBatch.ensureLength(rowIndexes, rowCount);
     table.findOrAddRows(keys, rowIndexes);
+    changes.getRecorder().saveRows(rows, rowIndexes, rowCount);
     for (int rowIndex = firstNewRow; rowIndex < table.getRowCount(); rowIndex++) {
       builtIns.initializeRow(rows, rowIndex);
     }

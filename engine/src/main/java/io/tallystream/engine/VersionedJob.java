@@ -5,8 +5,10 @@ import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.JobVersion;
@@ -111,6 +113,16 @@ final class VersionedJob implements CompiledJob {
   @Override
   public PartitionState readCheckpoint(List<ByteSlice> chunks) {
     return new KeyedPartition(this, StateImages.readImage(initial, chunks));
+  }
+
+  @Override
+  public PartitionState readChangelog(PartitionHead head, List<ByteSlice> chunks) {
+    StateTables state =
+        StateTables.adoptContent(
+            initial, head.partition(), StateReplica.applyChunks(chunks).getContent());
+    state.batch = head.batch();
+    state.outputHash = head.outputHash();
+    return new KeyedPartition(this, state);
   }
 
   @Override

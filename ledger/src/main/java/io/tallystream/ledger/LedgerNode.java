@@ -3,6 +3,7 @@ package io.tallystream.ledger;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.copy.StateServer;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.read.QueryRouter;
@@ -14,6 +15,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.ArrayList;
@@ -69,6 +71,9 @@ public final class LedgerNode {
     }
     LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger);
     messenger.setHandler(Envelope.BodyCase.LEDGER, this::handlePeerMessage);
+    messenger.setHandler(
+        Envelope.BodyCase.STATE_REQUEST,
+        (sender, envelope) -> handleStateRequest(messenger, sender, envelope.getStateRequest()));
     shards.forEach(HostedShard::openIfStored);
   }
 
@@ -123,6 +128,13 @@ public final class LedgerNode {
                       envelope.getCommitRequest().getCommits(0).getOutput().getPartition());
         };
     findShard(shardIndex).ifPresent(shard -> shard.handleWrite(sender, envelope));
+  }
+
+  private void handleStateRequest(Messenger messenger, String sender, StateRequest request) {
+    findSession(getShardIndex(request.getPartition()))
+        .ifPresentOrElse(
+            session -> session.handleStateRequest(sender, request),
+            () -> StateServer.refuseRequest(messenger, sender, request));
   }
 
   private int getShardIndex(int partition) {

@@ -10,6 +10,7 @@ import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.copy.CopyFollower;
+import io.tallystream.ledger.copy.StateServer;
 import io.tallystream.ledger.read.OldestReadableVersion;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.store.StorageTasks;
@@ -21,6 +22,7 @@ import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
@@ -62,6 +64,7 @@ final class ShardSession {
   private final AuditScrubber scrubber;
   private final RepairSender repairs;
   private final CopyFollower follower;
+  private final StateServer states;
   private boolean compacting;
 
   /**
@@ -127,6 +130,8 @@ final class ShardSession {
             floor,
             ContractMetrics.registerMetrics(environment.getMetrics()));
     follower = new CopyFollower(environment, writes, node.router(), archive::getLocalBatch);
+    states =
+        new StateServer(sink, tasks.createLane(environment.getComputeExecutor()), node.messenger());
     eventLoop.execute(this::runTick);
     eventLoop.execute(this::scrubAuditStore);
   }
@@ -177,6 +182,10 @@ final class ShardSession {
     auditTrail.setPublishedPlan(
         view.status().getPublishedBatch(), view.status().getPublishedPlanHash());
     queries.executeQuery(view, query, onResult);
+  }
+
+  void handleStateRequest(String sender, StateRequest request) {
+    states.handleRequest(sender, request);
   }
 
   void handleArchiveResponse(String sender, ArchiveResponse response) {

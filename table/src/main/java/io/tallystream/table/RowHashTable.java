@@ -36,10 +36,18 @@ public final class RowHashTable {
   private long prefetchSum;
 
   public RowHashTable(Schema schema, int keyFieldCount) {
+    this(schema, keyFieldCount, new RowStore(schema));
+  }
+
+  /** Takes over and indexes {@code rows}, whose keys are distinct. */
+  public RowHashTable(Schema schema, int keyFieldCount, RowStore rows) {
     this.schema = schema;
     this.keyFieldCount = keyFieldCount;
     keySchema = new Schema(schema.fields().subList(0, keyFieldCount));
-    rows = new RowStore(schema);
+    this.rows = rows;
+    if (rows.getRowCount() > 0) {
+      rebuildIndex(computeSlotCount(rows.getRowCount()));
+    }
   }
 
   public Schema getSchema() {
@@ -96,6 +104,13 @@ public final class RowHashTable {
   }
 
   private void reserveSlots(int rowCount) {
+    int slotCount = computeSlotCount(rowCount);
+    if (slotCount != slots.length) {
+      rebuildIndex(slotCount);
+    }
+  }
+
+  private int computeSlotCount(int rowCount) {
     int slotCount = slots.length;
     while (rowCount > slotCount / 4 * 3) {
       if (slotCount == MAX_SLOT_COUNT) {
@@ -104,9 +119,7 @@ public final class RowHashTable {
       }
       slotCount *= 2;
     }
-    if (slotCount != slots.length) {
-      rebuildIndex(slotCount);
-    }
+    return slotCount;
   }
 
   /** Appends rows whose keys are distinct and known to be absent, as when loading an image. */

@@ -30,7 +30,7 @@ public final class RowStore {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
 
-  RowStore(Schema schema) {
+  public RowStore(Schema schema) {
     fieldCount = schema.getFieldCount();
     stringFields = new boolean[fieldCount];
     for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
@@ -209,10 +209,12 @@ public final class RowStore {
   }
 
   /** Appends all rows of {@code source}. */
-  void appendRows(Columns source) {
+  public void appendRows(Columns source) {
     int firstRow = rowCount;
     rowCount += source.getRowCount();
-    reserveRows(rowCount);
+    if (rowCount > capacity) {
+      reserveRows(getPageEnd(rowCount - 1, rowCount + rowCount / 8));
+    }
     for (int start = firstRow; start < rowCount; start = getPageEnd(start, rowCount)) {
       int end = getPageEnd(start, rowCount);
       long[] page = getPage(start);
@@ -233,7 +235,7 @@ public final class RowStore {
   }
 
   /** Removes a row by moving the last row to its index. */
-  void removeRow(int rowIndex) {
+  public void removeRow(int rowIndex) {
     clearFields(rowIndex, 0);
     int lastRow = --rowCount;
     int lastOffset = getOffset(lastRow);

@@ -8,7 +8,6 @@ import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_STALE_EPO
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.QueryableSink;
@@ -19,6 +18,9 @@ import io.tallystream.api.sink.SinkState;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.DamagedItemException;
+import io.tallystream.ledger.store.StateCommit;
+import io.tallystream.ledger.store.StateSink;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -65,7 +67,7 @@ public final class ContractEnforcer {
   private final long startNonce;
   private final RowValidator validator;
   private final SeedAssembler seeds = new SeedAssembler();
-  private final List<Commit> bufferedCommits = new ArrayList<>();
+  private final List<StateCommit> bufferedCommits = new ArrayList<>();
   private List<PartitionChain> chains = List.of();
   private WriteToken token = new WriteToken(0, 0);
   private long publishedBatch;
@@ -134,8 +136,8 @@ public final class ContractEnforcer {
   }
 
   void writeCopy(long epoch, WriteQueue.CopyWrite write) throws IOException {
-    if (copy && !leader.isEmpty() && epoch == token.epoch()) {
-      write.writeCopy(sink, token);
+    if (copy && !leader.isEmpty() && epoch == token.epoch() && sink instanceof StateSink states) {
+      write.writeCopy(states, token);
       conflict = "";
       seeds.clear();
       loadState();
@@ -148,6 +150,9 @@ public final class ContractEnforcer {
       CommitStatus status = checkToken(request.getEpoch(), request.getGeneration());
       response.addResults(
           createResult(commit, status == COMMIT_STATUS_COMMITTED ? applyCommit(commit) : status));
+    }
+    if (sink instanceof StateSink states) {
+      response.setMinOmittedRowCount(states.getMinOmittedRowCount());
     }
     return response.build();
   }
@@ -229,7 +234,11 @@ public final class ContractEnforcer {
   /** Makes all accepted commits durable in one write. */
   public void flushCommits() throws IOException {
     if (!bufferedCommits.isEmpty()) {
-      sink.commitPartitions(token, List.copyOf(bufferedCommits));
+      if (sink instanceof StateSink states) {
+        states.commitStates(token, List.copyOf(bufferedCommits));
+      } else {
+        sink.commitPartitions(token, bufferedCommits.stream().map(StateCommit::commit).toList());
+      }
       bufferedCommits.clear();
     }
   }
@@ -248,6 +257,7 @@ public final class ContractEnforcer {
             .setStartNonce(startNonce)
             .setShardIndex(spec.shardIndex())
             .setCopy(copy)
+            .setStoresState(sink instanceof StateSink)
             .setFenced(!leader.isEmpty())
             .setEpoch(token.epoch())
             .setGeneration(token.generation())
@@ -339,10 +349,13 @@ public final class ContractEnforcer {
         metrics.retries().increment();
         return COMMIT_STATUS_RETRY;
       }
-      Commit commit = validator.createCommit(token.epoch(), request);
-      chain.addCommit(commit.summary());
+      StateCommit commit = validator.createStateCommit(token.epoch(), request);
+      if (commit.rowsOmitted()) {
+        checkStoresState();
+      }
+      chain.addCommit(commit.commit().summary());
       bufferedCommits.add(commit);
-      metrics.committedRows().add(commit.rows().rowCount());
+      metrics.committedRows().add(output.getRows().getRowCount() + output.getOmittedRowCount());
       return status;
     } catch (MalformedDataException invalid) {
       return reportConflict(
@@ -368,6 +381,9 @@ public final class ContractEnforcer {
             "chunk_index=%d must be below chunk_count=%d"
                 .formatted(request.getChunkIndex(), request.getChunkCount()));
       }
+      if (request.getStateChunksCount() > 0) {
+        checkStoresState();
+      }
       chunks = seeds.addChunk(request, validator.checkRows(request.getRows()));
     } catch (MalformedDataException invalid) {
       return Optional.of(
@@ -379,10 +395,22 @@ public final class ContractEnforcer {
     }
     PartitionHead head =
         new PartitionHead(request.getPartition(), request.getBatch(), request.getOutputHash());
-    sink.seedPartition(token, head, chunks.get());
+    if (sink instanceof StateSink states) {
+      List<ByteSlice> image =
+          request.getStateChunksList().stream().map(ByteStrings::toSlice).toList();
+      states.seedState(token, head, new StateSink.PartitionImage(chunks.get(), image));
+    } else {
+      sink.seedPartition(token, head, chunks.get());
+    }
     chain.setBase(head, 0);
     metrics.seeds().increment();
     return Optional.of(COMMIT_STATUS_COMMITTED);
+  }
+
+  private void checkStoresState() {
+    if (!(sink instanceof StateSink)) {
+      throw new MalformedDataException("the sink needs rows, because it stores no state");
+    }
   }
 
   private boolean canPublish(long batch) {

@@ -14,11 +14,14 @@ import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.ledger.store.StateCommit;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.CommitDetails;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.StateChanges;
 import java.util.List;
 
 /** Turns a worker's output into a {@link Commit}, or throws {@link MalformedDataException}. */
@@ -31,6 +34,20 @@ final class RowValidator {
     this.schemas = schemas;
     rows = new Columns(schemas.outputSchema(), 0);
     rejects = new Columns(schemas.getRejectSchema(), 0);
+  }
+
+  /** As {@link #createCommit}, with the state's changes. */
+  StateCommit createStateCommit(long epoch, PartitionCommit commit) {
+    PartitionOutput output = commit.getOutput();
+    ByteSlice changes = ByteStrings.toSlice(output.getStateChanges());
+    boolean hasSteps = ByteStrings.parseMessage(StateChanges.parser(), changes).getStepsCount() > 0;
+    if (output.getOmittedRowCount() != 0
+        && (output.getOmittedRowCount() < 0 || output.hasRows() || !hasSteps)) {
+      throw new MalformedDataException(
+          "omitted_row_count=%d requires state_changes and no rows"
+              .formatted(output.getOmittedRowCount()));
+    }
+    return new StateCommit(createCommit(epoch, commit), changes, output.getOmittedRowCount() > 0);
   }
 
   Commit createCommit(long epoch, PartitionCommit commit) {
@@ -51,7 +68,7 @@ final class RowValidator {
         CommitDetails.newBuilder()
             .setEpoch(epoch)
             .setAttempt(commit.getAttempt())
-            .setRowCount(rowCount)
+            .setRowCount(rowCount + output.getOmittedRowCount())
             .setFinalRowCount(finalRows.rowCount())
             .setRejectCount(rejectRows.rowCount())
             .setTotals(output.getTotals())

@@ -1,8 +1,8 @@
 package io.tallystream.ledger.contract;
 
-import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -45,7 +45,7 @@ public final class WriteQueue {
 
   /** A write of a hot copy, which stores what its holder has checked. */
   public interface CopyWrite {
-    void writeCopy(Sink sink, WriteToken token) throws IOException;
+    void writeCopy(StateSink sink, WriteToken token) throws IOException;
   }
 
   private record CopyRequest(long epoch, CopyWrite write, Runnable onFinished) {}

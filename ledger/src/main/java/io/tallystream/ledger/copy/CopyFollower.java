@@ -10,6 +10,8 @@ import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.read.QueryRouter;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.StateCommit;
+import io.tallystream.ledger.store.StateSink;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.CopyPage;
 import io.tallystream.protocol.proto.ShardQuery;
@@ -18,7 +20,6 @@ import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,7 @@ public final class CopyFollower {
             submitWrite(
                 (sink, token) -> {
                   CopyPage page = result.getCopyPage();
-                  sink.commitPartitions(
+                  sink.commitStates(
                       token,
                       page.getCommitsList().stream()
                           .map(commit -> toCommit(commit, page.getBatch()))
@@ -151,11 +152,12 @@ public final class CopyFollower {
           createQuery(ShardQuery.Kind.COPY_TOTALS, head.getBatch())
               .addPartitions(commit.getPartition()),
           result -> {
-            List<PackedRows> chunks =
-                result.getRowsList().stream().map(EncodedRowsCodec::toPacked).toList();
+            StateSink.PartitionImage image =
+                new StateSink.PartitionImage(
+                    result.getRowsList().stream().map(EncodedRowsCodec::toPacked).toList(),
+                    result.getStateChunksList().stream().map(ByteStrings::toSlice).toList());
             submitWrite(
-                (sink, token) ->
-                    sink.seedPartition(token, toHead(commit, head.getBatch()), chunks));
+                (sink, token) -> sink.seedState(token, toHead(commit, head.getBatch()), image));
           });
     } else if (auditedBatch.getAsLong() >= head.getBatch()) {
       // A seeded sink lacks the batches from which a promoted copy would record this audit trail.
@@ -228,13 +230,17 @@ public final class CopyFollower {
     return new PartitionHead(commit.getPartition(), batch, commit.getOutputHash());
   }
 
-  private static Commit toCommit(CopyPage.Commit commit, long batch) {
+  private static StateCommit toCommit(CopyPage.Commit commit, long batch) {
     // A copy of the details, which the sink keeps in memory, does not retain the whole page.
-    return new Commit(
-        new CommitSummary(toHead(commit, batch), ByteSlice.wrap(commit.getDetails().toByteArray())),
-        EncodedRowsCodec.toPacked(commit.getRows()),
-        EncodedRowsCodec.toPacked(commit.getFinalRows()),
-        EncodedRowsCodec.toPacked(commit.getRejects()));
+    return new StateCommit(
+        new Commit(
+            new CommitSummary(
+                toHead(commit, batch), ByteSlice.wrap(commit.getDetails().toByteArray())),
+            EncodedRowsCodec.toPacked(commit.getRows()),
+            EncodedRowsCodec.toPacked(commit.getFinalRows()),
+            EncodedRowsCodec.toPacked(commit.getRejects())),
+        ByteStrings.toSlice(commit.getStateChanges()),
+        commit.getRowsOmitted());
   }
 
   /** Only the file sink has copies, and it keeps only the encoded manifest. */

@@ -1,28 +1,25 @@
 package io.tallystream.ledger.copy;
 
-import io.tallystream.api.sink.CommitSummary;
-import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.PublishedBatch;
-import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.StateCommit;
+import io.tallystream.ledger.store.StateSink;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.CopyPage;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Reads from a holder's sink what its copies ask for. */
-public record CopySource(SinkSpec spec, Sink sink) {
-  /** A page ends after the group of partitions that reaches this size. */
+public record CopySource(SinkSpec spec, StateSink sink) {
+  /** A page ends after the partition that reaches this size. */
   private static final long PAGE_BYTES = 8 << 20;
-
-  private static final int PARTITIONS_PER_GROUP = 16;
 
   /** A copy that lacks more batches is seeded, which is faster but leaves it without their rows. */
   private static final long MAX_LAG_BATCHES = 3_600;
@@ -57,38 +54,16 @@ public record CopySource(SinkSpec spec, Sink sink) {
     if (published == null || (batch > 1 && !hasDigest(batch - 1, query.getPreviousDigest()))) {
       return Optional.empty();
     }
-    List<Integer> partitions = spec.listPartitions();
-    CopyPage.Builder page = CopyPage.newBuilder().setBatch(batch);
-    int index = (int) query.getPosition();
-    for (long byteCount = 0; index < partitions.size() && byteCount < PAGE_BYTES; ) {
-      List<Integer> group =
-          partitions.subList(index, Math.min(partitions.size(), index + PARTITIONS_PER_GROUP));
-      List<List<PackedRows>> outputs = new ArrayList<>();
-      for (Sink.Output output :
-          List.of(Sink.Output.ROWS, Sink.Output.FINAL_ROWS, Sink.Output.REJECTS)) {
-        Optional<List<PackedRows>> rows = sink.readOutput(batch, group, output);
-        if (rows.isEmpty()) {
-          return Optional.empty();
-        }
-        outputs.add(rows.get());
-      }
-      for (int offset = 0; offset < group.size(); offset++) {
-        CommitSummary summary = published.commits().get(index++);
-        CopyPage.Commit commit =
-            CopyPage.Commit.newBuilder()
-                .setPartition(summary.head().partition())
-                .setOutputHash(summary.head().outputHash())
-                .setDetails(ByteStrings.wrapSlice(summary.details()))
-                .setRows(EncodedRowsCodec.toEncoded(outputs.get(0).get(offset)))
-                .setFinalRows(EncodedRowsCodec.toEncoded(outputs.get(1).get(offset)))
-                .setRejects(EncodedRowsCodec.toEncoded(outputs.get(2).get(offset)))
-                .build();
-        byteCount += commit.getSerializedSize();
-        page.addCommits(commit);
-      }
+    List<StateCommit> commits =
+        sink.readCommits(batch, (int) query.getPosition(), PAGE_BYTES).orElse(null);
+    if (commits == null) {
+      return Optional.empty();
     }
+    CopyPage.Builder page = CopyPage.newBuilder().setBatch(batch);
+    commits.forEach(commit -> page.addCommits(encodeCommit(commit)));
+    long index = query.getPosition() + commits.size();
     ShardResult.Builder result = ShardResult.newBuilder();
-    if (index < partitions.size()) {
+    if (index < published.commits().size()) {
       result.setNextPosition(index);
     } else {
       page.setManifest(ByteStrings.wrapSlice(published.manifest()))
@@ -98,6 +73,31 @@ public record CopySource(SinkSpec spec, Sink sink) {
                   .getPlanHash());
     }
     return Optional.of(result.setCopyPage(page));
+  }
+
+  /** Answers a COPY_TOTALS query. The result is empty if the version is gone. */
+  public Optional<ShardResult.Builder> readImage(ShardQuery query) throws IOException {
+    return sink.readImage(query.getBatch(), query.getPartitions(0))
+        .map(
+            image ->
+                ShardResult.newBuilder()
+                    .addAllRows(image.rows().stream().map(EncodedRowsCodec::toEncoded).toList())
+                    .addAllStateChunks(
+                        image.state().stream().map(ByteStrings::wrapSlice).toList()));
+  }
+
+  private static CopyPage.Commit encodeCommit(StateCommit stored) {
+    Commit commit = stored.commit();
+    return CopyPage.Commit.newBuilder()
+        .setPartition(commit.summary().head().partition())
+        .setOutputHash(commit.summary().head().outputHash())
+        .setDetails(ByteStrings.wrapSlice(commit.summary().details()))
+        .setRows(EncodedRowsCodec.toEncoded(commit.rows()))
+        .setFinalRows(EncodedRowsCodec.toEncoded(commit.finalRows()))
+        .setRejects(EncodedRowsCodec.toEncoded(commit.rejects()))
+        .setStateChanges(ByteStrings.wrapSlice(stored.changes()))
+        .setRowsOmitted(stored.rowsOmitted())
+        .build();
   }
 
   private boolean hasDigest(long batch, long digest) throws IOException {

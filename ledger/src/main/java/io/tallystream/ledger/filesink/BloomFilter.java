@@ -4,8 +4,8 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 
 /**
- * The partition keys of one stored record. A key sets four bits of one word; at about 13 bits a
- * key, roughly 1 in 100 absent keys passes.
+ * The partition keys and the slots of one stored record. A key sets four bits of one word; at about
+ * 13 bits a key, roughly 1 in 100 absent keys passes.
  */
 final class BloomFilter {
   private static final long SEED = 0x2545F4914F6CDD1DL;
@@ -13,9 +13,9 @@ final class BloomFilter {
 
   private final long[] words;
 
-  BloomFilter(Columns rows, int partitionFieldCount) {
-    words = new long[1 + rows.getRowCount() / KEYS_PER_WORD];
-    for (long hash : hashKeys(rows, partitionFieldCount)) {
+  BloomFilter(long[] hashes) {
+    words = new long[1 + hashes.length / KEYS_PER_WORD];
+    for (long hash : hashes) {
       words[getWordIndex(hash)] |= getBits(hash);
     }
   }

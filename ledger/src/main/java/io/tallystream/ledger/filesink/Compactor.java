@@ -1,19 +1,16 @@
 package io.tallystream.ledger.filesink;
 
-import io.tallystream.api.data.Columns;
-import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.Retention;
-import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.proto.HistoryEntry;
-import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.SinkChange;
 import io.tallystream.protocol.proto.StoredSnapshot;
 import io.tallystream.runtime.Metrics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +31,15 @@ final class Compactor {
   /** A cleanup visits every partition, which costs about as much as a merge. */
   private static final int STEPS_PER_CLEANUP = 8;
 
-  private final SinkSpec spec;
+  /** A changelog takes under half the bytes per changed row that keyed rows do. */
+  private static final int STATE_RATIO_DIVISOR = 2;
+
+  /** A due merge of the state or of the keyed rows, which have {@code snapshot} now. */
+  private record Merge(
+      long batch, PartitionIndex.Version version, StoredSnapshot snapshot, boolean ofState) {}
+
+  private final VersionReader reader;
+  private final FileCleaner cleaner;
   private final StoreContext context;
   private final FileSink.Options options;
   private final SinkFiles files;
@@ -44,11 +49,9 @@ final class Compactor {
   private int nextPartitionIndex;
   private long stepCount;
 
-  /** Snapshots in earlier files are rewritten, because the snapshot log is mostly garbage. */
-  private long firstDenseSnapshotFileId;
-
-  Compactor(SinkSpec spec, StoreContext context, FileSink.Options options, SinkFiles files) {
-    this.spec = spec;
+  Compactor(StoreContext context, FileSink.Options options, SinkFiles files, VersionReader reader) {
+    this.reader = reader;
+    cleaner = new FileCleaner(files, context.fileBytes());
     this.context = context;
     this.options = options;
     this.files = files;
@@ -67,7 +70,7 @@ final class Compactor {
     files.compactIndexIfDue();
     boolean merged = mergeNextPartition(retention);
     if (stepCount++ % STEPS_PER_CLEANUP == 0) {
-      deleteUnreferencedFiles();
+      cleaner.deleteUnreferencedFiles();
     }
     return files.verifyNextPartition() || merged;
   }
@@ -76,11 +79,11 @@ final class Compactor {
     long usableBytes = context.disk().getUsableBytes();
     long lastExpendableBatch = Math.min(retention.archivedBatch(), retention.floorBatch() - 1);
     synchronized (files) {
-      historyBytes.set(index.getHistoryBytes());
-      long reservedBytes =
-          Math.min(index.getHistoryBytes(), RESERVED_FILE_COUNT * context.fileBytes());
+      long storedBytes = index.getHistoryBytes();
+      historyBytes.set(storedBytes);
+      long reservedBytes = Math.min(storedBytes, RESERVED_FILE_COUNT * context.fileBytes());
       long excessBytes =
-          Math.max(index.getHistoryBytes() - retention.historyBytes(), reservedBytes - usableBytes);
+          Math.max(storedBytes - retention.historyBytes(), reservedBytes - usableBytes);
       long firstBatch = index.getFirstHistoryBatch();
       for (Map.Entry<Long, HistoryEntry> entry :
           index.history.headMap(lastExpendableBatch, true).entrySet()) {
@@ -101,102 +104,113 @@ final class Compactor {
     boolean honorsPin =
         commitLogBytes <= 2 * retention.historyBytes() + RESERVED_FILE_COUNT * context.fileBytes();
     long generation;
-    long batch;
-    PartitionIndex.Version version;
+    Merge merge;
     synchronized (index) {
       generation = index.getToken().generation();
-      batch =
+      long batch =
           Math.min(
               index.getPublishedBatch(),
               honorsPin ? retention.pinnedBatch() : retention.floorBatch());
-      version = index.isReseeding() ? null : findDueVersion(batch);
+      merge = index.isReseeding() ? null : findDueMerge(batch);
     }
-    if (version == null) {
+    if (merge == null) {
       return false;
     }
-    KeyFilter everyKey = new KeyFilter(List.of(), new Columns(spec.schemas().outputSchema(), 0));
-    StoredSnapshot snapshot =
-        files.writeSnapshot(version.partition(), batch, files.mergeVersion(version, everyKey));
+    SinkChange.Builder change = SinkChange.newBuilder();
+    if (merge.ofState()) {
+      change.setCompactedState(
+          files.writeStateImage(
+              merge.version().partition(),
+              merge.batch(),
+              reader.mergeState(merge.version().state())));
+    } else {
+      change.setCompacted(mergeKeyedRows(merge));
+    }
     synchronized (files) {
       if (index.getToken().generation() == generation) {
-        files.writeChange(SinkChange.newBuilder().setCompacted(snapshot));
+        files.writeChange(change);
         compactionCount.increment();
       }
     }
     return true;
   }
 
-  private PartitionIndex.@Nullable Version findDueVersion(long batch) {
+  /**
+   * Beside a state, keyed rows are final and seldom repeat a key. New ones are put before the
+   * snapshot's chunks, which are rewritten only if that frees a quarter of their rows.
+   */
+  private StoredSnapshot mergeKeyedRows(Merge merge) throws IOException {
+    PartitionIndex.Version version = merge.version();
+    List<Layer> chunks = version.keyed().chunks();
+    long rowCount = Layer.countRows(chunks) + Layer.countRows(version.keyed().deltas());
+    long checkedRowCount = merge.snapshot().getCheckedRowCount();
+    boolean rewritesAll = version.state().isEmpty() || cleaner.pinsSnapshotFile(merge.snapshot());
+    if (rewritesAll || rowCount >= 2 * checkedRowCount) {
+      List<PackedRows> merged = reader.mergeKeyedRows(version);
+      long mergedRowCount = merged.stream().mapToLong(PackedRows::rowCount).sum();
+      // Rows that are merged without a state may be superseded by one later.
+      checkedRowCount = version.state().isEmpty() ? 0 : mergedRowCount;
+      if (rewritesAll || chunks.isEmpty() || 4 * mergedRowCount <= 3 * rowCount) {
+        return files.writeSnapshot(version.partition(), merge.batch(), merged).toBuilder()
+            .setCheckedRowCount(checkedRowCount)
+            .build();
+      }
+    }
+    List<Layer> smallChunks =
+        chunks.stream()
+            .takeWhile(chunk -> chunk.rows.getRowCount() < RowMerger.MIN_CHUNK_ROW_COUNT)
+            .toList();
+    LayerStack.Layers newRows = new LayerStack.Layers(smallChunks, version.keyed().deltas());
+    List<PackedRows> merged =
+        reader.mergeKeyedRows(
+            new PartitionIndex.Version(version.partition(), newRows, LayerStack.Layers.NONE));
+    return files.writeSnapshot(version.partition(), merge.batch(), merged).toBuilder()
+        .addAllChunks(merge.snapshot().getChunksList().subList(smallChunks.size(), chunks.size()))
+        .setCheckedRowCount(checkedRowCount)
+        .build();
+  }
+
+  private @Nullable Merge findDueMerge(long batch) {
     List<PartitionIndex> partitions = index.listPartitions();
     for (int step = 0; step < partitions.size(); step++) {
       nextPartitionIndex = (nextPartitionIndex + 1) % partitions.size();
       PartitionIndex partition = partitions.get(nextPartitionIndex);
-      if (partition.getSnapshot().getBatch() > batch) {
+      if (partition.getFirstBatch() > batch) {
         continue;
       }
       // Partitions grow at the same rate, so equal thresholds would make them all due at once.
       double stagger = 0.7 + 0.6 * nextPartitionIndex / partitions.size();
-      double dueBytes =
-          stagger
-              * Math.max(
-                  options.compactionMinBytes(),
-                  partition.getSnapshotBytes() * options.compactionRatioPercent() / 100);
-      double dueCount = stagger * MAX_DELTA_COUNT;
-      List<RecordReference> chunks = partition.listSnapshotChunks();
-      boolean pinsSnapshotFile =
-          !chunks.isEmpty() && chunks.get(0).getFileId() < firstDenseSnapshotFileId;
-      boolean pinsCommitFile =
-          !partition.deltas.isEmpty()
-              && partition.deltas.getFirst().batch
-                  < Math.min(batch + 1, index.getFirstHistoryBatch());
-      if (pinsSnapshotFile || pinsCommitFile) {
-        return partition.getVersion(batch);
+      StoredSnapshot keyedSnapshot = partition.keyed.getSnapshot();
+      if (cleaner.pinsSnapshotFile(keyedSnapshot)
+          || areDeltasDue(partition.keyed, batch, stagger, options.compactionRatioPercent())) {
+        return new Merge(batch, partition.getVersion(batch), keyedSnapshot, false);
       }
-      if (partition.getDeltaBytes() >= dueBytes || partition.deltas.size() >= dueCount) {
-        // Deltas after the batch cannot be merged yet.
-        PartitionIndex.Version version = partition.getVersion(batch);
-        if (version.deltas().stream().mapToLong(delta -> delta.rows.getLength()).sum() >= dueBytes
-            || version.deltas().size() >= dueCount) {
-          return version;
-        }
+      if (cleaner.pinsStateFile(partition.state.getSnapshot())
+          || areDeltasDue(
+              partition.state,
+              batch,
+              stagger,
+              options.compactionRatioPercent() / STATE_RATIO_DIVISOR)) {
+        return new Merge(batch, partition.getVersion(batch), partition.state.getSnapshot(), true);
       }
     }
     return null;
   }
 
-  private void deleteUnreferencedFiles() throws IOException {
-    long firstCommitFileId;
-    long activeSnapshotFileId;
-    long snapshotBytes = 0;
-    TreeSet<Long> snapshotFileIds = new TreeSet<>();
-    // Under the write lock, no write is between appending its records and storing their references.
-    synchronized (files) {
-      firstCommitFileId =
-          index.history.isEmpty()
-              ? files.commitLog.getActiveFileId()
-              : index.history.firstEntry().getValue().getFirstFileId();
-      activeSnapshotFileId = files.snapshotLog.getActiveFileId();
-      for (PartitionIndex partition : index.listPartitions()) {
-        firstCommitFileId = Math.min(firstCommitFileId, partition.getFirstCommitFileId());
-        snapshotBytes += partition.getSnapshotBytes();
-        long previousFileId = 0;
-        for (RecordReference chunk : partition.listSnapshotChunks()) {
-          if (chunk.getFileId() != previousFileId) {
-            previousFileId = chunk.getFileId();
-            snapshotFileIds.add(previousFileId);
-          }
-        }
-      }
+  private boolean areDeltasDue(LayerStack stack, long batch, double stagger, long ratioPercent) {
+    if (!stack.deltas.isEmpty()
+        && stack.deltas.getFirst().batch < Math.min(batch + 1, index.getFirstHistoryBatch())) {
+      return true; // They keep a file of the commit log that the history no longer needs.
     }
-    files.commitLog.deleteFilesBefore(firstCommitFileId);
-    for (long fileId : files.snapshotLog.listFileIds()) {
-      if (fileId < activeSnapshotFileId
-          && fileId != files.getImageFileId()
-          && !snapshotFileIds.contains(fileId)) {
-        files.snapshotLog.deleteFile(fileId);
-      }
+    double dueBytes =
+        stagger
+            * Math.max(options.compactionMinBytes(), stack.getSnapshotBytes() * ratioPercent / 100);
+    double dueCount = stagger * MAX_DELTA_COUNT;
+    if (stack.getDeltaBytes() < dueBytes && stack.deltas.size() < dueCount) {
+      return false;
     }
-    boolean sparse = snapshotFileIds.size() > 4 + 3 * snapshotBytes / context.fileBytes();
-    firstDenseSnapshotFileId = sparse ? snapshotFileIds.first() + 1 : 0;
+    // Deltas after the batch cannot be merged yet.
+    List<Layer> deltas = stack.getLayers(batch).deltas();
+    return Layer.sumLengths(deltas) >= dueBytes || deltas.size() >= dueCount;
   }
 }

@@ -8,7 +8,6 @@ import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.PublishedBatch;
 import io.tallystream.api.sink.Retention;
-import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.api.sink.SinkState;
@@ -16,12 +15,15 @@ import io.tallystream.api.sink.StaleTokenException;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.store.DataLog;
 import io.tallystream.ledger.store.Resources;
+import io.tallystream.ledger.store.StateCommit;
+import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryEntry;
 import io.tallystream.protocol.proto.SinkChange;
 import io.tallystream.protocol.proto.StoredCommit;
 import io.tallystream.protocol.proto.StoredCommitList;
+import io.tallystream.protocol.proto.StoredLayers;
 import io.tallystream.protocol.proto.StoredPartition;
 import io.tallystream.protocol.proto.StoredSnapshot;
 import io.tallystream.runtime.log.CorruptDataException;
@@ -35,13 +37,14 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The built-in sink. It keeps no key in memory: a commit is appended to a log, and a read merges a
- * partition's snapshot with the deltas up to its batch. See journal/ledger-storage.md.
+ * The built-in sink. It keeps no key in memory: a commit is appended to a log, and a read applies a
+ * partition's deltas up to its batch to a snapshot. See journal/ledger-storage.md and
+ * journal/state-changelog.md.
  *
  * <p>If it finds damage in anything that it cannot do without, it throws, and is empty when opened
  * again.
  */
-public final class FileSink implements Sink {
+public final class FileSink implements StateSink {
   /** Starts the file names of the shard whose index is that of its node. */
   public static final String DEFAULT_PREFIX = "sink";
 
@@ -56,13 +59,26 @@ public final class FileSink implements Sink {
     T readEntry(HistoryEntry entry) throws IOException;
   }
 
+  private interface PartitionReader<T> {
+    T readVersion(PartitionIndex.Version version) throws IOException;
+  }
+
+  /** Commits omit their rows from about the size at which they, not their count, cause merges. */
+  private static final long MIN_COMPACTION_BYTES_PER_OMITTED_ROW = 4096;
+
   private final SinkSpec spec;
   private final Resources resources;
   private final SinkFiles files;
   private final SinkIndex index;
   private final DataLog commitLog;
   private final Compactor compactor;
+  private final VersionReader reader;
+  private final OmittedRowReader omittedRows;
+  private final int minOmittedRowCount;
   private volatile long archivedBatch;
+
+  /** The published batch when changed rows were last read, or -1. */
+  private volatile long followedBatch = -1;
 
   private FileSink(SinkSpec spec, StoreContext context, Options options, Resources resources)
       throws IOException {
@@ -71,7 +87,11 @@ public final class FileSink implements Sink {
     files = new SinkFiles(spec, context, options.filePrefix(), resources);
     index = files.index;
     commitLog = files.commitLog;
-    compactor = new Compactor(spec, context, options, files);
+    reader = new VersionReader(spec.schemas(), files);
+    omittedRows = new OmittedRowReader(spec, index, reader);
+    minOmittedRowCount =
+        (int) Math.max(1, options.compactionMinBytes() / MIN_COMPACTION_BYTES_PER_OMITTED_ROW);
+    compactor = new Compactor(context, options, files, reader);
   }
 
   public static FileSink openSink(SinkSpec spec, StoreContext context, Options options)
@@ -86,7 +106,7 @@ public final class FileSink implements Sink {
     synchronized (index) {
       for (PartitionIndex partition : index.listPartitions()) {
         if (partition.isSeeded()) {
-          StoredSnapshot snapshot = partition.getSnapshot();
+          StoredSnapshot snapshot = partition.keyed.getSnapshot();
           long batch = index.isReseeding() ? snapshot.getBatch() : index.getPublishedBatch();
           heads.add(new PartitionHead(snapshot.getPartition(), batch, partition.getOutputHash()));
         }
@@ -113,10 +133,18 @@ public final class FileSink implements Sink {
 
   @Override
   public void commitPartitions(WriteToken token, List<Commit> commits) throws IOException {
+    commitStates(
+        token,
+        commits.stream().map(commit -> new StateCommit(commit, ByteSlice.EMPTY, false)).toList());
+  }
+
+  @Override
+  public void commitStates(WriteToken token, List<StateCommit> commits) throws IOException {
     synchronized (files) {
       checkToken(token);
       StoredCommitList.Builder stored = StoredCommitList.newBuilder();
-      for (Commit commit : commits) {
+      for (StateCommit stateCommit : commits) {
+        Commit commit = stateCommit.commit();
         PartitionHead head = commit.summary().head();
         StoredCommit.Builder entry =
             StoredCommit.newBuilder()
@@ -127,6 +155,11 @@ public final class FileSink implements Sink {
                 .setFirstFileId(commitLog.getActiveFileId())
                 .setRows(commitLog.appendRows(commit.rows()));
         // An absent reference reads as an empty one, and is cheaper to encode.
+        if (stateCommit.changes().length() > 0) {
+          entry
+              .setStateChanges(commitLog.appendBytes(stateCommit.changes()))
+              .setRowsOmitted(stateCommit.rowsOmitted());
+        }
         if (commit.finalRows().rowCount() > 0) {
           entry.setFinalRows(commitLog.appendRows(commit.finalRows()));
         }
@@ -165,14 +198,22 @@ public final class FileSink implements Sink {
   @Override
   public void seedPartition(WriteToken token, PartitionHead head, List<PackedRows> chunks)
       throws IOException {
+    seedState(token, head, new PartitionImage(chunks, List.of()));
+  }
+
+  @Override
+  public void seedState(WriteToken token, PartitionHead head, PartitionImage image)
+      throws IOException {
     synchronized (files) {
       checkToken(token);
-      StoredSnapshot snapshot = files.writeSnapshot(head.partition(), head.batch(), chunks);
+      StoredSnapshot snapshot = files.writeSnapshot(head.partition(), head.batch(), image.rows());
+      StoredSnapshot state = files.writeStateImage(head.partition(), head.batch(), image.state());
       files.writeChange(
           SinkChange.newBuilder()
               .setSeeded(
                   StoredPartition.newBuilder()
                       .setSnapshot(snapshot)
+                      .setState(StoredLayers.newBuilder().setSnapshot(state))
                       .setOutputHash(head.outputHash())));
     }
   }
@@ -203,6 +244,11 @@ public final class FileSink implements Sink {
   @Override
   public Optional<List<PackedRows>> readOutput(long batch, List<Integer> partitions, Output output)
       throws IOException {
+    if (output == Output.ROWS && !partitions.isEmpty()) {
+      synchronized (index) {
+        followedBatch = index.getPublishedBatch();
+      }
+    }
     return readHistory(
         batch,
         entry -> {
@@ -211,12 +257,14 @@ public final class FileSink implements Sink {
           for (int partition : partitions) {
             StoredCommit commit = commits.get(spec.getLocalIndex(partition));
             rows.add(
-                commitLog.readRows(
-                    switch (output) {
-                      case ROWS -> commit.getRows();
-                      case FINAL_ROWS -> commit.getFinalRows();
-                      case REJECTS -> commit.getRejects();
-                    }));
+                switch (output) {
+                  case ROWS ->
+                      commit.getRowsOmitted()
+                          ? omittedRows.readRows(batch, partition)
+                          : commitLog.readRows(commit.getRows());
+                  case FINAL_ROWS -> commitLog.readRows(commit.getFinalRows());
+                  case REJECTS -> commitLog.readRows(commit.getRejects());
+                });
           }
           return rows;
         });
@@ -225,20 +273,66 @@ public final class FileSink implements Sink {
   @Override
   public Optional<List<PackedRows>> readTotals(long batch, int partition, KeyFilter filter)
       throws IOException {
-    PartitionIndex.Version version = findVersion(batch, partition);
-    while (version != null) {
-      try {
-        return Optional.of(files.mergeVersion(version, filter));
-      } catch (CorruptDataException failure) {
-        // A compaction may have replaced the version and deleted its files during the read.
-        PartitionIndex.Version current = findVersion(batch, partition);
-        if (version.equals(current)) {
-          throw files.eraseIndex(failure);
-        }
-        version = current;
-      }
+    return readPartition(batch, partition, version -> reader.readTotals(version, filter));
+  }
+
+  @Override
+  public Optional<List<StateCommit>> readCommits(long batch, int firstIndex, long maxBytes)
+      throws IOException {
+    return readHistory(
+        batch,
+        entry -> {
+          List<StoredCommit> stored = readCommits(entry);
+          List<StateCommit> commits = new ArrayList<>();
+          long byteCount = 0;
+          for (int index = firstIndex; index < stored.size() && byteCount < maxBytes; index++) {
+            StoredCommit commit = stored.get(index);
+            commits.add(
+                new StateCommit(
+                    new Commit(
+                        toSummary(commit),
+                        commitLog.readRows(commit.getRows()),
+                        commitLog.readRows(commit.getFinalRows()),
+                        commitLog.readRows(commit.getRejects())),
+                    commitLog.readBytes(commit.getStateChanges()),
+                    commit.getRowsOmitted()));
+            byteCount += countRowBytes(commit) + commit.getStateChanges().getLength();
+          }
+          return commits;
+        });
+  }
+
+  @Override
+  public Optional<PartitionImage> readImage(long batch, int partition) throws IOException {
+    return readPartition(
+        batch,
+        partition,
+        version ->
+            new PartitionImage(reader.mergeKeyedRows(version), reader.mergeState(version.state())));
+  }
+
+  @Override
+  public Optional<PublishedState> readState(long batch, long planHash, int partition)
+      throws IOException {
+    SinkIndex.Hashes hashes = findRecentHashes(batch);
+    if (hashes == null || hashes.planHash() != planHash) {
+      return Optional.empty();
     }
-    return Optional.empty();
+    return readPartition(batch, partition, version -> reader.readState(version.state()))
+        // A reseed during the read may have replaced the batch.
+        .filter(chunks -> !chunks.isEmpty() && hashes.equals(findRecentHashes(batch)))
+        .map(
+            chunks ->
+                new PublishedState(
+                    hashes.outputHashes().get(spec.getLocalIndex(partition)), chunks));
+  }
+
+  /** Deriving rows is slow, so none are omitted while the history has a batch that was followed. */
+  @Override
+  public int getMinOmittedRowCount() {
+    synchronized (index) {
+      return followedBatch >= index.getFirstHistoryBatch() ? Integer.MAX_VALUE : minOmittedRowCount;
+    }
   }
 
   @Override
@@ -270,9 +364,9 @@ public final class FileSink implements Sink {
       StoredCommit commit = partition.unpublished.getFirst();
       commits.addCommits(commit);
       firstFileId = Math.min(firstFileId, commit.getFirstFileId());
-      rowBytes +=
-          PartitionIndex.sumLengths(
-              List.of(commit.getRows(), commit.getFinalRows(), commit.getRejects()));
+      rowBytes += countRowBytes(commit);
+      // Omitted rows keep the deltas since the state's image, which may be as many again.
+      rowBytes += (commit.getRowsOmitted() ? 2L : 1L) * commit.getStateChanges().getLength();
     }
     HistoryEntry.Builder entry =
         HistoryEntry.newBuilder()
@@ -298,6 +392,30 @@ public final class FileSink implements Sink {
     }
   }
 
+  private <T> Optional<T> readPartition(
+      long batch, int partition, PartitionReader<T> partitionReader) throws IOException {
+    PartitionIndex.Version version = findVersion(batch, partition);
+    while (version != null) {
+      try {
+        return Optional.of(partitionReader.readVersion(version));
+      } catch (CorruptDataException failure) {
+        // A compaction may have replaced the version and deleted its files during the read.
+        PartitionIndex.Version current = findVersion(batch, partition);
+        if (version.equals(current)) {
+          throw files.eraseIndex(failure);
+        }
+        version = current;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private SinkIndex.@Nullable Hashes findRecentHashes(long batch) {
+    synchronized (index) {
+      return index.recentHashes.get(batch);
+    }
+  }
+
   private @Nullable HistoryEntry findHistoryEntry(long batch) {
     synchronized (index) {
       return index.history.get(batch);
@@ -310,7 +428,7 @@ public final class FileSink implements Sink {
       boolean readable =
           !index.isReseeding()
               && batch <= index.getPublishedBatch()
-              && batch >= partitionIndex.getSnapshot().getBatch();
+              && batch >= partitionIndex.getFirstBatch();
       return readable ? partitionIndex.getVersion(batch) : null;
     }
   }
@@ -319,6 +437,11 @@ public final class FileSink implements Sink {
     return ByteStrings.parseMessage(
             StoredCommitList.parser(), commitLog.readBytes(entry.getCommits()))
         .getCommitsList();
+  }
+
+  private static long countRowBytes(StoredCommit commit) {
+    return LayerStack.sumLengths(
+        List.of(commit.getRows(), commit.getFinalRows(), commit.getRejects()));
   }
 
   private static CommitSummary toSummary(StoredCommit commit) {

@@ -1,36 +1,42 @@
 package io.tallystream.ledger.filesink;
 
-import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.StoredCommit;
-import io.tallystream.protocol.proto.StoredDelta;
+import io.tallystream.protocol.proto.StoredLayers;
 import io.tallystream.protocol.proto.StoredPartition;
 import io.tallystream.protocol.proto.StoredSnapshot;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** Where one partition's rows are: a snapshot, the published deltas after it, and later commits. */
+/**
+ * Where one partition's rows are. Keyed layers hold whole rows: final ones, and those that release
+ * 0.1 committed. The state's layers hold its image and its changelog.
+ */
 final class PartitionIndex {
-  /** The records that hold the totals as of one batch. Deltas are in batch order. */
-  record Version(int partition, List<Layer> chunks, List<Layer> deltas) {}
+  /** The records that hold the totals as of one batch. */
+  record Version(int partition, LayerStack.Layers keyed, LayerStack.Layers state) {}
 
-  final Deque<Layer> deltas = new ArrayDeque<>();
+  /** A retired delta counts as at least this much history, which bounds the index's memory. */
+  private static final long RETIRED_DELTA_BYTES = 2048;
+
+  final LayerStack keyed;
+  final LayerStack state;
   final Deque<StoredCommit> unpublished = new ArrayDeque<>();
-  private @Nullable StoredSnapshot snapshot;
-  private List<Layer> chunks = List.of();
+
+  /** Earlier images of the state with their deltas, oldest first, while the history needs them. */
+  final Deque<LayerStack> retiredStates = new ArrayDeque<>();
+
+  private final boolean seeded;
   private long outputHash;
-  private long snapshotBytes;
-  private long deltaBytes;
 
   PartitionIndex(StoredPartition stored) {
-    if (stored.hasSnapshot()) {
-      replaceSnapshot(stored.getSnapshot());
-    }
+    seeded = stored.hasSnapshot();
+    keyed = new LayerStack(stored.getSnapshot(), stored.getDeltasList(), 0);
+    state = readStack(stored.getState());
+    stored.getRetiredStatesList().forEach(retired -> retiredStates.add(readStack(retired)));
     outputHash = stored.getOutputHash();
-    stored.getDeltasList().forEach(delta -> addDelta(delta.getBatch(), delta.getRows()));
     unpublished.addAll(stored.getUnpublishedList());
   }
 
@@ -38,88 +44,104 @@ final class PartitionIndex {
   Supplier<StoredPartition> captureState() {
     StoredPartition.Builder stored =
         StoredPartition.newBuilder().setOutputHash(outputHash).addAllUnpublished(unpublished);
-    if (snapshot != null) {
-      stored.setSnapshot(snapshot);
-    }
-    // A typed array would check, and so load, each of up to a million elements.
-    Object[] capturedDeltas = deltas.toArray();
+    Supplier<StoredLayers> capturedKeyed = keyed.captureState();
+    Supplier<StoredLayers> capturedState = state.captureState();
+    List<Supplier<StoredLayers>> capturedRetired =
+        retiredStates.stream().map(LayerStack::captureState).toList();
     return () -> {
-      for (Object captured : capturedDeltas) {
-        Layer delta = (Layer) captured;
-        stored.addDeltas(StoredDelta.newBuilder().setBatch(delta.batch).setRows(delta.rows));
+      StoredLayers keyedLayers = capturedKeyed.get();
+      if (seeded) {
+        stored.setSnapshot(keyedLayers.getSnapshot());
       }
-      return stored.build();
+      capturedRetired.forEach(retired -> stored.addRetiredStates(retired.get()));
+      return stored.addAllDeltas(keyedLayers.getDeltasList()).setState(capturedState.get()).build();
     };
   }
 
   boolean isSeeded() {
-    return snapshot != null;
-  }
-
-  StoredSnapshot getSnapshot() {
-    return Objects.requireNonNull(snapshot, "the partition has no seed");
-  }
-
-  List<RecordReference> listSnapshotChunks() {
-    return snapshot == null ? List.of() : snapshot.getChunksList();
+    return seeded;
   }
 
   long getOutputHash() {
     return outputHash;
   }
 
-  long getSnapshotBytes() {
-    return snapshotBytes;
-  }
-
-  long getDeltaBytes() {
-    return deltaBytes;
+  /** Returns the oldest batch of which {@link #getVersion} has the totals. */
+  long getFirstBatch() {
+    return Math.max(keyed.getSnapshot().getBatch(), state.getSnapshot().getBatch());
   }
 
   Version getVersion(long batch) {
     return new Version(
-        getSnapshot().getPartition(),
-        chunks,
-        deltas.stream().takeWhile(delta -> delta.batch <= batch).toList());
+        keyed.getSnapshot().getPartition(), keyed.getLayers(batch), state.getLayers(batch));
+  }
+
+  /** Returns the image before {@code batch} with all its deltas; no records if it is gone. */
+  LayerStack.Layers findStateLayers(long batch) {
+    return Stream.concat(retiredStates.stream(), Stream.of(state))
+        .filter(stack -> stack.getSnapshot().getBatch() < batch)
+        .reduce((older, newer) -> newer)
+        .map(stack -> stack.getLayers(Long.MAX_VALUE))
+        .orElse(LayerStack.Layers.NONE);
+  }
+
+  /** Returns what the retired states add to the size of the history. */
+  long getRetiredBytes() {
+    long byteCount = 0;
+    for (LayerStack retired : retiredStates) {
+      byteCount +=
+          Math.max(retired.getSnapshotBytes(), RETIRED_DELTA_BYTES * retired.deltas.size());
+    }
+    return byteCount;
   }
 
   /** Returns the first file of the commit log that this partition needs. */
   long getFirstCommitFileId() {
-    if (!deltas.isEmpty()) {
-      return deltas.getFirst().rows.getFileId();
-    }
-    return unpublished.isEmpty() ? Long.MAX_VALUE : unpublished.getFirst().getFirstFileId();
+    return Math.min(
+        Math.min(
+            keyed.getFirstCommitFileId(),
+            (retiredStates.isEmpty() ? state : retiredStates.getFirst()).getFirstCommitFileId()),
+        unpublished.isEmpty() ? Long.MAX_VALUE : unpublished.getFirst().getFirstFileId());
   }
 
   void publishCommits(long batch) {
     while (!unpublished.isEmpty() && unpublished.getFirst().getBatch() <= batch) {
       StoredCommit commit = unpublished.removeFirst();
       outputHash = commit.getOutputHash();
-      addDelta(commit.getBatch(), commit.getRows());
-      addDelta(commit.getBatch(), commit.getFinalRows());
+      if (commit.hasStateChanges()) {
+        state.addDelta(commit.getBatch(), commit.getStateChanges());
+      } else if (commit.getRows().getRowCount() > 0) {
+        keyed.addDelta(commit.getBatch(), commit.getRows());
+      }
+      if (commit.getFinalRows().getRowCount() > 0) {
+        keyed.addDelta(commit.getBatch(), commit.getFinalRows());
+      }
+      if (commit.getRowsOmitted()) {
+        state.lastOmittedBatch = commit.getBatch();
+      }
     }
   }
 
-  void replaceSnapshot(StoredSnapshot replacement) {
-    snapshot = replacement;
-    chunks =
-        replacement.getChunksList().stream()
-            .map(chunk -> new Layer(replacement.getBatch(), chunk))
-            .toList();
-    snapshotBytes = sumLengths(replacement.getChunksList());
-    while (!deltas.isEmpty() && deltas.getFirst().batch <= replacement.getBatch()) {
-      deltaBytes -= deltas.removeFirst().rows.getLength();
+  /** Retires the present image if the history from {@code firstHistoryBatch} on needs it. */
+  void replaceStateImage(StoredSnapshot image, long firstHistoryBatch) {
+    LayerStack retired = state.copyUpTo(image.getBatch());
+    if (!retired.deltas.isEmpty()
+        && retired.lastOmittedBatch
+            >= Math.max(firstHistoryBatch, retired.deltas.getFirst().batch)) {
+      retiredStates.add(retired);
+    }
+    state.replaceSnapshot(image);
+  }
+
+  void dropRetiredStates(long firstHistoryBatch) {
+    while (!retiredStates.isEmpty()
+        && retiredStates.getFirst().lastOmittedBatch < firstHistoryBatch) {
+      retiredStates.removeFirst();
     }
   }
 
-  static long sumLengths(List<RecordReference> references) {
-    return references.stream().mapToLong(RecordReference::getLength).sum();
-  }
-
-  private void addDelta(long batch, RecordReference rows) {
-    if (rows.getRowCount() > 0) {
-      deltas.add(new Layer(batch, rows));
-      deltaBytes += rows.getLength();
-    }
+  private static LayerStack readStack(StoredLayers stored) {
+    return new LayerStack(
+        stored.getSnapshot(), stored.getDeltasList(), stored.getLastOmittedBatch());
   }
 }

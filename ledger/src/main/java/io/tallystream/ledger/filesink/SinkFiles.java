@@ -1,15 +1,11 @@
 package io.tallystream.ledger.filesink;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.JobSchemas;
-import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.store.DataLog;
 import io.tallystream.ledger.store.IndexLog;
 import io.tallystream.ledger.store.Resources;
-import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryEntry;
@@ -30,19 +26,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The three logs of a file sink and the index over them.
+ * The four logs of a file sink and the index over them.
  *
  * <p>The instance's monitor is the write lock, which is held across disk calls. The index's monitor
  * is held only briefly, so reads never wait for a sync. The index changes under both.
  */
 final class SinkFiles {
-  private static final int MAX_FIRST_MERGE_KEY_ESTIMATE = 100_000;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkFiles.class);
   private static final int RECYCLED_FILE_COUNT = 8;
   private static final long VERIFIED_BYTES = 16 << 20;
 
   final DataLog commitLog;
   final DataLog snapshotLog;
+
+  /** Holds the images of states, which are replaced far more often than final rows. */
+  final DataLog stateLog;
+
   final SinkIndex index;
   private final SinkSpec spec;
   private final StoreContext context;
@@ -69,6 +69,7 @@ final class SinkFiles {
         resources.addResource(new DataLog(context, prefix + "-commits", RECYCLED_FILE_COUNT));
     snapshotLog =
         resources.addResource(new DataLog(context, prefix + "-snapshots", RECYCLED_FILE_COUNT));
+    stateLog = resources.addResource(new DataLog(context, prefix + "-states", RECYCLED_FILE_COUNT));
     index = recoverIndex();
     indexLog.writeImage(index.captureImage().get());
   }
@@ -152,44 +153,18 @@ final class SinkFiles {
     return snapshot.build();
   }
 
-  /** Returns the latest row of every key of {@code version} that passes {@code filter}. */
-  List<PackedRows> mergeVersion(PartitionIndex.Version version, KeyFilter filter)
+  /** Writes the chunks of a state's image to the state log and syncs it. */
+  StoredSnapshot writeStateImage(int partition, long batch, List<ByteSlice> chunks)
       throws IOException {
-    JobSchemas schemas = spec.schemas();
-    List<Layer> chunks = version.chunks();
-    boolean lookup = filter.bindsPrefix(schemas.partitionFieldCount());
-    boolean singleKey = filter.bindsPrefix(schemas.keyFieldCount());
-    long hash =
-        lookup ? BloomFilter.hashKeys(filter.values(), schemas.partitionFieldCount())[0] : 0;
-    int expectedRowCount = filter.fieldIndexes().isEmpty() ? estimateKeyCount(version) : 0;
-    RowMerger merger = new RowMerger(schemas, expectedRowCount);
-    int deltaCount = version.deltas().size();
-    for (int age = 0; age < deltaCount + chunks.size() && (!singleKey || merger.isEmpty()); age++) {
-      boolean delta = age < deltaCount;
-      Layer layer =
-          delta ? version.deltas().get(deltaCount - 1 - age) : chunks.get(age - deltaCount);
-      BloomFilter keys = layer.keys;
-      if (lookup && keys != null && !keys.mayContain(hash)) {
-        continue;
-      }
-      Columns layerKeys =
-          merger.addOlderRows((delta ? commitLog : snapshotLog).readRows(layer.rows), filter);
-      if (lookup && keys == null) {
-        layer.keys = new BloomFilter(layerKeys, schemas.partitionFieldCount());
-      }
+    StoredSnapshot.Builder image =
+        StoredSnapshot.newBuilder().setPartition(partition).setBatch(batch);
+    for (ByteSlice chunk : chunks) {
+      image.addChunks(stateLog.appendBytes(chunk));
     }
-    return merger.encodeChunks();
-  }
-
-  /** Before the first snapshot, most rows of the deltas are new keys. */
-  private static int estimateKeyCount(PartitionIndex.Version version) {
-    return version.chunks().isEmpty()
-        ? (int) Math.min(MAX_FIRST_MERGE_KEY_ESTIMATE, countRows(version.deltas()))
-        : Math.toIntExact(countRows(version.chunks()));
-  }
-
-  private static long countRows(List<? extends Layer> layers) {
-    return layers.stream().mapToLong(layer -> layer.rows.getRowCount()).sum();
+    if (!chunks.isEmpty()) {
+      stateLog.sync();
+    }
+    return image.build();
   }
 
   /** Reads one of the partitions that recovery skipped, and returns whether there was one. */
@@ -207,10 +182,15 @@ final class SinkFiles {
   }
 
   private void verifyVersion(PartitionIndex.Version version) throws IOException {
-    for (Layer chunk : version.chunks()) {
-      snapshotLog.readBytes(chunk.rows);
+    verifyLayers(version.keyed(), snapshotLog);
+    verifyLayers(version.state(), stateLog);
+  }
+
+  private void verifyLayers(LayerStack.Layers layers, DataLog chunkLog) throws IOException {
+    for (Layer chunk : layers.chunks()) {
+      chunkLog.readBytes(chunk.rows);
     }
-    for (Layer delta : version.deltas()) {
+    for (Layer delta : layers.deltas()) {
       commitLog.readBytes(delta.rows);
     }
   }
@@ -256,15 +236,22 @@ final class SinkFiles {
     for (PartitionIndex partition : recovered.listPartitions()) {
       if (partition.isSeeded()) {
         PartitionIndex.Version version = partition.getVersion(Long.MAX_VALUE);
-        byteCount += partition.getSnapshotBytes() + partition.getDeltaBytes();
+        for (LayerStack stack : List.of(partition.keyed, partition.state)) {
+          byteCount += stack.getSnapshotBytes() + stack.getDeltaBytes();
+        }
         if (byteCount <= VERIFIED_BYTES) {
           verifyVersion(version);
         } else {
-          snapshotLog.checkFilesExist(version.chunks().stream().map(chunk -> chunk.rows).toList());
+          snapshotLog.checkFilesExist(partition.keyed.getSnapshot().getChunksList());
+          stateLog.checkFilesExist(partition.state.getSnapshot().getChunksList());
           unverifiedPartitions.add(version.partition());
         }
       }
+      for (LayerStack retired : partition.retiredStates) {
+        stateLog.checkFilesExist(retired.getSnapshot().getChunksList());
+      }
       for (StoredCommit commit : partition.unpublished) {
+        commitLog.readBytes(commit.getStateChanges());
         commitLog.readBytes(commit.getRows());
         commitLog.readBytes(commit.getFinalRows());
         commitLog.readBytes(commit.getRejects());

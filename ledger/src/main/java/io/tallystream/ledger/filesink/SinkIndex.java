@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.SinkChange;
 import io.tallystream.protocol.proto.SinkImage;
 import io.tallystream.protocol.proto.StoredPartition;
 import io.tallystream.protocol.proto.StoredSnapshot;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -17,7 +18,16 @@ import java.util.function.Supplier;
  * {@link #applyChange}. Callers synchronize on the instance.
  */
 final class SinkIndex {
+  /** A published batch's plan hash, and its output hashes by local index. */
+  record Hashes(long planHash, List<Long> outputHashes) {}
+
+  private static final int MAX_RECENT_BATCH_COUNT = 64;
+
   final NavigableMap<Long, HistoryEntry> history = new TreeMap<>();
+
+  /** The latest batches since the index was opened. */
+  final NavigableMap<Long, Hashes> recentHashes = new TreeMap<>();
+
   private final SinkSpec spec;
   private final PartitionIndex[] partitions;
   private WriteToken token;
@@ -42,6 +52,9 @@ final class SinkIndex {
     long batch = publishedBatch - image.getHistoryCount();
     for (HistoryEntry entry : image.getHistoryList()) {
       addHistory(++batch, entry);
+    }
+    if (!reseeding) {
+      rememberHashes();
     }
   }
 
@@ -85,14 +98,19 @@ final class SinkIndex {
           partitions[spec.getLocalIndex(change.getSeeded().getSnapshot().getPartition())] =
               new PartitionIndex(change.getSeeded());
       case RESTORED -> {
-        PartitionIndex partition = getPartition(change.getRestored().getPartition());
-        partition.replaceSnapshot(
-            partition.getSnapshot().toBuilder()
+        LayerStack keyed = getPartition(change.getRestored().getPartition()).keyed;
+        keyed.replaceSnapshot(
+            keyed.getSnapshot().toBuilder()
                 .addAllChunks(change.getRestored().getChunksList())
                 .build());
       }
       case COMPACTED ->
-          getPartition(change.getCompacted().getPartition()).replaceSnapshot(change.getCompacted());
+          getPartition(change.getCompacted().getPartition())
+              .keyed
+              .replaceSnapshot(change.getCompacted());
+      case COMPACTED_STATE ->
+          getPartition(change.getCompactedState().getPartition())
+              .replaceStateImage(change.getCompactedState(), getFirstHistoryBatch());
       case FIRST_HISTORY_BATCH -> deleteHistoryBefore(change.getFirstHistoryBatch());
       case CHANGE_NOT_SET ->
           throw new IllegalStateException("the ledger's index has an unknown change");
@@ -116,7 +134,8 @@ final class SinkIndex {
   }
 
   long getHistoryBytes() {
-    return historyBytes;
+    return historyBytes
+        + Arrays.stream(partitions).mapToLong(PartitionIndex::getRetiredBytes).sum();
   }
 
   long getFirstHistoryBatch() {
@@ -141,6 +160,15 @@ final class SinkIndex {
       addHistory(publishedBatch, published.getEntry());
     }
     reseeding = false;
+    rememberHashes();
+  }
+
+  private void rememberHashes() {
+    recentHashes.put(
+        publishedBatch,
+        new Hashes(
+            planHash, Arrays.stream(partitions).map(PartitionIndex::getOutputHash).toList()));
+    recentHashes.headMap(publishedBatch - MAX_RECENT_BATCH_COUNT).clear();
   }
 
   private void applyDiscard(boolean reseed) {
@@ -149,6 +177,7 @@ final class SinkIndex {
     if (reseeding) {
       publishedBatch = 0;
       planHash = 0;
+      recentHashes.clear();
       deleteHistoryBefore(Long.MAX_VALUE);
     }
     for (int index = 0; index < partitions.length; index++) {
@@ -167,6 +196,9 @@ final class SinkIndex {
   private void deleteHistoryBefore(long batch) {
     while (!history.isEmpty() && history.firstKey() < batch) {
       historyBytes -= history.pollFirstEntry().getValue().getByteCount();
+    }
+    for (PartitionIndex partition : partitions) {
+      partition.dropRetiredStates(batch);
     }
   }
 }

@@ -11,6 +11,7 @@ import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.copy.CopySource;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.proto.ShardProgress;
 import io.tallystream.protocol.proto.ShardQuery;
@@ -43,7 +44,7 @@ public final class QueryExecutor {
   private final Sources sources;
   private final OldestReadableVersion floor;
   private final ContractMetrics metrics;
-  private final CopySource copySource;
+
   private int runningCount;
 
   public QueryExecutor(
@@ -57,7 +58,6 @@ public final class QueryExecutor {
     this.sources = sources;
     this.floor = floor;
     this.metrics = metrics;
-    copySource = new CopySource(spec, sources.sink());
   }
 
   public void executeQuery(
@@ -79,23 +79,34 @@ public final class QueryExecutor {
         }
         onResult.accept(createProgress(view));
       }
-      case COPY_HEAD ->
-          onResult.accept(createFound().setCopyPage(copySource.createHead(view)).build());
-      case COPY_COMMITS ->
-          submitQuery(
-              sources.sinkTasks(),
-              () ->
-                  copySource
-                      .readCommits(view, query)
-                      .map(result -> result.setOutcome(ShardResult.Outcome.FOUND).build())
-                      .orElse(GONE),
-              onResult);
-      case TOTALS, COPY_TOTALS ->
-          submitQuery(sources.sinkTasks(), () -> readTotals(query), onResult);
+      case COPY_HEAD, COPY_COMMITS, COPY_TOTALS -> answerCopy(view, query, onResult);
+      case TOTALS -> submitQuery(sources.sinkTasks(), () -> readTotals(query), onResult);
       case CHANGED_ROWS -> submitQuery(sources.sinkTasks(), () -> readChangedRows(query), onResult);
       default ->
           submitQuery(sources.auditTasks(), () -> sources.audit().executeQuery(query), onResult);
     }
+  }
+
+  private void answerCopy(
+      DurableShardState view, ShardQuery query, Consumer<ShardResult> onResult) {
+    if (!(sources.sink() instanceof StateSink sink)) {
+      onResult.accept(UNAVAILABLE);
+      return;
+    }
+    CopySource source = new CopySource(spec, sink);
+    if (query.getKind() == ShardQuery.Kind.COPY_HEAD) {
+      onResult.accept(createFound().setCopyPage(source.createHead(view)).build());
+      return;
+    }
+    submitQuery(
+        sources.sinkTasks(),
+        () ->
+            (query.getKind() == ShardQuery.Kind.COPY_COMMITS
+                    ? source.readCommits(view, query)
+                    : source.readImage(query))
+                .map(result -> result.setOutcome(ShardResult.Outcome.FOUND).build())
+                .orElse(GONE),
+        onResult);
   }
 
   private void pinForCopy(DurableShardState view, ShardQuery query) {

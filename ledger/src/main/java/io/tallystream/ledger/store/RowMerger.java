@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class RowMerger {
   /** Every chunk but the last has at least this many rows, and fewer than twice as many. */
-  private static final int MIN_CHUNK_ROW_COUNT = 2048;
+  public static final int MIN_CHUNK_ROW_COUNT = 2048;
 
   private final KeySet seenKeys;
   private final Columns keys;
@@ -72,6 +72,11 @@ public final class RowMerger {
       pendingRows.appendRow(source, newRows[index]);
     }
     encodeFullChunks();
+  }
+
+  /** Drops the rows with the keys of {@code source} that are added later. */
+  public void excludeKeys(Columns source) {
+    addKeys(source);
   }
 
   public List<PackedRows> encodeChunks() {

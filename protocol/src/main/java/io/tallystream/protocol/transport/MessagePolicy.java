@@ -19,11 +19,12 @@ final class MessagePolicy {
           RELAY_SLICE,
           RECORD_LOOKUP_RESULT,
           COMMIT_REQUEST,
+          STATE_REQUEST,
           SEED_REQUEST ->
           sender == Role.WORKER;
       case COPY_QUERY, COMPARISON_ORDER -> sender == Role.COORDINATOR;
       case FORWARDED_COMPARISONS, RESEND_REPORT -> sender == Role.WORKER;
-      case SHARD_STATUS, COMMIT_RESPONSE -> sender == Role.LEDGER;
+      case SHARD_STATUS, COMMIT_RESPONSE, STATE_RESPONSE -> sender == Role.LEDGER;
       case LEDGER, LEDGER_VIEW -> sender != Role.WORKER;
       case HISTORY_REPORT -> sender != Role.LEDGER;
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;

@@ -1,0 +1,100 @@
+package io.tallystream.ledger.filesink;
+
+import io.tallystream.ledger.store.DataLog;
+import io.tallystream.protocol.proto.RecordReference;
+import io.tallystream.protocol.proto.StoredSnapshot;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Deletes the files that the index does not refer to. Used by the compaction thread only. */
+final class FileCleaner {
+  /** What the index refers to in one log of snapshots. */
+  private final class Usage {
+    final DataLog log;
+    final long activeFileId;
+    final Set<Long> fileIds = new HashSet<>();
+    long firstMovableFileId = Long.MAX_VALUE;
+    long byteCount;
+
+    Usage(DataLog log) {
+      this.log = log;
+      activeFileId = log.getActiveFileId();
+    }
+
+    void addSnapshot(LayerStack stack, boolean movable) {
+      byteCount += stack.getSnapshotBytes();
+      long previousFileId = 0;
+      for (RecordReference chunk : stack.getSnapshot().getChunksList()) {
+        if (chunk.getFileId() != previousFileId) {
+          previousFileId = chunk.getFileId();
+          fileIds.add(previousFileId);
+          firstMovableFileId =
+              movable ? Math.min(firstMovableFileId, previousFileId) : firstMovableFileId;
+        }
+      }
+    }
+
+    /** Returns the file whose snapshots should be rewritten, if the log is mostly garbage, or 0. */
+    long deleteFiles(long keptFileId) throws IOException {
+      for (long fileId : log.listFileIds()) {
+        if (fileId < activeFileId && fileId != keptFileId && !fileIds.contains(fileId)) {
+          log.deleteFile(fileId);
+        }
+      }
+      boolean sparse = fileIds.size() > 4 + 3 * byteCount / fileBytes;
+      return sparse && firstMovableFileId < activeFileId ? firstMovableFileId : 0;
+    }
+  }
+
+  private final SinkFiles files;
+  private final long fileBytes;
+  private long sparseSnapshotFileId;
+  private long sparseStateFileId;
+
+  FileCleaner(SinkFiles files, long fileBytes) {
+    this.files = files;
+    this.fileBytes = fileBytes;
+  }
+
+  /** Returns whether keyed rows should be rewritten, so that a file can be deleted. */
+  boolean pinsSnapshotFile(StoredSnapshot snapshot) {
+    return usesFile(snapshot, sparseSnapshotFileId);
+  }
+
+  /** As {@link #pinsSnapshotFile}, for the image of a state. */
+  boolean pinsStateFile(StoredSnapshot image) {
+    return usesFile(image, sparseStateFileId);
+  }
+
+  void deleteUnreferencedFiles() throws IOException {
+    SinkIndex index = files.index;
+    long firstCommitFileId;
+    Usage snapshots;
+    Usage states;
+    // Under the write lock, no write is between appending its records and storing their references.
+    synchronized (files) {
+      firstCommitFileId =
+          index.history.isEmpty()
+              ? files.commitLog.getActiveFileId()
+              : index.history.firstEntry().getValue().getFirstFileId();
+      snapshots = new Usage(files.snapshotLog);
+      states = new Usage(files.stateLog);
+      for (PartitionIndex partition : index.listPartitions()) {
+        firstCommitFileId = Math.min(firstCommitFileId, partition.getFirstCommitFileId());
+        snapshots.addSnapshot(partition.keyed, /* movable= */ true);
+        states.addSnapshot(partition.state, /* movable= */ true);
+        partition.retiredStates.forEach(
+            retired -> states.addSnapshot(retired, /* movable= */ false));
+      }
+    }
+    files.commitLog.deleteFilesBefore(firstCommitFileId);
+    sparseSnapshotFileId = snapshots.deleteFiles(files.getImageFileId());
+    sparseStateFileId = states.deleteFiles(0);
+  }
+
+  private static boolean usesFile(StoredSnapshot snapshot, long fileId) {
+    return fileId != 0
+        && snapshot.getChunksList().stream().anyMatch(chunk -> chunk.getFileId() == fileId);
+  }
+}

@@ -1,0 +1,159 @@
+package io.tallystream.ledger.filesink;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.ledger.store.DataLog;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.changelog.DecodedStep;
+import io.tallystream.protocol.changelog.StateContent;
+import io.tallystream.protocol.changelog.TableLayouts;
+import io.tallystream.protocol.proto.StateChanges;
+import io.tallystream.protocol.proto.StateShape;
+import io.tallystream.protocol.proto.StateStep;
+import io.tallystream.table.RowStore;
+import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the rows of one partition key through a state's image and changelog, and reads only the
+ * records whose filter says that they may concern those rows.
+ */
+final class RowTracker {
+  private final KeyFilter filter;
+  private final int partitionFieldCount;
+  private final long keyHash;
+
+  /** For the slot of each matching row, its index in {@link Table#rows}. */
+  private final Int2IntSortedMap rowIndexesBySlot = new Int2IntAVLTreeMap();
+
+  private record Table(StateShape shape, RowStore rows, DecodedStep decoded, Columns appended) {}
+
+  private @Nullable Table table;
+  private int[] slots = new int[0];
+
+  /** {@code filter} binds the first {@code partitionFieldCount} fields. */
+  RowTracker(KeyFilter filter, int partitionFieldCount) {
+    this.filter = filter;
+    this.partitionFieldCount = partitionFieldCount;
+    keyHash = BloomFilter.hashKeys(filter.values(), partitionFieldCount)[0];
+  }
+
+  /** Applies the next record, and builds its filter if it has none. */
+  void applyLayer(Layer layer, DataLog log) throws IOException {
+    if (!mayConcern(layer)) {
+      return;
+    }
+    LongArrayList hashes = layer.keys == null ? new LongArrayList() : null;
+    int firstMovedSlot = Integer.MAX_VALUE;
+    for (StateStep step :
+        ByteStrings.parseMessage(StateChanges.parser(), log.readBytes(layer.rows)).getStepsList()) {
+      if (step.hasReset()) {
+        resetTable(step.getReset());
+        firstMovedSlot = Layer.ALL_ROWS;
+      }
+      if (DecodedStep.changesRows(step)) {
+        int rowCount = applyRowChanges(step, hashes);
+        if (step.getRemovedSlotsCount() > 0) {
+          firstMovedSlot = Math.min(firstMovedSlot, rowCount);
+        }
+      }
+    }
+    slots = rowIndexesBySlot.keySet().toIntArray();
+    if (hashes != null) {
+      layer.firstMovedSlot = firstMovedSlot;
+      layer.keys = new BloomFilter(hashes.toLongArray());
+    }
+  }
+
+  /** Appends the matching rows that have an output to {@code target}. */
+  void exportRows(Columns target) {
+    for (int rowIndex : rowIndexesBySlot.values().toIntArray()) {
+      if (StateContent.hasOutput(getTable().shape(), getTable().rows(), rowIndex)) {
+        getTable().rows().exportRows(rowIndex, 1, target);
+      }
+    }
+  }
+
+  private boolean mayConcern(Layer layer) {
+    BloomFilter keys = layer.keys;
+    if (keys == null || layer.firstMovedSlot == Layer.ALL_ROWS || keys.mayContain(keyHash)) {
+      return true;
+    }
+    for (int slot : slots) {
+      if (slot >= layer.firstMovedSlot || keys.mayContain(hashSlot(slot))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void resetTable(StateShape shape) {
+    Schema schema = TableLayouts.createSchema(shape.getLayout());
+    table =
+        new Table(
+            shape,
+            new RowStore(schema),
+            new DecodedStep(shape.getLayout()),
+            new Columns(schema, 1));
+    rowIndexesBySlot.clear();
+  }
+
+  /** Returns the state's row count after {@code step}. */
+  private int applyRowChanges(StateStep step, @Nullable LongArrayList hashes) {
+    RowStore rows = getTable().rows();
+    DecodedStep decoded = getTable().decoded();
+    decoded.decodeStep(step);
+    for (Int2IntMap.Entry entry : rowIndexesBySlot.int2IntEntrySet()) {
+      int index =
+          Arrays.binarySearch(
+              decoded.getUpdatedSlots(), 0, decoded.getUpdatedCount(), entry.getIntKey());
+      if (index >= 0) {
+        decoded.applyUpdate(index, rows, entry.getIntValue());
+      }
+    }
+    Columns appended = decoded.getAppendedRows();
+    Columns matches = getTable().appended();
+    matches.clear();
+    for (int row = filter.findMatch(appended, 0);
+        row >= 0;
+        row = filter.findMatch(appended, row + 1)) {
+      rowIndexesBySlot.put(step.getRowCount() + row, rows.getRowCount() + matches.getRowCount());
+      matches.appendRow(appended, row);
+    }
+    rows.appendRows(matches);
+    int rowCount = step.getRowCount() + appended.getRowCount();
+    for (int index = 0; index < step.getRemovedSlotsCount(); index++) {
+      rowIndexesBySlot.remove(step.getRemovedSlots(index));
+      if (rowIndexesBySlot.containsKey(--rowCount)) {
+        rowIndexesBySlot.put(step.getRemovedSlots(index), rowIndexesBySlot.remove(rowCount));
+      }
+    }
+    if (hashes != null) {
+      hashes.addElements(hashes.size(), BloomFilter.hashKeys(appended, partitionFieldCount));
+      for (int index = 0; index < decoded.getUpdatedCount(); index++) {
+        hashes.add(hashSlot(decoded.getUpdatedSlots()[index]));
+      }
+      step.getRemovedSlotsList().forEach(slot -> hashes.add(hashSlot(slot)));
+    }
+    return rowCount;
+  }
+
+  private static long hashSlot(int slot) {
+    return KeyHash.combineHash(KeyHash.PARTITION_SEED, slot);
+  }
+
+  private Table getTable() {
+    if (table == null) {
+      throw new MalformedDataException("the changelog does not start with a reset");
+    }
+    return table;
+  }
+}

@@ -1,0 +1,220 @@
+package io.tallystream.ledger.filesink;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.ledger.filesink.LayerStack.Layers;
+import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.protocol.changelog.StateContent;
+import io.tallystream.protocol.changelog.StateReplica;
+import io.tallystream.runtime.log.CorruptDataException;
+import io.tallystream.table.RowStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Reads one version of a partition. A key's total is its row in the state if that has an output,
+ * and otherwise its latest keyed row. Damage throws {@link CorruptDataException}. Thread-safe.
+ */
+final class VersionReader {
+  private static final int MAX_FIRST_MERGE_KEY_ESTIMATE = 100_000;
+  private static final int CHUNK_ROW_COUNT = 2048;
+
+  /** Below this share of an image, changes are cheaper to send as they are than to merge. */
+  private static final int UNMERGED_DELTA_DIVISOR = 4;
+
+  private interface StateDecoder<T> {
+    T decodeState() throws IOException;
+  }
+
+  private final JobSchemas schemas;
+  private final SinkFiles files;
+  private final KeyFilter everyKey;
+
+  VersionReader(JobSchemas schemas, SinkFiles files) {
+    this.schemas = schemas;
+    this.files = files;
+    everyKey = new KeyFilter(List.of(), new Columns(schemas.outputSchema(), 0));
+  }
+
+  /** Returns the total of every key of {@code version} that passes {@code filter}. */
+  List<PackedRows> readTotals(PartitionIndex.Version version, KeyFilter filter) throws IOException {
+    boolean unfiltered = filter.fieldIndexes().isEmpty();
+    if (unfiltered && version.keyed().isEmpty()) {
+      List<PackedRows> chunks = new ArrayList<>();
+      readStateRows(version.state(), filter, rows -> chunks.add(PackedRows.encodeRows(rows)));
+      return chunks;
+    }
+    RowMerger merger = new RowMerger(schemas, unfiltered ? estimateKeyCount(version.keyed()) : 0);
+    readStateRows(version.state(), filter, rows -> merger.addOlderRows(rows, filter));
+    addKeyedRows(version.keyed(), filter, merger);
+    return merger.encodeChunks();
+  }
+
+  /**
+   * Returns the latest keyed row of every key of {@code version} whose total is not in its state.
+   */
+  List<PackedRows> mergeKeyedRows(PartitionIndex.Version version) throws IOException {
+    if (version.keyed().isEmpty()) {
+      return List.of();
+    }
+    RowMerger merger = new RowMerger(schemas, estimateKeyCount(version.keyed()));
+    readStateRows(version.state(), everyKey, merger::excludeKeys);
+    addKeyedRows(version.keyed(), everyKey, merger);
+    return merger.encodeChunks();
+  }
+
+  /** Returns an image of a state; none if {@code layers} hold no state. */
+  List<ByteSlice> mergeState(Layers layers) throws IOException {
+    return layers.isEmpty()
+        ? List.of()
+        : decodeOrFail(() -> replayLayers(layers).getContent().writeImage());
+  }
+
+  /** As {@link #mergeState}, but a few changes may follow the image. */
+  List<ByteSlice> readState(Layers layers) throws IOException {
+    if (Layer.sumLengths(layers.deltas())
+        > Layer.sumLengths(layers.chunks()) / UNMERGED_DELTA_DIVISOR) {
+      return mergeState(layers);
+    }
+    List<ByteSlice> records = new ArrayList<>();
+    for (Layer chunk : layers.chunks()) {
+      records.add(files.stateLog.readBytes(chunk.rows));
+    }
+    for (Layer delta : layers.deltas()) {
+      records.add(files.commitLog.readBytes(delta.rows));
+    }
+    return records;
+  }
+
+  /**
+   * Returns by batch the changed rows of the deltas from {@code firstBatch} on, up to about {@code
+   * maxBytes}.
+   */
+  Map<Long, PackedRows> deriveChangedRows(Layers layers, long firstBatch, long maxBytes)
+      throws IOException {
+    return decodeOrFail(
+        () -> {
+          StateReplica replica = replayLayers(new Layers(layers.chunks(), List.of()));
+          Map<Long, PackedRows> rowsByBatch = new TreeMap<>();
+          Columns changed = new Columns(schemas.outputSchema(), 0);
+          long byteCount = 0;
+          for (int index = 0; index < layers.deltas().size() && byteCount <= maxBytes; index++) {
+            Layer delta = layers.deltas().get(index);
+            changed.clear();
+            replica.applyChanges(
+                files.commitLog.readBytes(delta.rows), delta.batch < firstBatch ? null : changed);
+            if (changed.getRowCount() > 0) {
+              PackedRows rows = PackedRows.encodeRows(changed);
+              rowsByBatch.put(delta.batch, rows);
+              byteCount += rows.bytes().array().length;
+            }
+          }
+          return rowsByBatch;
+        });
+  }
+
+  /**
+   * Passes on, in reused chunks, the state's output rows or at least those that pass {@code
+   * filter}.
+   */
+  private void readStateRows(Layers layers, KeyFilter filter, Consumer<Columns> onRows)
+      throws IOException {
+    if (layers.isEmpty()) {
+      return;
+    }
+    if (filter.bindsPrefix(schemas.partitionFieldCount())) {
+      onRows.accept(decodeOrFail(() -> trackRows(layers, filter)));
+      return;
+    }
+    StateContent content = decodeOrFail(() -> replayLayers(layers).getContent());
+    RowStore rows = content.rows();
+    Columns chunk = new Columns(schemas.outputSchema(), 0);
+    int[] rowIndexes = new int[CHUNK_ROW_COUNT];
+    int count = 0;
+    for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      if (StateContent.hasOutput(content.shape(), rows, rowIndex)) {
+        rowIndexes[count++] = rowIndex;
+      }
+      if (count == CHUNK_ROW_COUNT || (count > 0 && rowIndex == rows.getRowCount() - 1)) {
+        chunk.clear();
+        rows.gatherRows(rowIndexes, count, chunk);
+        onRows.accept(chunk);
+        count = 0;
+      }
+    }
+  }
+
+  private Columns trackRows(Layers layers, KeyFilter filter) throws IOException {
+    RowTracker tracker = new RowTracker(filter, schemas.partitionFieldCount());
+    for (Layer chunk : layers.chunks()) {
+      tracker.applyLayer(chunk, files.stateLog);
+    }
+    for (Layer delta : layers.deltas()) {
+      tracker.applyLayer(delta, files.commitLog);
+    }
+    Columns rows = new Columns(schemas.outputSchema(), 0);
+    tracker.exportRows(rows);
+    return rows;
+  }
+
+  private StateReplica replayLayers(Layers layers) throws IOException {
+    StateReplica replica = new StateReplica();
+    for (Layer chunk : layers.chunks()) {
+      replica.applyChanges(files.stateLog.readBytes(chunk.rows), null);
+    }
+    for (Layer delta : layers.deltas()) {
+      replica.applyChanges(files.commitLog.readBytes(delta.rows), null);
+    }
+    return replica;
+  }
+
+  private void addKeyedRows(Layers layers, KeyFilter filter, RowMerger merger) throws IOException {
+    boolean lookup = filter.bindsPrefix(schemas.partitionFieldCount());
+    boolean singleKey = filter.bindsPrefix(schemas.keyFieldCount());
+    long hash =
+        lookup ? BloomFilter.hashKeys(filter.values(), schemas.partitionFieldCount())[0] : 0;
+    int deltaCount = layers.deltas().size();
+    for (int age = 0;
+        age < deltaCount + layers.chunks().size() && (!singleKey || merger.isEmpty());
+        age++) {
+      boolean delta = age < deltaCount;
+      Layer layer =
+          delta ? layers.deltas().get(deltaCount - 1 - age) : layers.chunks().get(age - deltaCount);
+      BloomFilter keys = layer.keys;
+      if (lookup && keys != null && !keys.mayContain(hash)) {
+        continue;
+      }
+      Columns layerKeys =
+          merger.addOlderRows(
+              (delta ? files.commitLog : files.snapshotLog).readRows(layer.rows), filter);
+      if (lookup && keys == null) {
+        layer.keys =
+            new BloomFilter(BloomFilter.hashKeys(layerKeys, schemas.partitionFieldCount()));
+      }
+    }
+  }
+
+  /** Changes that do not fit their state are as useless as damaged ones. */
+  private static <T> T decodeOrFail(StateDecoder<T> decoder) throws IOException {
+    try {
+      return decoder.decodeState();
+    } catch (MalformedDataException mismatch) {
+      throw new CorruptDataException("invalid changelog: " + mismatch.getMessage());
+    }
+  }
+
+  /** Before the first snapshot, most rows of the deltas are new keys. */
+  private static int estimateKeyCount(Layers layers) {
+    return layers.chunks().isEmpty()
+        ? (int) Math.min(MAX_FIRST_MERGE_KEY_ESTIMATE, Layer.countRows(layers.deltas()))
+        : Math.toIntExact(Layer.countRows(layers.chunks()));
+  }
+}

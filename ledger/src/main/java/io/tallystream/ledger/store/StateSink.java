@@ -1,0 +1,49 @@
+package io.tallystream.ledger.store;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.WriteToken;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A sink that stores each partition's whole state, as an image and its changelog. Readers get only
+ * the output fields. The calls follow the rules of {@link Sink}.
+ */
+public interface StateSink extends Sink {
+  /**
+   * A partition as of a published batch.
+   *
+   * @param rows the totals that the state does not determine
+   * @param state encoded {@code StateChanges}; none if release 0.1 planned the batch
+   */
+  record PartitionImage(List<PackedRows> rows, List<ByteSlice> state) {}
+
+  /** Encoded {@code StateChanges} that build a partition's state, and the hash of its outputs. */
+  record PublishedState(long outputHash, List<ByteSlice> chunks) {}
+
+  /** As {@link #commitPartitions}. */
+  void commitStates(WriteToken token, List<StateCommit> commits) throws IOException;
+
+  /** As {@link #seedPartition}. */
+  void seedState(WriteToken token, PartitionHead head, PartitionImage image) throws IOException;
+
+  /**
+   * Returns commits of a published batch as they were stored: from the partition with the local
+   * index {@code firstIndex} on, until they have {@code maxBytes}.
+   */
+  Optional<List<StateCommit>> readCommits(long batch, int firstIndex, long maxBytes)
+      throws IOException;
+
+  /** Returns what seeds a copy, or empty if that version has been compacted away. */
+  Optional<PartitionImage> readImage(long batch, int partition) throws IOException;
+
+  /** Returns a state, or empty unless the sink has recently published that batch and plan. */
+  Optional<PublishedState> readState(long batch, long planHash, int partition) throws IOException;
+
+  /** Returns the fewest changed rows that a commit should omit. */
+  int getMinOmittedRowCount();
+}

@@ -1,0 +1,132 @@
+package io.tallystream.protocol.changelog;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.LookupChange;
+import io.tallystream.protocol.proto.StateChanges;
+import io.tallystream.protocol.proto.StateShape;
+import io.tallystream.protocol.proto.StateStep;
+import io.tallystream.protocol.proto.SweepState;
+import io.tallystream.protocol.proto.TableLayout;
+import io.tallystream.table.RowHashTable;
+import io.tallystream.table.RowStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A view of everything that a partition carries from one batch to the next. */
+public record StateContent(
+    StateShape shape, RowStore rows, SweepState sweep, LookupTables lookups) {
+  /** The bit of a row's status that is set if the row has an output. */
+  public static final long HAS_OUTPUT = 2;
+
+  /** A lookup in the ledger decodes one chunk. */
+  private static final int MAX_CHUNK_ROWS = 2048;
+
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+  private static final long DIGEST_MULTIPLIER = 0xA0761D6478BD642FL;
+
+  /** Returns whether a row of a table with this {@code shape} is one of the totals. */
+  public static boolean hasOutput(StateShape shape, RowStore rows, int rowIndex) {
+    return !shape.getHasStatus()
+        || (rows.getLong(shape.getLayout().getStringFieldsCount() - 1, rowIndex) & HAS_OUTPUT) != 0;
+  }
+
+  /** Returns the steps that build this state. Only the first is a reset, and it has no rows. */
+  public List<StateStep> listImageSteps() {
+    List<StateStep> steps = new ArrayList<>();
+    steps.add(StateStep.newBuilder().setReset(shape).setSweep(sweep).build());
+    lookups
+        .getTables()
+        .forEach(
+            (name, lookup) -> {
+              addLookupSteps(name, lookup.current(), true, steps);
+              addLookupSteps(name, lookup.staged(), false, steps);
+            });
+    int rowCount = 0;
+    for (EncodedRows chunk : encodeChunks(rows, shape.getLayout())) {
+      steps.add(StateStep.newBuilder().setRowCount(rowCount).setAppendedRows(chunk).build());
+      rowCount += chunk.getRowCount();
+    }
+    return steps;
+  }
+
+  /** Returns {@link #listImageSteps} as encoded {@link StateChanges} of one step each. */
+  public List<ByteSlice> writeImage() {
+    return listImageSteps().stream()
+        .map(step -> ByteSlice.wrap(StateChanges.newBuilder().addSteps(step).build().toByteArray()))
+        .toList();
+  }
+
+  /** Returns the number of rows that {@link #computeDigest} reads. */
+  public long countRows() {
+    return rows.getRowCount()
+        + lookups.listVersions().stream().mapToLong(RowHashTable::getRowCount).sum();
+  }
+
+  /** Returns a hash of the content, which depends on the order of the rows. */
+  public long computeDigest() {
+    long digest = KeyHash.combineHash(sweep.getTrigger(), sweep.getRemainingRows());
+    digest = KeyHash.combineHash(digest, sweep.getExpiry().getHorizonMillis());
+    digest = KeyHash.combineHash(digest, sweep.getExpiry().getTimeToLiveMillis());
+    digest = KeyHash.combineHash(digest, lookups.getTables().keySet().hashCode());
+    for (RowHashTable table : lookups.listVersions()) {
+      digest = addRows(digest, table.getRows(), describeTable(table));
+    }
+    return addRows(digest, rows, shape.getLayout());
+  }
+
+  private static long addRows(long previousDigest, RowStore table, TableLayout layout) {
+    long digest = KeyHash.combineHash(previousDigest, table.getRowCount());
+    for (int rowIndex = 0; rowIndex < table.getRowCount(); rowIndex++) {
+      long hash = 0;
+      for (int fieldIndex = 0; fieldIndex < layout.getStringFieldsCount(); fieldIndex++) {
+        hash =
+            layout.getStringFields(fieldIndex)
+                ? KeyHash.combineBytes(hash, table.getUtf8(fieldIndex, rowIndex))
+                : hash * DIGEST_MULTIPLIER + table.getLong(fieldIndex, rowIndex);
+      }
+      digest = KeyHash.combineHash(digest, hash);
+    }
+    return digest;
+  }
+
+  private static void addLookupSteps(
+      String name, RowHashTable table, boolean current, List<StateStep> steps) {
+    TableLayout layout = describeTable(table);
+    List<EncodedRows> chunks = encodeChunks(table.getRows(), layout);
+    for (int index = 0; index == 0 || index < chunks.size(); index++) {
+      LookupChange.Builder change =
+          LookupChange.newBuilder()
+              .setTableName(name)
+              .setLayout(layout)
+              .setFirst(index == 0)
+              .addAllRows(chunks.subList(index, Math.min(chunks.size(), index + 1)))
+              .setLast(current && index >= chunks.size() - 1);
+      steps.add(StateStep.newBuilder().addLookups(change).build());
+    }
+  }
+
+  private static TableLayout describeTable(RowHashTable table) {
+    return TableLayouts.describeSchema(table.getSchema(), table.getKeyFieldCount());
+  }
+
+  private static List<EncodedRows> encodeChunks(RowStore table, TableLayout layout) {
+    List<EncodedRows> chunks = new ArrayList<>();
+    Columns chunk = new Columns(TableLayouts.createSchema(layout), 0);
+    boolean hasStrings = layout.getStringFieldsList().contains(true);
+    for (int start = 0; start < table.getRowCount(); start += chunk.getRowCount()) {
+      int maxCount = Math.min(MAX_CHUNK_ROWS, table.getRowCount() - start);
+      int count = hasStrings ? 0 : maxCount;
+      for (int byteCount = 0; count < maxCount && byteCount < MAX_CHUNK_BYTES; count++) {
+        byteCount += table.getRowBytes(start + count);
+      }
+      chunk.clear();
+      table.exportRows(start, count, chunk);
+      chunks.add(RowCodec.encodeRows(chunk));
+    }
+    return chunks;
+  }
+}
