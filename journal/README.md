@@ -76,3 +76,4 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [A replan replaces every plan without an intent](replan.md) | An upgrade or a quarantine gives the unpublished batches new plans over the same records, and plan hashes keep the old work out. |
 | [Poison records are judged in a child process](poison-records.md) | The worker stops a suspicious call early, and only two workers' child processes can make its record a reject. |
 | [Direct I/O and length classes](direct-io-and-length-classes.md) | Direct I/O saves 0.2 to 0.45 cores once released blocks are retained; length classes save 4 to 5% of the bytes. |
+| [Modules, and three hash tables](module-layout.md) | The site client and the nodes lost unused dependencies; two special hash tables stay for their speed. |
