@@ -2,8 +2,8 @@ package io.tallystream.protocol;
 
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.transport.LinkProgress;
 import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
 import java.util.function.Consumer;
 
 /**
@@ -60,10 +60,16 @@ public interface Messenger {
     return false;
   }
 
-  /** Returns the totals of the link that carries {@code priority} to and from {@code nodeName}. */
-  default LinkProgress getProgress(String nodeName, Priority priority) {
-    return LinkProgress.NONE;
+  /**
+   * Returns a running total of the received chunks and the credited bytes, on the connection that
+   * carries {@code priority} to and from {@code nodeName}.
+   */
+  default long getTransferredBytes(String nodeName, Priority priority) {
+    return 0;
   }
+
+  /** Returns the node's requests, whose responses no handler receives unless they come late. */
+  Requests getRequests();
 
   /** Adds a listener that runs when a peer that had no credit has some, or has become silent. */
   default void addCreditListener(Runnable listener) {}

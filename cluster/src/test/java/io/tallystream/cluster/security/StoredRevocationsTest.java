@@ -7,6 +7,7 @@ import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.Principal.Kind;
 import io.tallystream.runtime.process.ProcessEnvironment;
@@ -40,6 +41,11 @@ class StoredRevocationsTest {
   private static final class DisconnectedMessenger implements Messenger {
     @Override
     public void sendMessage(String nodeName, Priority priority, Envelope envelope) {}
+
+    @Override
+    public Requests getRequests() {
+      throw new UnsupportedOperationException("revocations use no requests");
+    }
 
     @Override
     public void setHandler(Envelope.BodyCase type, Handler handler) {}

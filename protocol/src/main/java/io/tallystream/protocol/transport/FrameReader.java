@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * grants credit for what it has read. No handler can withhold that credit, so every queue drains.
  */
 final class FrameReader {
-  private static final Priority[] PRIORITIES = Priority.values();
-
   private static final class Assembly {
     final Priority priority;
     final byte[] bytes;
@@ -90,17 +88,17 @@ final class FrameReader {
 
   void discardAssemblies() {
     current = null;
-    for (Priority priority : PRIORITIES) {
+    for (Priority priority : Priority.values()) {
       removeAssembly(priority);
     }
   }
 
   private void startChunk(ByteReader fields) {
-    int priorityIndex = fields.readByte();
-    if (priorityIndex < 0 || priorityIndex >= PRIORITIES.length) {
-      throw new MalformedDataException("chunk priority=%d is unknown".formatted(priorityIndex));
+    int code = fields.readByte();
+    Priority priority = Priority.findByCode(code);
+    if (priority == null) {
+      throw new MalformedDataException("chunk priority=%d is unknown".formatted(code));
     }
-    Priority priority = PRIORITIES[priorityIndex];
     int envelopeBytes = readByteCount(fields, "envelope size", 1);
     int chunkBytes = readByteCount(fields, "chunk size", 1);
     Assembly assembly = assemblies.get(priority);

@@ -52,7 +52,7 @@ final class Frames {
       Priority priority, int envelopeBytes, int chunkBytes, int chunkChecksum) {
     return addChecksum(
         allocateFrame(CHUNK, 1 + 3 * Integer.BYTES)
-            .put((byte) priority.ordinal())
+            .put((byte) priority.getCode())
             .putInt(envelopeBytes)
             .putInt(chunkBytes)
             .putInt(chunkChecksum)

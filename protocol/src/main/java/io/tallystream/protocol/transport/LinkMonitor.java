@@ -225,8 +225,7 @@ public final class LinkMonitor {
     long tickBytes = 0;
     for (Map.Entry<String, Link> entry : links.entrySet()) {
       Link link = entry.getValue();
-      long totalBytes =
-          messenger.getProgress(entry.getKey(), Priority.PUBLICATION).transferredBytes();
+      long totalBytes = messenger.getTransferredBytes(entry.getKey(), Priority.PUBLICATION);
       link.moving = totalBytes > link.transferredBytes;
       tickBytes += link.moving ? totalBytes - link.transferredBytes : 0;
       link.transferredBytes = totalBytes;

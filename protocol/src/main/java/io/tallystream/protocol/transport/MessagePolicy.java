@@ -30,7 +30,7 @@ final class MessagePolicy {
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
       case METRICS_RESPONSE -> sender == Role.LEDGER;
       case MEMBERSHIP_REQUEST, NODE_ALARM -> true;
-      case LINK_PROBE -> true;
+      case LINK_PROBE, REQUEST_PROBE -> true;
       case SILENT_COORDINATOR -> sender != Role.COORDINATOR;
       case MEMBERSHIP_RESPONSE -> sender != Role.LEDGER;
       // A revocation list is signed, and a newer version's unknown message has no handler.

@@ -56,6 +56,7 @@ public final class NetworkMessenger implements Messenger {
   private final String localName;
   private final Handshakes handshakes;
   private final FlowControl flow;
+  private final Requests requests;
   private final long maxQueuedBytes;
   private final Map<String, NodeSpec> nodesByName = new HashMap<>();
   private final Map<LinkKey, PeerLink> links = new HashMap<>();
@@ -79,6 +80,9 @@ public final class NetworkMessenger implements Messenger {
     handshakes = new Handshakes(spec, localName);
     maxQueuedBytes = spec.getSetting(MessengerSettings.MAX_QUEUED_BYTES);
     flow = FlowControl.create(environment.getEventLoop(), maxQueuedBytes, this::announceCredit);
+    requests =
+        new Requests(
+            environment.getEventLoop(), environment.getRandom(), environment.getMetrics(), this);
     refusalWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     sizeWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     spec.nodes().forEach(node -> nodesByName.put(node.name(), node));
@@ -166,9 +170,14 @@ public final class NetworkMessenger implements Messenger {
   }
 
   @Override
-  public LinkProgress getProgress(String nodeName, Priority priority) {
+  public long getTransferredBytes(String nodeName, Priority priority) {
     PeerLink link = links.get(new LinkKey(nodeName, priority.isBackground()));
-    return link == null ? LinkProgress.NONE : link.getProgress();
+    return link == null ? 0 : link.getTransferredBytes();
+  }
+
+  @Override
+  public Requests getRequests() {
+    return requests;
   }
 
   @Override
@@ -257,7 +266,7 @@ public final class NetworkMessenger implements Messenger {
 
   private void dispatchEnvelope(String sender, Envelope envelope) {
     Handler handler = handlers.get(envelope.getBodyCase());
-    if (handler != null) {
+    if (!requests.handleAnswer(sender, envelope) && handler != null) {
       handler.handleMessage(sender, envelope);
     }
   }
@@ -329,7 +338,7 @@ public final class NetworkMessenger implements Messenger {
         handleHandshake(ByteStrings.parseMessage(Handshake.parser(), Frames.verifyFrame(message)));
         return null;
       }
-      Objects.requireNonNull(link).recordReceived(reader.isInChunk() ? message.length() : 0);
+      Objects.requireNonNull(link).addReceivedBytes(reader.isInChunk() ? message.length() : 0);
       Envelope envelope = reader.readMessage(message);
       if (envelope != null
           && peerRole != null

@@ -28,7 +28,6 @@ final class PeerLink {
   private long reconnectDelayMillis;
   private long nextAttemptMillis = Long.MIN_VALUE;
   private boolean attemptScheduled;
-  private long receivedMessageCount;
   private long transferredBytes;
 
   /** {@code remote} tells whether the peer is in another failure domain. */
@@ -47,13 +46,11 @@ final class PeerLink {
     return remote;
   }
 
-  LinkProgress getProgress() {
-    return new LinkProgress(receivedMessageCount, transferredBytes);
+  long getTransferredBytes() {
+    return transferredBytes;
   }
 
-  /** Counts a network message, of which {@code chunkBytes} belong to a chunk. */
-  void recordReceived(int chunkBytes) {
-    receivedMessageCount++;
+  void addReceivedBytes(int chunkBytes) {
     transferredBytes += chunkBytes;
   }
 

@@ -1,6 +1,8 @@
 package io.tallystream.protocol.transport;
 
 import io.tallystream.protocol.proto.Envelope;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which messages to one peer are sent. Background priorities have a connection of
@@ -9,18 +11,31 @@ import io.tallystream.protocol.proto.Envelope;
  */
 public enum Priority {
   /** Polls, reports, launches, consensus and confirmations. They wait for no credit. */
-  CONTROL,
+  CONTROL(0),
   /** New blocks. Admission control bounds their rate, and a delay would replace the replica. */
-  REPLICATION,
+  REPLICATION(1),
   /** Commits, and then map output, oldest batch first. */
-  PUBLICATION,
+  PUBLICATION(2),
   /** Small messages that must take the background connection. They wait for no credit. */
-  BACKGROUND_CONTROL,
+  BACKGROUND_CONTROL(3),
   /** Repairs, seeds, snapshots and the audit archive. */
-  SPARE_COPY,
-  CHECKPOINT,
+  SPARE_COPY(4),
+  CHECKPOINT(5),
   /** Scans, exports and comparisons. */
-  QUERY;
+  QUERY(6);
+
+  private static final List<Priority> ALL = List.of(values());
+
+  private final int code;
+
+  Priority(int code) {
+    this.code = code;
+  }
+
+  /** Returns the priority with the wire value {@code code}, or null. */
+  static @Nullable Priority findByCode(int code) {
+    return code >= 0 && code < ALL.size() ? ALL.get(code) : null;
+  }
 
   /** Returns the priority of {@code envelope} if its sender names none. */
   public static Priority getDefault(Envelope envelope) {
@@ -32,6 +47,10 @@ public enum Priority {
 
   public boolean isBackground() {
     return compareTo(BACKGROUND_CONTROL) >= 0;
+  }
+
+  int getCode() {
+    return code;
   }
 
   boolean needsCredit() {

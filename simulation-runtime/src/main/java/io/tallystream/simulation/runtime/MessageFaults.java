@@ -3,8 +3,8 @@ package io.tallystream.simulation.runtime;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.transport.LinkProgress;
 import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -101,6 +101,10 @@ public final class MessageFaults {
     private final SimulatedProcess process;
     private final String nodeName;
     private final Messenger delegate;
+
+    /** Replaces the delegate's, so that requests, probes and responses meet the faults too. */
+    private final Requests requests;
+
     private final Map<Envelope.BodyCase, Handler> handlersByType =
         new EnumMap<>(Envelope.BodyCase.class);
 
@@ -108,6 +112,18 @@ public final class MessageFaults {
       this.process = process;
       this.nodeName = process.getHost().getName();
       this.delegate = delegate;
+      requests =
+          new Requests(process.getEventLoop(), process.getRandom(), process.getMetrics(), this);
+      for (Envelope.BodyCase type : Envelope.BodyCase.values()) {
+        delegate.setHandler(
+            type,
+            (sender, envelope) -> {
+              Message message = new Message(sender, nodeName, envelope);
+              if (applyFaults(message)) {
+                callHandler(message);
+              }
+            });
+      }
     }
 
     @Override
@@ -122,14 +138,6 @@ public final class MessageFaults {
     @Override
     public void setHandler(Envelope.BodyCase type, Handler handler) {
       handlersByType.put(type, handler);
-      delegate.setHandler(
-          type,
-          (sender, envelope) -> {
-            Message message = new Message(sender, nodeName, envelope);
-            if (applyFaults(message)) {
-              callHandler(message);
-            }
-          });
     }
 
     @Override
@@ -148,8 +156,13 @@ public final class MessageFaults {
     }
 
     @Override
-    public LinkProgress getProgress(String peerName, Priority priority) {
-      return delegate.getProgress(peerName, priority);
+    public long getTransferredBytes(String peerName, Priority priority) {
+      return delegate.getTransferredBytes(peerName, priority);
+    }
+
+    @Override
+    public Requests getRequests() {
+      return requests;
     }
 
     @Override
@@ -174,9 +187,11 @@ public final class MessageFaults {
 
     void callHandler(Message message) {
       Handler handler = handlersByType.get(message.envelope.getBodyCase());
-      if (handler != null && process.isRunning()) {
+      if ((handler != null || message.envelope.hasRequest()) && process.isRunning()) {
         deliveryListeners.forEach(listener -> listener.accept(message));
-        handler.handleMessage(message.sender, message.envelope);
+        if (!requests.handleAnswer(message.sender, message.envelope) && handler != null) {
+          handler.handleMessage(message.sender, message.envelope);
+        }
       }
     }
   }

@@ -2,17 +2,16 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.protocol.proto.CheckpointOffer;
 import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.WorkerContext;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,29 +19,13 @@ import org.jspecify.annotations.Nullable;
  * pull page by page, so a checkpoint of any size neither floods a connection nor a slow disk.
  */
 final class CheckpointOutbox {
-  private static final class Offer {
-    final CheckpointImage image;
-    final Set<String> remainingHolders;
-    int stepCount;
-    int idleStepCount;
-
-    Offer(CheckpointImage image, List<String> holders) {
-      this.image = image;
-      remainingHolders = new TreeSet<>(holders);
-    }
-  }
+  private record Offer(CheckpointImage image, Map<String, Requests.Call> callsByHolder) {}
 
   private static final long MAX_RETAINED_BYTES = 512 << 20;
 
-  /** The calls of {@link #repeatOffers} without a fetch after which an offer is dropped. */
-  private static final int MAX_IDLE_STEPS = 10;
-
-  /** The calls after which it is dropped in any case, as when a holder's disk stays full. */
-  private static final int MAX_STEPS = 60;
-
   private final WorkerContext context;
   private final Map<CheckpointRef, Offer> offers = new TreeMap<>(CheckpointStore.CHECKPOINT_ORDER);
-  private final Set<String> activeHolders = new TreeSet<>();
+  private final Map<String, Long> fetchCountsByHolder = new HashMap<>();
   private final Metric dropCount;
   private long retainedBytes;
 
@@ -50,7 +33,7 @@ final class CheckpointOutbox {
     this.context = context;
     dropCount =
         context.getMetric(
-            "checkpoint_offers_dropped_total", "New checkpoints that missed at least one holder.");
+            "checkpoint_offers_dropped_total", "Offers of a new checkpoint that were not stored.");
   }
 
   void offerCheckpoint(CheckpointImage image, List<String> holders) {
@@ -60,10 +43,10 @@ final class CheckpointOutbox {
       dropCount.increment();
       return;
     }
-    Offer offer = new Offer(image, holders);
+    Offer offer = new Offer(image, new TreeMap<>());
     offers.put(checkpoint, offer);
     retainedBytes += image.getByteCount();
-    sendOffer(checkpoint, offer);
+    holders.stream().distinct().forEach(holder -> sendOffer(holder, offer));
   }
 
   /** Returns the offered image that {@code holder} fetches, or null. */
@@ -72,16 +55,40 @@ final class CheckpointOutbox {
     if (offer == null) {
       return null;
     }
-    activeHolders.add(holder);
+    fetchCountsByHolder.merge(holder, 1L, Long::sum);
     return offer.image;
   }
 
-  void handleStored(String holder, CheckpointRef checkpoint) {
-    Offer offer = offers.get(checkpoint);
-    if (offer != null
-        && offer.remainingHolders.remove(holder)
-        && offer.remainingHolders.isEmpty()) {
-      removeOffer(checkpoint);
+  /** A holder that fetches other offers meanwhile has only not reached this one yet. */
+  private void sendOffer(String holder, Offer offer) {
+    long fetchCount = fetchCountsByHolder.getOrDefault(holder, 0L);
+    StorageMessage.Builder message =
+        StorageMessage.newBuilder()
+            .setCheckpointOffer(
+                CheckpointOffer.newBuilder().setCheckpoint(offer.image.checkpoint()));
+    Requests.Call call =
+        context
+            .messenger()
+            .getRequests()
+            .sendRequest(
+                new Requests.Target(holder, Priority.CONTROL, Requests.Deadline.LONG),
+                Envelope.newBuilder().setStorage(message),
+                response -> finishOffer(holder, offer, response.getStorage().hasCheckpointStored()),
+                () -> {
+                  if (fetchCountsByHolder.getOrDefault(holder, 0L) > fetchCount) {
+                    sendOffer(holder, offer);
+                  } else {
+                    finishOffer(holder, offer, false);
+                  }
+                });
+    offer.callsByHolder.put(holder, call);
+  }
+
+  private void finishOffer(String holder, Offer offer, boolean stored) {
+    dropCount.add(stored ? 0 : 1);
+    offer.callsByHolder.remove(holder);
+    if (offer.callsByHolder.isEmpty()) {
+      removeOffer(offer.image.checkpoint());
     }
   }
 
@@ -89,30 +96,7 @@ final class CheckpointOutbox {
     Offer offer = offers.remove(checkpoint);
     if (offer != null) {
       retainedBytes -= offer.image.getByteCount();
-    }
-  }
-
-  /** Repeats or drops the open offers. A holder that fetches any offer keeps all of its own. */
-  void repeatOffers() {
-    for (Map.Entry<CheckpointRef, Offer> entry : new LinkedHashMap<>(offers).entrySet()) {
-      Offer offer = entry.getValue();
-      boolean idle = Collections.disjoint(offer.remainingHolders, activeHolders);
-      offer.idleStepCount = idle ? offer.idleStepCount + 1 : 0;
-      if (offer.idleStepCount > MAX_IDLE_STEPS || ++offer.stepCount > MAX_STEPS) {
-        dropCount.increment();
-        removeOffer(entry.getKey());
-      } else if (offer.stepCount > 1) {
-        sendOffer(entry.getKey(), offer);
-      }
-    }
-    activeHolders.clear();
-  }
-
-  private void sendOffer(CheckpointRef checkpoint, Offer offer) {
-    CheckpointOffer message = CheckpointOffer.newBuilder().setCheckpoint(checkpoint).build();
-    for (String holder : offer.remainingHolders) {
-      context.sendMessage(
-          holder, Priority.CONTROL, StorageMessage.newBuilder().setCheckpointOffer(message));
+      offer.callsByHolder.values().forEach(Requests.Call::cancelRequest);
     }
   }
 }

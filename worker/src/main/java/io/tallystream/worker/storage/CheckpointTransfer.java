@@ -16,19 +16,19 @@ final class CheckpointTransfer implements Transfer {
   private final String source;
   private final CheckpointStore checkpoints;
   private final DiskSpace diskSpace;
-  private final Runnable onStored;
+  private final Runnable onFinished;
 
   CheckpointTransfer(
       CheckpointRef checkpoint,
       String source,
       CheckpointStore checkpoints,
       DiskSpace diskSpace,
-      Runnable onStored) {
+      Runnable onFinished) {
     this.checkpoint = checkpoint;
     this.source = source;
     this.checkpoints = checkpoints;
     this.diskSpace = diskSpace;
-    this.onStored = onStored;
+    this.onFinished = onFinished;
   }
 
   @Override
@@ -76,8 +76,6 @@ final class CheckpointTransfer implements Transfer {
   @Override
   public void finishTransfer() {
     checkpoints.deleteIncompleteImages(checkpoint);
-    if (checkpoints.containsCheckpoint(checkpoint)) {
-      onStored.run();
-    }
+    onFinished.run();
   }
 }

@@ -2,26 +2,33 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
 import io.tallystream.protocol.proto.StorageMessage;
-import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests.Responder;
 import io.tallystream.worker.blob.StoredBlob;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage.Reader;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /** Serves pages of blocks and checkpoints to the workers that copy them. */
 final class FetchServer {
   private static final int MAX_CONCURRENT_READS = 8;
 
+  /** Reached only if the disk hangs, since each peer has few requests at a time. */
+  private static final int MAX_WAITING_READS = 256;
+
   private final WorkerContext context;
   private final BlockStore blocks;
   private final CheckpointStore checkpoints;
   private final CheckpointOutbox outbox;
   private final long pageBytes;
+  private final Deque<Runnable> waitingReads = new ArrayDeque<>();
   private int readCount;
 
   FetchServer(
@@ -36,13 +43,12 @@ final class FetchServer {
     pageBytes = context.getScaledSetting(StorageSettings.COPY_PAGE_BYTES);
   }
 
-  void handleRequest(String sender, FetchRequest request) {
-    FetchResponse.Builder response =
-        FetchResponse.newBuilder().setRequestId(request.getRequestId());
+  void handleRequest(String sender, FetchRequest request, Responder responder) {
+    FetchResponse.Builder response = FetchResponse.newBuilder();
     if (request.hasBlocks()) {
       List<StoredBlob> page =
           StoredBlobReader.selectPage(blocks.getLeadingRecords(request.getBlocks()), pageBytes);
-      readAndRespond(sender, response, blocks.createReader(page));
+      readAndRespond(responder, response, blocks.createReader(page));
       return;
     }
     CheckpointImage image = outbox.accessImage(sender, request.getCheckpoint());
@@ -53,8 +59,7 @@ final class FetchServer {
         byteCount += offered.get(end).length();
       }
       response.setChunkCount(offered.size()).setParentBatch(image.parentBatch());
-      sendResponse(
-          sender, Priority.CHECKPOINT, response, offered.subList(request.getFirstChunk(), end));
+      sendResponse(responder, response, offered.subList(request.getFirstChunk(), end));
     } else if (checkpoints.containsCheckpoint(request.getCheckpoint())) {
       List<StoredBlob> chunks = checkpoints.listChunks(request.getCheckpoint());
       List<StoredBlob> page =
@@ -63,17 +68,28 @@ final class FetchServer {
       response
           .setChunkCount(chunks.size())
           .setParentBatch(checkpoints.getParentBatch(request.getCheckpoint()));
-      readAndRespond(sender, response, checkpoints.createReader(page));
+      readAndRespond(responder, response, checkpoints.createReader(page));
     } else {
-      sendResponse(sender, Priority.CONTROL, response, List.of());
+      sendResponse(responder, response, List.of());
     }
   }
 
-  private void readAndRespond(String recipient, FetchResponse.Builder response, Reader reader) {
-    if (readCount >= MAX_CONCURRENT_READS) {
-      sendResponse(recipient, Priority.CONTROL, response, List.of());
+  private void readAndRespond(Responder responder, FetchResponse.Builder response, Reader reader) {
+    if (waitingReads.size() >= MAX_WAITING_READS) {
+      responder.sendFailure();
       return;
     }
+    waitingReads.add(() -> startRead(responder, response, reader));
+    startReads();
+  }
+
+  private void startReads() {
+    while (readCount < MAX_CONCURRENT_READS && !waitingReads.isEmpty()) {
+      waitingReads.remove().run();
+    }
+  }
+
+  private void startRead(Responder responder, FetchResponse.Builder response, Reader reader) {
     readCount++;
     context
         .environment()
@@ -88,14 +104,15 @@ final class FetchServer {
             },
             items -> {
               readCount--;
-              sendResponse(recipient, Priority.SPARE_COPY, response, items);
+              sendResponse(responder, response, items);
+              startReads();
             });
   }
 
-  private void sendResponse(
-      String recipient, Priority priority, FetchResponse.Builder response, List<ByteSlice> items) {
+  private static void sendResponse(
+      Responder responder, FetchResponse.Builder response, List<ByteSlice> items) {
     items.forEach(item -> response.addItems(ByteStrings.wrapSlice(item)));
-    context.sendMessage(
-        recipient, priority, StorageMessage.newBuilder().setFetchResponse(response));
+    responder.sendResponse(
+        Envelope.newBuilder().setStorage(StorageMessage.newBuilder().setFetchResponse(response)));
   }
 }

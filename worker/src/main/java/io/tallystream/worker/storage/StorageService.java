@@ -9,7 +9,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.protocol.proto.StorageOrders;
-import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.io.Reader;
@@ -67,7 +67,7 @@ public final class StorageService implements WorkerStorage {
         .messenger()
         .setHandler(
             Envelope.BodyCase.STORAGE,
-            (sender, envelope) -> service.handleMessage(sender, envelope.getStorage()));
+            (sender, envelope) -> service.handleMessage(sender, envelope));
     context
         .getEventLoop()
         .scheduleRepeating(
@@ -134,7 +134,10 @@ public final class StorageService implements WorkerStorage {
             .toList());
     checkpointTransfers.setRepairs(
         orders.getCheckpointCopiesList().stream()
-            .map(order -> createTransfer(order.getCheckpoint(), order.getSource()))
+            .map(
+                order ->
+                    new CheckpointTransfer(
+                        order.getCheckpoint(), order.getSource(), checkpoints, diskSpace, () -> {}))
             .toList());
     return StorageInventory.newBuilder()
         .setOwnSegment(ownSegment.toProto())
@@ -146,41 +149,46 @@ public final class StorageService implements WorkerStorage {
         .build();
   }
 
-  private void handleMessage(String sender, StorageMessage message) {
+  private void handleMessage(String sender, Envelope envelope) {
+    StorageMessage message = envelope.getStorage();
+    Requests requests = context.messenger().getRequests();
     switch (message.getBodyCase()) {
       case REPLICATE_BLOCK -> replicaServer.handleBlock(sender, message.getReplicateBlock());
       case REPLICA_PROBE -> replicaServer.handleProbe(sender);
       case REPLICA_STATUS -> replicator.handleStatus(sender, message.getReplicaStatus());
       case CHECKPOINT_OFFER ->
-          checkpointTransfers.addOffer(
-              createTransfer(message.getCheckpointOffer().getCheckpoint(), sender));
-      case CHECKPOINT_STORED -> outbox.handleStored(sender, message.getCheckpointStored());
-      case FETCH_REQUEST -> fetchServer.handleRequest(sender, message.getFetchRequest());
-      case FETCH_RESPONSE -> {
-        blockTransfers.handleResponse(message.getFetchResponse());
-        checkpointTransfers.handleResponse(message.getFetchResponse());
-      }
-      case BODY_NOT_SET -> {} // A message type of a later version.
+          requests
+              .acceptRequest(sender, envelope)
+              .ifPresent(
+                  responder ->
+                      fetchOffer(sender, message.getCheckpointOffer().getCheckpoint(), responder));
+      case FETCH_REQUEST ->
+          requests
+              .acceptRequest(sender, envelope)
+              .ifPresent(
+                  responder ->
+                      fetchServer.handleRequest(sender, message.getFetchRequest(), responder));
+      // A late response, or a message type of a later version.
+      case CHECKPOINT_STORED, FETCH_RESPONSE, BODY_NOT_SET -> {}
     }
   }
 
-  private Transfer createTransfer(CheckpointRef checkpoint, String source) {
-    return new CheckpointTransfer(
-        checkpoint,
-        source,
-        checkpoints,
-        diskSpace,
-        () ->
-            context.sendMessage(
-                source,
-                Priority.CONTROL,
-                StorageMessage.newBuilder().setCheckpointStored(checkpoint)));
+  private void fetchOffer(String source, CheckpointRef checkpoint, Requests.Responder responder) {
+    Runnable onFinished =
+        () -> {
+          StorageMessage.Builder response = StorageMessage.newBuilder();
+          if (checkpoints.containsCheckpoint(checkpoint)) {
+            response.setCheckpointStored(checkpoint);
+          }
+          responder.sendResponse(Envelope.newBuilder().setStorage(response));
+        };
+    checkpointTransfers.addOffer(
+        new CheckpointTransfer(checkpoint, source, checkpoints, diskSpace, onFinished));
   }
 
   private void runMaintenance() {
     diskSpace.measureFreeSpace();
     blocks.getRetainedBlocks().runMaintenance(diskSpace.getSpareBytes());
     maintainers.forEach(maintainer -> maintainer.runStep(diskSpace));
-    outbox.repeatOffers();
   }
 }

@@ -2,11 +2,13 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.protocol.transport.Priority;
-import io.tallystream.runtime.EventLoop;
+import io.tallystream.protocol.transport.Requests;
+import io.tallystream.protocol.transport.Requests.Deadline;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a few {@link Transfer}s at a time, each with one page in flight. A failed transfer is not
- * retried here: the leader repeats its orders, and a checkpoint's author its offer.
+ * retried here: the leader repeats its orders.
  */
 final class TransferQueue {
   private static final class RunningTransfer {
@@ -25,9 +27,8 @@ final class TransferQueue {
     final boolean paced;
 
     /** The request that awaits its response. */
-    @Nullable FetchRequest request;
+    Requests.@Nullable Call call;
 
-    EventLoop.@Nullable Timer timeout;
     boolean finished;
 
     RunningTransfer(Transfer transfer, boolean paced) {
@@ -41,7 +42,6 @@ final class TransferQueue {
 
   private static final int MAX_TRANSFERS_PER_SOURCE = 2;
   private static final int MAX_QUEUED_OFFERS = 4_096;
-  private static final long FETCH_TIMEOUT_MILLIS = 2_000;
 
   private final WorkerContext context;
   private final long repairBytesPerSecond;
@@ -61,7 +61,7 @@ final class TransferQueue {
         context.getMetric(subject + "_repaired_bytes_total", "Bytes fetched on a copy order.");
     failureCount =
         context.getMetric(subject + "_transfer_failures_total", "Copies that ended incomplete.");
-    context.messenger().addDisconnectListener(this::failTransfersFrom);
+    context.messenger().addDisconnectListener(this::failRepairsFrom);
   }
 
   /** Queues a new checkpoint, which goes before repairs and is not paced. */
@@ -70,7 +70,7 @@ final class TransferQueue {
     if (!queuedOffers.containsKey(transfer.getKey()) && canStart(transfer)) {
       startTransfer(transfer, false);
     } else if (queuedOffers.size() < MAX_QUEUED_OFFERS) {
-      queuedOffers.putIfAbsent(transfer.getKey(), transfer);
+      queuedOffers.put(transfer.getKey(), transfer);
     }
   }
 
@@ -94,18 +94,8 @@ final class TransferQueue {
     }
   }
 
-  void handleResponse(FetchResponse response) {
-    for (RunningTransfer running : runningTransfers.values()) {
-      FetchRequest request = running.request;
-      if (request != null && request.getRequestId() == response.getRequestId()) {
-        storePage(running, request, response);
-        return;
-      }
-    }
-  }
-
   private void storePage(RunningTransfer running, FetchRequest request, FetchResponse response) {
-    clearRequest(running);
+    running.call = null;
     List<ByteSlice> items = response.getItemsList().stream().map(ByteStrings::toSlice).toList();
     if (items.isEmpty()
         || !running.transfer.storePage(request, response, items, () -> continueTransfer(running))) {
@@ -171,19 +161,32 @@ final class TransferQueue {
     } else if (delayMillis > 0) {
       context.getEventLoop().schedule(delayMillis, () -> continueTransfer(running));
     } else {
-      running.request = request.setRequestId(context.environment().getRandom().nextLong()).build();
-      running.timeout =
-          context.getEventLoop().schedule(FETCH_TIMEOUT_MILLIS, () -> failTransfer(running));
-      context.sendMessage(
-          running.transfer.getSource(),
-          Priority.CONTROL,
-          StorageMessage.newBuilder().setFetchRequest(request));
+      sendRequest(running, request.build());
     }
   }
 
-  private void failTransfersFrom(String source) {
+  private void sendRequest(RunningTransfer running, FetchRequest request) {
+    Priority priority = running.paced ? Priority.SPARE_COPY : Priority.CHECKPOINT;
+    running.call =
+        context
+            .messenger()
+            .getRequests()
+            .sendRequest(
+                new Requests.Target(running.transfer.getSource(), priority, Deadline.SHORT),
+                Envelope.newBuilder()
+                    .setStorage(StorageMessage.newBuilder().setFetchRequest(request)),
+                response -> storePage(running, request, response.getStorage().getFetchResponse()),
+                () -> failTransfer(running));
+  }
+
+  /** The leader names another source for a repair, while an offer has only one. */
+  private void failRepairsFrom(String source) {
     List.copyOf(runningTransfers.values()).stream()
-        .filter(running -> running.transfer.getSource().equals(source) && running.request != null)
+        .filter(
+            running ->
+                running.paced
+                    && running.call != null
+                    && running.transfer.getSource().equals(source))
         .forEach(this::failTransfer);
   }
 
@@ -195,18 +198,12 @@ final class TransferQueue {
   private void finishTransfer(RunningTransfer running) {
     if (!running.finished) {
       running.finished = true;
-      clearRequest(running);
+      if (running.call != null) {
+        running.call.cancelRequest();
+      }
       runningTransfers.remove(running.transfer.getKey());
       running.transfer.finishTransfer();
       startTransfers();
-    }
-  }
-
-  private static void clearRequest(RunningTransfer running) {
-    running.request = null;
-    if (running.timeout != null) {
-      running.timeout.cancel();
-      running.timeout = null;
     }
   }
 }
