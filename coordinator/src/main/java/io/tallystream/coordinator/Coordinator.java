@@ -14,6 +14,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
@@ -37,8 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Coordinator implements MetadataLog.StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
-
-  private static final long HISTORY_REPORT_INTERVAL_MILLIS = 1_000;
 
   private final NodeEnvironment environment;
   private final ClusterSpec cluster;
@@ -135,7 +134,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
     log.start(coordinator);
     environment
         .getEventLoop()
-        .scheduleRepeating(HISTORY_REPORT_INTERVAL_MILLIS, coordinator::reportHistory);
+        .scheduleRepeating(Timeouts.REPORT_MILLIS, coordinator::reportHistory);
     return coordinator;
   }
 

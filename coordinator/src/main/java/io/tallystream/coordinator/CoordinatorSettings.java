@@ -1,6 +1,7 @@
 package io.tallystream.coordinator;
 
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.protocol.config.Timeouts;
 import java.util.List;
 
 /** The leader's tuning parameters. */
@@ -8,21 +9,21 @@ public final class CoordinatorSettings {
   public static final Setting POLL_INTERVAL =
       new Setting(
           "worker_poll_interval_millis",
-          100,
+          Timeouts.POLL_MILLIS,
           10,
           60_000,
           "Time between the leader's polls of a worker; at least 0.5 ms per worker.");
   public static final Setting WORKER_TIMEOUT =
       new Setting(
           "worker_timeout_millis",
-          300,
+          Timeouts.FAILURE_MILLIS,
           20,
           600_000,
           "Time without an answer to a poll after which a worker's tasks also run elsewhere; at least two poll intervals.");
   public static final Setting REPAIR_DELAY =
       new Setting(
           "repair_delay_millis",
-          10_000,
+          Timeouts.LOSS_MILLIS,
           0,
           3_600_000,
           "Time after which the third copies and the attempts of an unreachable worker are given up.");

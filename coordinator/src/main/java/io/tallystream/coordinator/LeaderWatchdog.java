@@ -4,6 +4,7 @@ import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.protocol.HealthIntervals;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.SilentCoordinator;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.Map;
@@ -18,12 +19,10 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWatchdog.class);
-  private static final long MIN_ELECTION_DELAY_MILLIS = 500;
 
   /** The delay doubles with each election in a series, in case no coordinator reaches all nodes. */
   private static final int MAX_BACKOFF_EXPONENT = 5;
 
-  private static final long BACKOFF_RESET_MILLIS = 120_000;
   private static final long NO_ELECTION = Long.MAX_VALUE;
 
   private final NodeEnvironment environment;
@@ -64,10 +63,10 @@ final class LeaderWatchdog {
     if (nowMillis >= electionMillis) {
       startElection(silent.getName(), nowMillis);
     } else if (electionMillis == NO_ELECTION && isLeaderInsufficient()) {
-      if (nowMillis - lastElectionMillis > BACKOFF_RESET_MILLIS) {
+      if (nowMillis - lastElectionMillis > Timeouts.HISTORY_MILLIS) {
         backoffExponent = 0;
       }
-      long delayMillis = MIN_ELECTION_DELAY_MILLIS << backoffExponent;
+      long delayMillis = Timeouts.RETRY_MILLIS << backoffExponent;
       electionMillis = nowMillis + environment.getRandom().nextLong(delayMillis, 2 * delayMillis);
     }
   }

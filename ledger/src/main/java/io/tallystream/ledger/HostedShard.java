@@ -6,6 +6,7 @@ import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.Heartbeat;
@@ -27,7 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HostedShard {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedShard.class);
-  private static final long REOPEN_DELAY_MILLIS = 500;
 
   private final NodeContext node;
   private final NodeEnvironment environment;
@@ -220,6 +220,6 @@ final class HostedShard {
         .increment();
     // Another node may have taken over a shared sink, so the next fence decides.
     hosted &= !sharesSink;
-    environment.getEventLoop().schedule(REOPEN_DELAY_MILLIS, this::finishClosing);
+    environment.getEventLoop().schedule(Timeouts.RETRY_MILLIS, this::finishClosing);
   }
 }

@@ -8,6 +8,7 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.runtime.Metrics;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 
 /** The leader's access to its node. Once the epoch has ended, no callback given here runs. */
 public final class LeaderContext {
-  private static final long RETRY_DELAY_MILLIS = 50;
+  private static final long RETRY_DELAY_MILLIS = Timeouts.POLL_MILLIS / 2;
 
   public final NodeEnvironment environment;
   public final ClusterSpec cluster;

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.time;
 
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ClockMessage;
@@ -31,9 +32,6 @@ public final class PlanClock {
   public static final AlarmType PLAN_TIME_AHEAD =
       new AlarmType(
           "plan_time_ahead", "Correct the clocks or, if they are right, run 'tally time accept'.");
-
-  private static final long MAX_ROUND_TRIP_MILLIS = 2_000;
-  private static final long MAX_ANSWER_AGE_MILLIS = 5_000;
 
   /**
    * The time at one instant.
@@ -85,7 +83,7 @@ public final class PlanClock {
 
   public void handleAnswer(String sender, ClockMessage answer, long monotonicMillis) {
     if (answer.getEpoch() == epoch
-        && monotonicMillis - answer.getRequestMonotonicMillis() <= MAX_ROUND_TRIP_MILLIS) {
+        && monotonicMillis - answer.getRequestMonotonicMillis() <= Timeouts.SETTLE_MILLIS) {
       answersByNode.put(sender, new Answer(answer, monotonicMillis));
     }
   }
@@ -99,7 +97,7 @@ public final class PlanClock {
   public Reading readTime(BatchHeader previous, long wallClockMillis, long monotonicMillis) {
     answersByNode
         .values()
-        .removeIf(answer -> monotonicMillis - answer.receivedMillis > MAX_ANSWER_AGE_MILLIS);
+        .removeIf(answer -> monotonicMillis - answer.receivedMillis > Timeouts.RESTART_MILLIS);
     SortedMap<String, Long> clocks = new TreeMap<>(Map.of(nodeName, wallClockMillis));
     answersByNode.forEach(
         (name, answer) ->
@@ -197,7 +195,7 @@ public final class PlanClock {
     }
     List<Alarm> alarms = new ArrayList<>();
     if (clocks.size() >= getMajorityCount()
-        && monotonicMillis - startMillis > MAX_ROUND_TRIP_MILLIS) {
+        && monotonicMillis - startMillis > Timeouts.SETTLE_MILLIS) {
       List<String> descriptions = new ArrayList<>();
       clocks.forEach((name, clockMillis) -> descriptions.add(name + " " + formatTime(clockMillis)));
       alarms.add(
@@ -238,7 +236,7 @@ public final class PlanClock {
       if (times.get(index + majorityCount - 1) - reachedMillis <= TOLERANCE_MILLIS) {
         // Within the error of an answer, this node's clock is the more precise one.
         return OptionalLong.of(
-            Math.abs(ownMillis - reachedMillis) <= MAX_ROUND_TRIP_MILLIS
+            Math.abs(ownMillis - reachedMillis) <= Timeouts.SETTLE_MILLIS
                 ? ownMillis
                 : reachedMillis);
       }

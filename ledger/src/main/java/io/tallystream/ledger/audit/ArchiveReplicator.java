@@ -5,6 +5,7 @@ import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ArchiveRequest;
 import io.tallystream.protocol.proto.ArchiveResponse;
 import io.tallystream.protocol.proto.AuditCopy;
@@ -36,7 +37,6 @@ import org.slf4j.LoggerFactory;
 public final class ArchiveReplicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveReplicator.class);
   private static final long REQUEST_TIMEOUT_MILLIS = 1500;
-  private static final long PROBE_INTERVAL_MILLIS = 500;
 
   /** The shard's own copy, and the thread that uses it. */
   public record LocalCopy(
@@ -174,7 +174,7 @@ public final class ArchiveReplicator {
    */
   public void setRole(boolean shardFenced, boolean shardIsCopy) {
     if (hotCopy && !shardIsCopy) {
-      firstRecordingMillis = eventLoop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
+      firstRecordingMillis = eventLoop.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
     }
     hotCopy = shardIsCopy;
     fenced = shardFenced;
@@ -295,7 +295,7 @@ public final class ArchiveReplicator {
           ArchiveRequest.newBuilder()
               .setRequestId(startRequest(host, nowMillis))
               .setFetchPosition(localPosition));
-    } else if (nowMillis - host.requestMillis >= PROBE_INTERVAL_MILLIS) {
+    } else if (nowMillis - host.requestMillis >= Timeouts.RETRY_MILLIS) {
       sendRequest(host, ArchiveRequest.newBuilder().setRequestId(startRequest(host, nowMillis)));
     }
   }

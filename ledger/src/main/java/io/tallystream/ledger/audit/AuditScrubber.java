@@ -2,6 +2,7 @@ package io.tallystream.ledger.audit;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.AuditItemId;
 import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.StoredAuditItem;
@@ -27,7 +28,7 @@ public final class AuditScrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditScrubber.class);
 
   /** The holder calls {@link #verifyItems} at this interval. */
-  public static final long STEP_MILLIS = 1000;
+  public static final long STEP_MILLIS = Timeouts.REPORT_MILLIS;
 
   private static final long STEP_BYTES = 8 << 20;
   private static final int MIN_STEPS_PER_PASS = 3600;

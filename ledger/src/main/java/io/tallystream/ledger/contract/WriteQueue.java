@@ -8,6 +8,7 @@ import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.CommitResponse;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.Envelope;
@@ -34,7 +35,6 @@ import java.util.function.Consumer;
 public final class WriteQueue {
   private static final int MAX_CONTROL_REQUESTS = 256;
   private static final int REQUEST_OVERHEAD_BYTES = 256;
-  private static final long FENCE_TIMEOUT_MILLIS = 2_000;
 
   /** A group ends at this size, so that a backlog delays a fence or a publish only briefly. */
   private static final long MAX_GROUP_BYTES = 16 << 20;
@@ -125,7 +125,7 @@ public final class WriteQueue {
 
   /** Tells every coordinator if no fence arrives, so that one with a working link can take over. */
   public void reportMissingLeader() {
-    if (eventLoop.getMonotonicMillis() - lastFenceMillis > FENCE_TIMEOUT_MILLIS) {
+    if (eventLoop.getMonotonicMillis() - lastFenceMillis > Timeouts.SETTLE_MILLIS) {
       coordinators.forEach(coordinator -> sendStatus(coordinator.name()));
     }
   }

@@ -1,5 +1,6 @@
 package io.tallystream.ledger.read;
 
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,7 +14,7 @@ final class BatchWaiters {
   private static final int MAX_WAITER_COUNT = 10_000;
 
   /** Covers lost announcements, and sets the precision of timeouts. */
-  private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final long POLL_INTERVAL_MILLIS = Timeouts.POLL_MILLIS;
 
   record Waiter(
       long batch,

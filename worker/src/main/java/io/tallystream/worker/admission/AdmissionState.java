@@ -1,6 +1,7 @@
 package io.tallystream.worker.admission;
 
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.WorkerPoll;
 import java.util.LinkedHashMap;
@@ -15,7 +16,7 @@ public final class AdmissionState {
           "Make the site number its records consecutively in a few streams, or raise the limit.");
 
   /** The leader keeps an alarm for a while after its last report. */
-  private static final long ALARM_MILLIS = 5_000;
+  private static final long ALARM_MILLIS = Timeouts.RESTART_MILLIS;
 
   private static final int MAX_ALARM_COUNT = 20;
 

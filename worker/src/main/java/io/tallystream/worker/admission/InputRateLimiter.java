@@ -1,5 +1,6 @@
 package io.tallystream.worker.admission;
 
+import io.tallystream.protocol.config.Timeouts;
 import java.util.function.LongSupplier;
 
 /**
@@ -7,13 +8,12 @@ import java.util.function.LongSupplier;
  * so that ingest continues without a leader. See journal/admission.md.
  */
 public final class InputRateLimiter {
-  private static final long LEASE_MILLIS = 3_000;
 
   /** Unused rate is kept briefly, so that input does not delay a worker that resumes. */
-  private static final int SOCKET_BURST_MILLIS = 100;
+  private static final int SOCKET_BURST_MILLIS = (int) Timeouts.POLL_MILLIS;
 
   /** The delay of a deferred HTTP request, for which the requests' unused rate is kept. */
-  public static final int REQUEST_DELAY_MILLIS = 1_000;
+  public static final int REQUEST_DELAY_MILLIS = (int) Timeouts.REPORT_MILLIS;
 
   private final LongSupplier clock;
   private long recordsPerSecond;
@@ -38,7 +38,7 @@ public final class InputRateLimiter {
     refillTokens();
     if (newRecordsPerSecond > 0) {
       recordsPerSecond = newRecordsPerSecond;
-      expiryMillis = refillMillis + LEASE_MILLIS;
+      expiryMillis = refillMillis + Timeouts.MAX_PAUSE_MILLIS;
     }
   }
 

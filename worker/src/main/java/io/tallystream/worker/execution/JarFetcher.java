@@ -1,6 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobJar;
@@ -14,7 +15,6 @@ import java.util.function.Consumer;
  */
 final class JarFetcher {
   private static final int MAX_WAITING_LAUNCH_COUNT = 256;
-  private static final long RETRY_MILLIS = 500;
 
   private final ExecutorContext context;
   private final Consumer<BatchLaunch> onReady;
@@ -57,7 +57,7 @@ final class JarFetcher {
       onReady.accept(waitingLaunches.removeFirst());
     }
     if (!waitingLaunches.isEmpty() && context.getMonotonicMillis() >= nextRequestMillis) {
-      nextRequestMillis = context.getMonotonicMillis() + RETRY_MILLIS;
+      nextRequestMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
       JobJar.Builder request =
           JobJar.newBuilder().setJarHash(getJarHash(waitingLaunches.getFirst()));
       context.messenger().sendMessage(leader, Envelope.newBuilder().setJarRequest(request));

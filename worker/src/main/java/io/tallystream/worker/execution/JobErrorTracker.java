@@ -1,6 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.engine.JobSandbox;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.runtime.EventLoop;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -8,7 +9,7 @@ import java.util.function.Supplier;
 /** Remembers the latest failure of the job or the engine in a task, for the leader's alarm. */
 final class JobErrorTracker {
   /** Longer than the leader's delay between two retries. */
-  private static final long RETENTION_MILLIS = 10_000;
+  private static final long RETENTION_MILLIS = Timeouts.LOSS_MILLIS;
 
   /** An exception of the engine, which every retry of the task would throw again. */
   private static final class EngineException extends RuntimeException {

@@ -5,6 +5,7 @@ import io.tallystream.engine.JobSandbox;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.JobSamples;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.BlockInterval;
@@ -34,7 +35,7 @@ final class JobSampler {
   private static final int MAX_BLOCK_COUNT = 16;
 
   /** The first sample of a version can arrive while this worker still fetches the JAR. */
-  private static final long JAR_FETCH_MILLIS = 500;
+  private static final long JAR_FETCH_MILLIS = Timeouts.RETRY_MILLIS;
 
   /** Stopping a sample also ends the tasks beside it. */
   private static final long FAILURE_PAUSE_MILLIS = 600_000;

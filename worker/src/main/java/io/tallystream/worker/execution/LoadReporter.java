@@ -1,6 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.MachineCpuTime;
@@ -8,7 +9,6 @@ import io.tallystream.worker.context.WorkerContext;
 
 /** Reports how busy this worker's machine is, and keeps its load share for the next leader. */
 final class LoadReporter {
-  private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 
   private final ExecutorContext context;
 
@@ -36,7 +36,7 @@ final class LoadReporter {
 
   void addToReport(WorkerReport.Builder report) {
     if (enabled && context.getMonotonicMillis() >= nextSampleMillis) {
-      nextSampleMillis = context.getMonotonicMillis() + SAMPLE_INTERVAL_MILLIS;
+      nextSampleMillis = context.getMonotonicMillis() + Timeouts.REPORT_MILLIS;
       cpuTime = context.environment().readMachineCpuTime();
     }
     report

@@ -3,6 +3,7 @@ package io.tallystream.worker.execution;
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.MessengerSettings;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RelayOrder;
 import io.tallystream.protocol.proto.RelaySlice;
@@ -22,13 +23,13 @@ import java.util.Map;
  */
 final class Relay {
   /** How long the slices that have arrived at a source wait for the rest. */
-  private static final long SOURCE_TIMEOUT_MILLIS = 200;
+  private static final long SOURCE_TIMEOUT_MILLIS = Timeouts.FAILURE_MILLIS - Timeouts.POLL_MILLIS;
 
   /** Longer, so that what a source sends at its timeout does not wait a second time. */
-  private static final long DESTINATION_TIMEOUT_MILLIS = 300;
+  private static final long DESTINATION_TIMEOUT_MILLIS = Timeouts.FAILURE_MILLIS;
 
   /** How long the count of a launch's forwarded ranges is kept for ranges that come late. */
-  private static final long EXPIRY_MILLIS = 10_000;
+  private static final long EXPIRY_MILLIS = Timeouts.LOSS_MILLIS;
 
   private record Key(long epoch, long launchNumber, boolean source) {}
 

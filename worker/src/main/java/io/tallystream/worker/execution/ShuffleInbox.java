@@ -1,6 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.Slice;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShuffleInbox {
   /** How long input that no attempt needs is kept, in case its assignment is still on the way. */
-  private static final long EXPIRY_MILLIS = 2_000;
+  private static final long EXPIRY_MILLIS = Timeouts.SETTLE_MILLIS;
 
   /** The complete input of one partition for one batch. */
   record BatchInput(BatchHeader header, List<ByteSlice> sections, long byteCount) {}

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.PlanRange;
@@ -36,7 +37,7 @@ final class TaskScreener {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskScreener.class);
 
   /** How long a task stays blocked by a failure that no screening has explained. */
-  private static final long RETRY_DELAY_MILLIS = 10_000;
+  private static final long RETRY_DELAY_MILLIS = Timeouts.LOSS_MILLIS;
 
   private static final ScreeningResult CLEAN = ScreeningResult.getDefaultInstance();
   private static final ScreeningResult INCONCLUSIVE =

@@ -1,5 +1,6 @@
 package io.tallystream.worker.ingest;
 
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.runtime.Network;
 import io.tallystream.worker.context.HostIntervals;
 import io.tallystream.worker.context.WorkerContext;
@@ -21,7 +22,6 @@ final class CommitTimer {
   private static final int HEAVY_INPUT_FRAME_COUNT = 640;
 
   private static final int MIN_BUSY_FRAMES_PER_SECOND = 500;
-  private static final int RATE_WINDOW_MILLIS = 1_000;
 
   // A token bucket limits immediate commits. Every block takes a token, so steady input empties it.
   private static final int INTERVALS_PER_TOKEN = 2;
@@ -120,7 +120,7 @@ final class CommitTimer {
 
   private void updateInterval() {
     long elapsedMillis = context.getMonotonicMillis() - windowStartMillis;
-    if (elapsedMillis >= RATE_WINDOW_MILLIS) {
+    if (elapsedMillis >= Timeouts.REPORT_MILLIS) {
       boolean busy =
           !windowHasSynchronousSender
               && windowFrameCount * 1_000 >= MIN_BUSY_FRAMES_PER_SECOND * elapsedMillis;

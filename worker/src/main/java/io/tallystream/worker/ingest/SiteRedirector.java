@@ -1,5 +1,6 @@
 package io.tallystream.worker.ingest;
 
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.SiteTransfer;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.WorkerContext;
@@ -11,7 +12,6 @@ import java.util.function.BooleanSupplier;
  * all that have an alternative while this worker is degraded.
  */
 public final class SiteRedirector {
-  private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
 
   /** A younger connection's rate is unknown, and it may just have been transferred. */
   private static final long MIN_CONNECTION_AGE_MILLIS = 3_000;
@@ -47,7 +47,7 @@ public final class SiteRedirector {
   public void startTransfer(SiteTransfer transfer) {
     receiver = transfer.getReceiver();
     remainingRate = transfer.getRecordsPerSecond();
-    deadlineMillis = context.getMonotonicMillis() + TRANSFER_TIMEOUT_MILLIS;
+    deadlineMillis = context.getMonotonicMillis() + Timeouts.SETTLE_MILLIS;
   }
 
   /** Returns the number of the current refusal window, or 0 while this worker is not degraded. */

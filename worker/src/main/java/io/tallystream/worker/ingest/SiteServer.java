@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
@@ -35,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * other half to light senders.
  */
 public final class SiteServer {
-  private static final long HELLO_TIMEOUT_MILLIS = 10_000;
 
   /** A site with more unread answers than this is disconnected. */
   private static final long MAX_QUEUED_ANSWER_BYTES = 4 << 20;
@@ -381,7 +381,7 @@ public final class SiteServer {
     }
 
     private void startHelloTimer() {
-      helloTimer = context.getEventLoop().schedule(HELLO_TIMEOUT_MILLIS, this::dropConnection);
+      helloTimer = context.getEventLoop().schedule(Timeouts.LOSS_MILLIS, this::dropConnection);
     }
 
     private void cancelHelloTimer() {

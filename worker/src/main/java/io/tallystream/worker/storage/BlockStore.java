@@ -6,6 +6,7 @@ import io.tallystream.protocol.Block;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.worker.blob.BlobStore;
@@ -36,7 +37,7 @@ final class BlockStore implements BlobStore.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockStore.class);
 
   /** Long enough that a new leader finds the backlog of an outage in memory. */
-  private static final long RUN_CACHE_AGE_MILLIS = 120_000;
+  private static final long RUN_CACHE_AGE_MILLIS = Timeouts.HISTORY_MILLIS;
 
   private static final long CACHE_ENTRY_OVERHEAD_BYTES = 128;
 

@@ -1,6 +1,7 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.blob.BlobStore;
 import io.tallystream.worker.blob.StoredBlob;
@@ -25,7 +26,7 @@ public final class LogMaintainer {
 
   // Recovery does not read summarized files, so the first pass starts at once. It accelerates when
   // the recovery of partitions no longer competes for the disk: larger steps, with short pauses.
-  private static final long FIRST_SCRUB_SLOW_MILLIS = 5_000;
+
   private static final int FIRST_SCRUB_STEP_FACTOR = 4;
   private static final long FIRST_SCRUB_PAUSE_MILLIS = 20;
 
@@ -56,7 +57,7 @@ public final class LogMaintainer {
             * context.getHostIntervals().getMaintenanceStepMillis()
             / 1_000;
     scrubIntervalMillis = context.getSetting(StorageSettings.SCRUB_INTERVAL_MILLIS);
-    scrubAccelerationMillis = context.getMonotonicMillis() + FIRST_SCRUB_SLOW_MILLIS;
+    scrubAccelerationMillis = context.getMonotonicMillis() + Timeouts.RESTART_MILLIS;
     hasUnverifiedRecords = scrubBytesPerStep > 0 && store.getLiveBytes() > 0;
     nextScrubMillis =
         context.getMonotonicMillis() + (hasUnverifiedRecords ? 0 : scrubIntervalMillis);

@@ -3,6 +3,7 @@ package io.tallystream.worker.storage;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.RunPage;
 import io.tallystream.runtime.Metrics.Metric;
@@ -27,8 +28,6 @@ final class RunPageSource {
 
   /** How many times the page size in block bytes one load reads, one block at a time. */
   private static final int LOAD_FACTOR = 32;
-
-  private static final long LOADED_RUNS_TIMEOUT_MILLIS = 10_000;
 
   private final WorkerContext context;
   private final BlockStore blocks;
@@ -95,7 +94,7 @@ final class RunPageSource {
               loadingSegments.remove(segment);
               loadedRuns.put(segment, runs);
               // Emptying the map, rather than removing it, spares a newer load of the segment.
-              context.getEventLoop().schedule(LOADED_RUNS_TIMEOUT_MILLIS, runs::clear);
+              context.getEventLoop().schedule(Timeouts.LOSS_MILLIS, runs::clear);
             });
   }
 

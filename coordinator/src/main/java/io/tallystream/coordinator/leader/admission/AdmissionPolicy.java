@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.admission;
 
+import io.tallystream.protocol.config.Timeouts;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -20,7 +21,7 @@ record AdmissionPolicy(long targetDelayMillis) {
   private static final double RESERVED_FRACTION = 0.25;
 
   /** While no batch is late, the rate doubles in this time, in case the capacity has risen. */
-  private static final double DOUBLING_MILLIS = 2_000;
+  private static final double DOUBLING_MILLIS = Timeouts.SETTLE_MILLIS;
 
   /**
    * Returns the records per second to admit.

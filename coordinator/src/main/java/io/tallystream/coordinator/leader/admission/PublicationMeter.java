@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.admission;
 
+import io.tallystream.protocol.config.Timeouts;
 import java.util.ArrayDeque;
 
 /**
@@ -12,7 +13,7 @@ final class PublicationMeter {
   private static final double DELAY_DECAY_MILLIS = 3_000;
 
   /** A shorter wait may be the fixed cost of a small batch, or a recovery. */
-  private static final long MIN_STALL_MILLIS = 2_000;
+  private static final long MIN_STALL_MILLIS = Timeouts.SETTLE_MILLIS;
 
   private record PlannedBatch(long batch, long recordCount, long startMillis) {}
 

@@ -13,6 +13,7 @@ import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -33,7 +34,7 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
           "audit_trail_missing", "Start the nodes that held the data, on their original disks.");
 
   /** How long outputs that fail a check are kept, before the batch is computed again. */
-  static final long DISCARD_DELAY_MILLIS = 5_000;
+  static final long DISCARD_DELAY_MILLIS = Timeouts.RESTART_MILLIS;
 
   @Override
   public List<Command> planCommands() {

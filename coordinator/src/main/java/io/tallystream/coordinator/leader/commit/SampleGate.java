@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.commit;
 
 import io.tallystream.protocol.JobSamples;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.JobSampleStatus;
@@ -15,7 +16,7 @@ import java.util.Optional;
 final class SampleGate {
 
   /** A sample can be lost, and is not sent again. */
-  static final long TIMEOUT_MILLIS = 2_000;
+  static final long TIMEOUT_MILLIS = Timeouts.SETTLE_MILLIS;
 
   /** A version whose samples keep failing must not slow the cluster for good. */
   static final int MAX_TIMEOUT_COUNT = 3;

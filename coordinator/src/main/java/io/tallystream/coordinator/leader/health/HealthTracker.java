@@ -10,6 +10,7 @@ import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.HealthIntervals;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Degradation;
 import io.tallystream.protocol.proto.HealthOrders;
 import io.tallystream.protocol.proto.HealthReport;
@@ -40,10 +41,9 @@ public final class HealthTracker {
   static final AlarmType SLOW_LINK = new AlarmType("slow_link", NEXT_STEP);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HealthTracker.class);
-  private static final long INTERVAL_MILLIS = 100;
 
   /** Longer than a brief fault keeps a node degraded. */
-  private static final long ALARM_DELAY_MILLIS = 10_000;
+  private static final long ALARM_DELAY_MILLIS = Timeouts.LOSS_MILLIS;
 
   private static final int MIN_TEST_PEER_COUNT = 4;
 
@@ -122,7 +122,7 @@ public final class HealthTracker {
 
   public void evaluateIfDue() {
     long nowMillis = context.getMonotonicMillis();
-    if (nowMillis - lastRunMillis < INTERVAL_MILLIS) {
+    if (nowMillis - lastRunMillis < Timeouts.POLL_MILLIS) {
       return;
     }
     lastRunMillis = nowMillis;

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.health;
 
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Degradation;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,13 +22,12 @@ final class Suspicion {
   }
 
   /** Covers reports that were sent just before a peer resumed. */
-  private static final long LINK_CONFIRMATION_MILLIS = 300;
+  private static final long LINK_CONFIRMATION_MILLIS = Timeouts.FAILURE_MILLIS;
 
-  private static final long MIN_TEST_DELAY_MILLIS = 2_000;
   private static final long MAX_TEST_DELAY_MILLIS = 32_000;
 
   /** After this long without a finding, the next one is no relapse. */
-  private static final long MEMORY_MILLIS = 120_000;
+  private static final long MEMORY_MILLIS = Timeouts.HISTORY_MILLIS;
 
   private static final int MAX_PEER_COUNT = 8;
 
@@ -112,6 +112,6 @@ final class Suspicion {
   private void enterDegradedState() {
     state = State.DEGRADED;
     testDelayMillis =
-        Math.max(MIN_TEST_DELAY_MILLIS, Math.min(MAX_TEST_DELAY_MILLIS, 2 * testDelayMillis));
+        Math.max(Timeouts.SETTLE_MILLIS, Math.min(MAX_TEST_DELAY_MILLIS, 2 * testDelayMillis));
   }
 }

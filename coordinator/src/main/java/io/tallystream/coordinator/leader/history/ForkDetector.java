@@ -4,6 +4,7 @@ import io.tallystream.coordinator.leader.LeaderContext;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.HistoryMark;
@@ -36,7 +37,7 @@ public final class ForkDetector {
   private static final int MAX_LISTED_DISAGREEMENTS = 5;
 
   /** How long a started shard refuses reads because no worker has been compared yet. */
-  private static final long WITNESS_TIMEOUT_MILLIS = 5_000;
+  private static final long WITNESS_TIMEOUT_MILLIS = Timeouts.RESTART_MILLIS;
 
   private final LeaderContext context;
   private final HistoryView history;

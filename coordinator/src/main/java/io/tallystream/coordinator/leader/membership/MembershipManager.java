@@ -5,7 +5,6 @@ import io.tallystream.coordinator.leader.LeaderContext;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Change;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Decision;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Refusal;
-import io.tallystream.coordinator.leader.state.BackgroundBudget;
 import io.tallystream.coordinator.leader.state.BlockDirectory;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
@@ -13,6 +12,7 @@ import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MembershipRequest;
@@ -150,7 +150,7 @@ public final class MembershipManager {
                         : worker.isDraining())) {
       incompleteMillis = context.getMonotonicMillis();
     } else if (context.getMonotonicMillis() - incompleteMillis
-            > BackgroundBudget.SETTLE_MILLIS + 4 * state.workers.getPollIntervalMillis()
+            > Timeouts.SETTLE_MILLIS + 4 * state.workers.getPollIntervalMillis()
         && isStoredByMajority(version)) {
       // By then, repair has seen the last replicas that were sent to the worker.
       appendChange(Members.toMember(drained.node, State.REMOVED));
@@ -169,7 +169,7 @@ public final class MembershipManager {
 
   /** Is false at first, while the members have yet to report their blocks to this leader. */
   private boolean holdsUnknownBlocks(MembershipRequest request) {
-    if (context.getMonotonicMillis() - state.startMillis < BackgroundBudget.SETTLE_MILLIS) {
+    if (context.getMonotonicMillis() - state.startMillis < Timeouts.SETTLE_MILLIS) {
       return false;
     }
     for (BlockInterval held : request.getHeldBlocksList()) {

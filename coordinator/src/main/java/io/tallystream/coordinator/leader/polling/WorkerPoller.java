@@ -6,6 +6,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
@@ -32,7 +33,6 @@ public final class WorkerPoller {
 
   private static final long MIN_COLLECT_TIMEOUT_MILLIS = 30;
   private static final int MAX_COLLECT_ROUNDS = 4;
-  private static final long MAX_REPORT_AGE_MILLIS = 1_000;
 
   private final LeaderContext context;
   private final ClusterState state;
@@ -71,7 +71,7 @@ public final class WorkerPoller {
     // The round before an allocation limits the input that is left out if a worker answers the
     // allocation late.
     long batchIntervalMillis =
-        Math.min(MAX_REPORT_AGE_MILLIS, context.cluster.batchIntervalMillis());
+        Math.min(Timeouts.REPORT_MILLIS, context.cluster.batchIntervalMillis());
     if (!reportsNeeded
         && nowMillis - lastFullRoundMillis < batchIntervalMillis - 2 * intervalMillis) {
       lastRoundMillis = nowMillis;

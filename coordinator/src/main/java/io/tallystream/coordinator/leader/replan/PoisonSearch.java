@@ -7,6 +7,7 @@ import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.BatchPlan;
@@ -33,14 +34,11 @@ import java.util.function.Consumer;
  * their failures and screenings until the batch has an intent or another plan.
  */
 public final class PoisonSearch {
-  private static final long REQUEST_INTERVAL_MILLIS = 1_000;
 
   /**
    * A replan voids the screenings in progress, so it waits this long for those of later batches.
    */
   private static final long LATER_BATCH_TIMEOUT_MILLIS = 20_000;
-
-  private static final long FIRST_BATCH_TIMEOUT_MILLIS = 120_000;
 
   private final LeaderContext context;
   private final ClusterState state;
@@ -92,7 +90,7 @@ public final class PoisonSearch {
                 .forEach(this::addWitness);
           }
           if (mapPlanHashes.contains(planHash) && requestsDue) {
-            nextRequestMillis = context.getMonotonicMillis() + REQUEST_INTERVAL_MILLIS;
+            nextRequestMillis = context.getMonotonicMillis() + Timeouts.REPORT_MILLIS;
             requestMapScreenings(metadata.getPlan(batch), evidence.getMaxPoisonCount());
           }
         });
@@ -236,7 +234,7 @@ public final class PoisonSearch {
       confirmedMillis = context.getMonotonicMillis();
     }
     long waitMillis = context.getMonotonicMillis() - confirmedMillis;
-    if ((first.isIncomplete() && waitMillis < FIRST_BATCH_TIMEOUT_MILLIS)
+    if ((first.isIncomplete() && waitMillis < Timeouts.HISTORY_MILLIS)
         || (evidenceByBatch.values().stream().anyMatch(PoisonEvidence::isIncomplete)
             && waitMillis < LATER_BATCH_TIMEOUT_MILLIS)) {
       return List.of();

@@ -7,11 +7,11 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.SetCheckpointCredit;
 import io.tallystream.coordinator.leader.state.Command.TakeCheckpoint;
-import io.tallystream.coordinator.leader.state.FailureDetector;
 import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Timeouts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -109,7 +109,7 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
     // The time that a requested checkpoint may take to appear in inventories.
     long timeoutMillis =
         Math.min(
-            FailureDetector.MAX_PAUSE_MILLIS,
+            Timeouts.MAX_PAUSE_MILLIS,
             state.cluster.getSetting(CoordinatorSettings.CHECKPOINT_INTERVAL));
     long[] replicatedBatches =
         IntStream.range(0, state.cluster.partitionCount())

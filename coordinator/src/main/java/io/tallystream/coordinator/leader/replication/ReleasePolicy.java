@@ -9,6 +9,7 @@ import io.tallystream.coordinator.leader.state.Command.ReleaseBatches;
 import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Release;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,8 +22,6 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
       new AlarmType("release_stalled", "See \"A disk or a link is slow\" in the runbook.");
 
   private static final long RELEASE_GRACE_MILLIS = 20_000;
-
-  private static final long RELEASE_INTERVAL_MILLIS = 1_000;
 
   @Override
   public List<Command> planCommands() {
@@ -40,7 +39,7 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
             : new ClearAlarm(RELEASE_STALLED, ""));
     if (copyCount >= state.cluster.getDurableDomainCount()
         && state.isLedgerCaughtUp(nowMillis)
-        && nowMillis - state.checkpointProgress.getProposalMillis() >= RELEASE_INTERVAL_MILLIS) {
+        && nowMillis - state.checkpointProgress.getProposalMillis() >= Timeouts.REPORT_MILLIS) {
       findRelease(copyCount).map(ReleaseBatches::new).ifPresent(commands::add);
     }
     return commands;

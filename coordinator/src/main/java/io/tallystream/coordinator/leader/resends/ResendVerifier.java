@@ -9,6 +9,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.ExcludedRecords;
 import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.ComparisonOrder;
 import io.tallystream.protocol.proto.CopyQuery;
@@ -35,9 +36,6 @@ public final class ResendVerifier {
 
   /** About what the workers compare in one round. The leader would match any more in vain. */
   private static final long MAX_PAGE_RECORDS = 1 << 19;
-
-  private static final long REQUEST_TIMEOUT_MILLIS = 2_000;
-  private static final long RETRY_DELAY_MILLIS = 500;
 
   /** An unreachable worker may hold the only retained original, so it is awaited for this long. */
   private static final long REPLICA_TIMEOUT_MILLIS = 60_000;
@@ -160,7 +158,7 @@ public final class ResendVerifier {
     List<FrameRange> page = selectPage();
     Round started = new Round(page, nextRoundExhaustive);
     round = started;
-    started.deadlineMillis = context.getMonotonicMillis() + REQUEST_TIMEOUT_MILLIS;
+    started.deadlineMillis = context.getMonotonicMillis() + Timeouts.SETTLE_MILLIS;
     CopyQuery.Builder query =
         CopyQuery.newBuilder()
             .setRuns(started.matcher.listMissingIds().encodeRuns())
@@ -196,7 +194,7 @@ public final class ResendVerifier {
 
   private void requestComparisons(Round current) {
     current.comparing = true;
-    current.deadlineMillis = context.getMonotonicMillis() + REQUEST_TIMEOUT_MILLIS;
+    current.deadlineMillis = context.getMonotonicMillis() + Timeouts.SETTLE_MILLIS;
     boolean searchComplete = isSearchComplete(current);
     current.incomplete |= current.matcher.hasMissingIds() && !searchComplete;
     Map<Route, List<Match>> matchesByRoute = new LinkedHashMap<>();
@@ -293,7 +291,7 @@ public final class ResendVerifier {
     }
     cursor = finished.page.get(finished.page.size() - 1);
     if (!finished.progressed) {
-      nextRoundMillis = context.getMonotonicMillis() + RETRY_DELAY_MILLIS;
+      nextRoundMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
     }
   }
 

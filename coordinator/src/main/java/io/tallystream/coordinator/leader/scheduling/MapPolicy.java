@@ -7,11 +7,11 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.LaunchMaps;
 import io.tallystream.coordinator.leader.state.Command.LaunchReason;
-import io.tallystream.coordinator.leader.state.FailureDetector;
 import io.tallystream.coordinator.leader.state.LaunchTable.Launch;
 import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.PlanRange;
@@ -32,7 +32,7 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
   private static final int MAX_BACKOFF_EXPONENT = 3;
 
   /** The base timeout already grows with load, and its backoff alone could reach 24 s. */
-  private static final long MAX_BACKOFF_MILLIS = 2 * FailureDetector.MAX_PAUSE_MILLIS;
+  private static final long MAX_BACKOFF_MILLIS = 2 * Timeouts.MAX_PAUSE_MILLIS;
 
   /** A mapper that reports queued tasks is slow rather than lost, so it gets this many timeouts. */
   private static final int BUSY_MAPPER_TIMEOUT_FACTOR = 3;

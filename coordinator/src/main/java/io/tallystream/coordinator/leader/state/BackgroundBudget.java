@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.state;
 
+import io.tallystream.protocol.config.Timeouts;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -35,7 +36,7 @@ public final class BackgroundBudget {
   static final double UNRESPONSIVE = Double.POSITIVE_INFINITY;
 
   /** The time in which reports and replicas catch up with a change of the workers. */
-  public static final long SETTLE_MILLIS = 2_000;
+  public static final long SETTLE_MILLIS = Timeouts.SETTLE_MILLIS;
 
   /** After a failure, sites return to their own receivers within this many load windows. */
   private static final int SITE_RETURN_WINDOW_COUNT = 3;

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.state;
 
+import io.tallystream.protocol.config.Timeouts;
+
 /**
  * The timeouts after which a worker or a task counts as failed. A suspicion starts a replay, so a
  * timeout weighs how unusual the silence is against what that replay would cost; see
@@ -24,7 +26,7 @@ public record FailureDetector(
   }
 
   /** How long a silent worker stays suspected, and the bound of an adaptive task timeout. */
-  public static final long MAX_PAUSE_MILLIS = 3_000;
+  public static final long MAX_PAUSE_MILLIS = Timeouts.MAX_PAUSE_MILLIS;
 
   private static final int DELAY_MULTIPLE = 5;
 
@@ -32,7 +34,7 @@ public record FailureDetector(
   private static final int REPLAY_SPEEDUP = 4;
 
   /** The cost of a recovery with little lineage on saturated machines. */
-  private static final long MIN_RECOVERY_MILLIS = BackgroundBudget.SETTLE_MILLIS;
+  private static final long MIN_RECOVERY_MILLIS = Timeouts.SETTLE_MILLIS;
 
   /** Bounds the time that is lost if a silent worker never returns. */
   private static final long MAX_RECOVERY_MILLIS = 4_000;
