@@ -141,7 +141,7 @@ final class AuditLog {
   private long insertMissingRejects(
       Session session, long batch, SortedMap<Integer, PackedRows> rejectsByPartition)
       throws SQLException {
-    SortedMap<Integer, PackedRows> missing = new TreeMap<>(rejectsByPartition);
+    Map<Integer, PackedRows> missing = new TreeMap<>(rejectsByPartition);
     session
         .queryRows(
             row -> row.getInt(1),
