@@ -104,9 +104,20 @@ public final class InputProgress {
         : OptionalLong.of(nowMillis - plannedUntilMillis);
   }
 
-  /** A block that is being replicated at one cut is in the next, which the one after it sees. */
   public boolean isCaughtUp(long nowMillis) {
-    return nowMillis - plannedUntilMillis <= 3 * batchIntervalMillis + 5 * CONCURRENCY_MILLIS;
+    return nowMillis - plannedUntilMillis <= getMaxCaughtUpMillis();
+  }
+
+  /**
+   * Returns the most running time, of any leader, that has passed while an unplanned record waited.
+   */
+  public long getExpiryDelayMillis(long nowMillis) {
+    return Math.min(nowMillis - plannedUntilMillis, getMaxCaughtUpMillis());
+  }
+
+  /** A block that is being replicated at one cut is in the next, which the one after it sees. */
+  private long getMaxCaughtUpMillis() {
+    return 3 * batchIntervalMillis + 5 * CONCURRENCY_MILLIS;
   }
 
   /** A later element implies an earlier one, so dropping the last only delays the result. */

@@ -201,8 +201,7 @@ public final class JobTester {
       times.setMinEventTimeMillis(Window.START.minimum());
     }
     streamTimes
-        .computeWatermark(
-            timeMillis, options.watermarkIdleTimeoutMillis(), options.watermarkMaxLagMillis())
+        .computeWatermark(times.build(), 0)
         .map(StreamTimes.Watermark::timeMillis)
         .filter(next -> !nextHeader.hasWatermarkMillis() || next > nextHeader.getWatermarkMillis())
         .ifPresent(nextHeader::setWatermarkMillis);

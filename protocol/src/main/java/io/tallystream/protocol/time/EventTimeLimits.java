@@ -31,7 +31,8 @@ public final class EventTimeLimits {
         .setMinEventTimeMillis(options.minEventTimeMillis())
         .setMaxEventTimeMillis(options.getMaxEventTimeMillis(times.getLatestArrivalMillis()))
         .setMaxFutureTimeSet(options.maxFutureTimeMillis().isPresent())
-        .setIdleTimeoutMillis(options.watermarkIdleTimeoutMillis());
+        .setIdleTimeoutMillis(options.watermarkIdleTimeoutMillis())
+        .setMaxLagMillis(options.watermarkMaxLagMillis());
   }
 
   public static boolean isValid(long timeMillis, BatchTimesOrBuilder times) {

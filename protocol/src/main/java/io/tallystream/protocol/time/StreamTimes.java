@@ -14,7 +14,8 @@ import java.util.Optional;
 
 /**
  * The event time that each active stream has reached, and the rule that derives a watermark from
- * them: that of the slowest stream, but at most a limit behind the latest event time.
+ * them: that of the slowest stream, unless that is more than a limit behind the others both in
+ * event time and in expiry time. A backfill spans days of event time in minutes.
  *
  * <p>The number of tracked streams is bounded. Those of a batch that find no room share one row
  * with the least of their times, which holds the watermark until it is idle. That can delay the
@@ -58,6 +59,7 @@ public final class StreamTimes {
 
   private final RowHashTable streams = new RowHashTable(SCHEMA, 2);
   private final Columns updates = new Columns(SCHEMA, 0);
+  private final EventTimeSamples samples = new EventTimeSamples();
   private int[] rowIndexes = new int[0];
   private long latestEventTimeMillis = Long.MIN_VALUE;
 
@@ -81,11 +83,15 @@ public final class StreamTimes {
       redirectUntrackedUpdates();
     }
     applyUpdates();
+    samples.addSample(times, latestEventTimeMillis);
   }
 
-  /** Returns the watermark at {@code expiryTimeMillis}, or nothing before the first event time. */
-  public Optional<Watermark> computeWatermark(
-      long expiryTimeMillis, long idleTimeoutMillis, long maxLagMillis) {
+  /**
+   * Returns the watermark of a batch with {@code times}, or nothing before the first event time.
+   *
+   * @param stallMillis the part of a stream's lag that the cluster may have caused
+   */
+  public Optional<Watermark> computeWatermark(BatchTimes times, long stallMillis) {
     if (latestEventTimeMillis == Long.MIN_VALUE) {
       return Optional.empty();
     }
@@ -93,15 +99,18 @@ public final class StreamTimes {
     long slowestMillis = latestEventTimeMillis;
     int slowestRow = RowHashTable.ABSENT;
     for (int row = 0; row < rows.getRowCount(); row++) {
-      if (rows.getLong(EVENT_TIME, row) < slowestMillis
-          && !isIdle(row, expiryTimeMillis, idleTimeoutMillis)) {
+      if (rows.getLong(EVENT_TIME, row) < slowestMillis && !isIdle(row, times)) {
         slowestMillis = rows.getLong(EVENT_TIME, row);
         slowestRow = row;
       }
     }
+    long minMillis =
+        Math.min(
+            latestEventTimeMillis - times.getMaxLagMillis() - stallMillis,
+            samples.getEventTimeMillis(times.getExpiryTimeMillis() - times.getMaxLagMillis()));
     return Optional.of(
         new Watermark(
-            Math.max(slowestMillis, latestEventTimeMillis - maxLagMillis),
+            Math.max(slowestMillis, minMillis),
             slowestRow == RowHashTable.ABSENT
                 ? Optional.empty()
                 : Optional.of(
@@ -122,6 +131,7 @@ public final class StreamTimes {
           .addEventTimeMillis(rows.getLong(EVENT_TIME, row))
           .addLastActiveMillis(rows.getLong(LAST_ACTIVE, row));
     }
+    samples.writeSnapshot(snapshot);
     return snapshot.build();
   }
 
@@ -142,6 +152,7 @@ public final class StreamTimes {
           snapshot.getLastActiveMillis(index));
     }
     applyUpdates();
+    samples.readSnapshot(snapshot);
     if (snapshot.hasLatestEventTimeMillis()) {
       latestEventTimeMillis = snapshot.getLatestEventTimeMillis();
     }
@@ -151,17 +162,18 @@ public final class StreamTimes {
   private void removeStreams(long cutTimeMillis, BatchTimes times) {
     if (latestEventTimeMillis > cutTimeMillis) {
       latestEventTimeMillis = Long.MIN_VALUE;
+      samples.clear();
     }
     for (int row = streams.getRowCount() - 1; row >= 0; row--) {
-      if (isIdle(row, times.getExpiryTimeMillis(), times.getIdleTimeoutMillis())
-          || streams.getRows().getLong(EVENT_TIME, row) > cutTimeMillis) {
+      if (isIdle(row, times) || streams.getRows().getLong(EVENT_TIME, row) > cutTimeMillis) {
         streams.removeRow(row);
       }
     }
   }
 
-  private boolean isIdle(int row, long expiryTimeMillis, long idleTimeoutMillis) {
-    return expiryTimeMillis - streams.getRows().getLong(LAST_ACTIVE, row) >= idleTimeoutMillis;
+  private boolean isIdle(int row, BatchTimes times) {
+    return times.getExpiryTimeMillis() - streams.getRows().getLong(LAST_ACTIVE, row)
+        >= times.getIdleTimeoutMillis();
   }
 
   private void addUpdate(long siteId, long streamId, long eventTimeMillis, long activeMillis) {

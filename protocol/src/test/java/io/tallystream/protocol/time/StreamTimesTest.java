@@ -29,10 +29,30 @@ class StreamTimesTest {
   }
 
   @Test
-  void trailsByAtMostTheLimitAndNeverPassesPlanTime() {
-    addBatch(NOW_MILLIS, NOW_MILLIS + HOUR_MILLIS, NOW_MILLIS - 5 * HOUR_MILLIS);
+  void trailsByAtMostTheLimitOnceItHasPassedAndNeverPassesPlanTime() {
+    for (long elapsedMillis = 0;
+        elapsedMillis <= 3 * HOUR_MILLIS;
+        elapsedMillis += MINUTE_MILLIS / 2) {
+      long nowMillis = NOW_MILLIS + elapsedMillis;
+      addBatchAt(elapsedMillis, nowMillis, nowMillis + HOUR_MILLIS, nowMillis - 5 * HOUR_MILLIS);
+      assertThat(nowMillis - computeWatermark(streams, elapsedMillis).timeMillis())
+          .isEqualTo(elapsedMillis < HOUR_MILLIS ? 5 * HOUR_MILLIS : HOUR_MILLIS);
+    }
+    assertThat(streams.writeSnapshot().getSampleEventTimesCount()).isLessThanOrEqualTo(66);
+  }
 
-    assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - HOUR_MILLIS);
+  @Test
+  void followsTheSlowStreamOfABackfillOverDaysAlsoAfterASnapshot() {
+    long startMillis = NOW_MILLIS - 1000 * HOUR_MILLIS;
+    for (int step = 0; step <= 240; step++) {
+      long elapsedMillis = step * MINUTE_MILLIS / 2;
+      long slowMillis = startMillis + step * HOUR_MILLIS;
+      addBatchAt(elapsedMillis, NOW_MILLIS, startMillis + step * 3 * HOUR_MILLIS / 2, slowMillis);
+      StreamTimes restored = new StreamTimes();
+      restored.readSnapshot(streams.writeSnapshot());
+      assertThat(restored.writeSnapshot()).isEqualTo(streams.writeSnapshot());
+      assertThat(computeWatermark(restored, elapsedMillis).timeMillis()).isEqualTo(slowMillis);
+    }
   }
 
   @Test
@@ -69,17 +89,27 @@ class StreamTimesTest {
 
   /** Adds one run for each of {@code eventTimes}, whose index is its site, at expiry time 0. */
   private void addBatch(long planTimeMillis, long... eventTimes) {
+    addBatchAt(0, planTimeMillis, eventTimes);
+  }
+
+  private void addBatchAt(long expiryTimeMillis, long planTimeMillis, long... eventTimes) {
     RunList runs = new RunList();
     for (int siteId = 0; siteId < eventTimes.length; siteId++) {
       runs.addRun(siteId, 0, 0, 1, eventTimes[siteId]);
     }
-    BatchTimes.Builder times = BatchTimes.newBuilder().setLatestArrivalMillis(planTimeMillis);
-    streams.addBatch(
-        planTimeMillis, EventTimeLimits.applyOptions(times, TimeOptions.DEFAULTS).build(), runs);
+    streams.addBatch(planTimeMillis, createTimes(expiryTimeMillis, planTimeMillis), runs);
+  }
+
+  private static BatchTimes createTimes(long expiryTimeMillis, long planTimeMillis) {
+    BatchTimes.Builder times =
+        BatchTimes.newBuilder()
+            .setExpiryTimeMillis(expiryTimeMillis)
+            .setLatestArrivalMillis(planTimeMillis);
+    return EventTimeLimits.applyOptions(times, TimeOptions.DEFAULTS).build();
   }
 
   private static StreamTimes.Watermark computeWatermark(
       StreamTimes streams, long expiryTimeMillis) {
-    return streams.computeWatermark(expiryTimeMillis, MINUTE_MILLIS, HOUR_MILLIS).orElseThrow();
+    return streams.computeWatermark(createTimes(expiryTimeMillis, NOW_MILLIS), 0).orElseThrow();
   }
 }

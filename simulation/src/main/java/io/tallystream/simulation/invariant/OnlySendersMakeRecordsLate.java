@@ -13,10 +13,13 @@ import io.tallystream.simulation.workload.RecordHistory;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Bounds each batch's watermark and arrival time by what the sites sent and by true time. A
- * record's watermark is not after its acknowledgement, nor ahead of a stream that stayed active.
+ * record's watermark is not after its acknowledgement, nor ahead of a stream that stayed active. No
+ * state expires while a record waits.
  */
 final class OnlySendersMakeRecordsLate implements Invariant {
   private static final long IDLE_TIMEOUT_MILLIS = 60_000;
@@ -35,6 +38,7 @@ final class OnlySendersMakeRecordsLate implements Invariant {
   private final RemovedHolders removedHolders;
   private final Map<SentRecord.Id, Long> acknowledgementTimes = new HashMap<>();
   private final Map<StreamId, ActiveStream> activeStreams = new HashMap<>();
+  private final NavigableMap<Long, Long> expiryTimesByPlanTime = new TreeMap<>();
   private long latestEventTimeMillis = Long.MIN_VALUE;
   private long firstPlanMillis = Long.MAX_VALUE;
 
@@ -66,6 +70,7 @@ final class OnlySendersMakeRecordsLate implements Invariant {
         .removeIf(stream -> nowMillis - stream.eventTimeMillis >= IDLE_TIMEOUT_MILLIS);
     activeStreams.forEach((id, stream) -> checkStream(header, id, stream));
     long earlierTimeMillis = latestEventTimeMillis;
+    expiryTimesByPlanTime.put(header.getCutTimeMillis(), header.getTimes().getExpiryTimeMillis());
     boolean checksBacklog = !hasLostCopies();
     removedHolders.readRemovals();
     checkRunTimes(plan);
@@ -147,6 +152,7 @@ final class OnlySendersMakeRecordsLate implements Invariant {
           "watermarkMillis=%d of batch=%d passed %s, which has waited since acknowledgedMillis=%d"
               .formatted(header.getWatermarkMillis(), header.getBatch(), id, acknowledgedMillis));
     }
+    checkExpiry(header, id, acknowledgedMillis);
     long arrivalMillis = header.getTimes().getEarliestArrivalMillis();
     if (arrivalMillis > acknowledgedMillis + PlanTimeFollowsTrueTime.MAX_ERROR_MILLIS
         && acknowledgedMillis > firstPlanMillis
@@ -155,6 +161,26 @@ final class OnlySendersMakeRecordsLate implements Invariant {
       throw createViolation(
           "earliestArrivalMillis=%d of batch=%d is after acknowledgedMillis=%d of %s"
               .formatted(arrivalMillis, header.getBatch(), acknowledgedMillis, id));
+    }
+  }
+
+  /** A key that an earlier batch updated has aged no longer than until the acknowledgement. */
+  private void checkExpiry(BatchHeader header, SentRecord.Id id, long acknowledgedMillis) {
+    Map.Entry<Long, Long> update = expiryTimesByPlanTime.floorEntry(acknowledgedMillis);
+    if (update == null) {
+      return;
+    }
+    long ageMillis =
+        header.getTimes().getExpiryTimeMillis()
+            - header.getTimes().getExpiryDelayMillis()
+            - update.getValue();
+    if (ageMillis > acknowledgedMillis - update.getKey() + InputProgress.CONCURRENCY_MILLIS
+        && !removedHolders.isHeldByRemovedPair(id)
+        && cluster.listNodes(Role.COORDINATOR).stream()
+            .allMatch(node -> node.getHost().getMaxClockErrorMillis() == 0)) {
+      throw createViolation(
+          "state from planTimeMillis=%d has ageMillis=%d in batch=%d, but %s has waited since acknowledgedMillis=%d"
+              .formatted(update.getKey(), ageMillis, header.getBatch(), id, acknowledgedMillis));
     }
   }
 

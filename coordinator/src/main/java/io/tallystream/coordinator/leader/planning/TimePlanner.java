@@ -116,13 +116,16 @@ public final class TimePlanner {
             progress.findWaitMillis(nowMillis),
             options,
             acceptClocks);
-    BatchTimes.Builder times = allocation.getTimes().toBuilder().clearZoneRules();
+    BatchTimes.Builder times =
+        allocation.getTimes().toBuilder()
+            .clearZoneRules()
+            .setExpiryDelayMillis(progress.getExpiryDelayMillis(nowMillis));
     BatchTimeRules.selectZoneRules(previous, version.getNumber(), parameters, options)
         .ifPresent(times::setZoneRules);
     if (acceptClocks) {
       progress.clearWatermarks();
     } else {
-      advanceWatermark(allocation, options);
+      advanceWatermark(allocation);
     }
     progress.finishCut(nowMillis);
     return allocation.setTimes(times).addAllCommands(commands);
@@ -148,18 +151,12 @@ public final class TimePlanner {
         header.hasWatermarkMillis() ? describeWatermarkDelay() : "");
   }
 
-  private void advanceWatermark(BatchCut.Builder allocation, TimeOptions options) {
+  private void advanceWatermark(BatchCut.Builder allocation) {
     BatchTimes times = allocation.getTimes();
     // Senders are not to blame for the part of their lag that the cluster's stall caused.
     long stallMillis = allocation.getCutTimeMillis() - times.getEarliestArrivalMillis();
     Optional<StreamTimes.Watermark> proposed =
-        context
-            .metadata
-            .getStreamTimes()
-            .computeWatermark(
-                times.getExpiryTimeMillis(),
-                options.watermarkIdleTimeoutMillis(),
-                options.watermarkMaxLagMillis() + stallMillis);
+        context.metadata.getStreamTimes().computeWatermark(times, stallMillis);
     slowestStream = proposed.flatMap(StreamTimes.Watermark::slowestStream);
     proposed.ifPresent(watermark -> progress.proposeWatermark(watermark.timeMillis()));
     OptionalLong released = progress.findWatermarkMillis();
