@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -120,7 +121,7 @@ class IngestIT extends SharedClusterTestBase {
 
   /** The ids are those that release 0.1 derived from the whole file. */
   @Test
-  void fileThatVersionOneSentKeepsItsIds() throws Exception {
+  void fileThatVersionOneSentKeepsItsIdsAsItGrows() throws Exception {
     String rows = "06,1767225600000,1,2\n06,1767225600000,3,4\n";
     String id = "7986859063363650587,757758656773403968";
     cluster.postCsvRows(
@@ -131,9 +132,14 @@ class IngestIT extends SharedClusterTestBase {
         writeFile("old.csv", "subscriber_id,event_time,uplink_bytes,downlink_bytes\n" + rows);
     assertThat(cluster.sendFile(file, "--assign-ids").requireSuccess())
         .contains("0 new, 2 with a duplicate id");
+    Files.writeString(file, "06,1767225600000,10,20\n", StandardOpenOption.APPEND);
+    assertThat(cluster.sendFile(file, "--assign-ids").requireSuccess())
+        .contains("1 new, 2 with a duplicate id");
+    assertThat(cluster.sendFile(file, "--assign-ids", "--source-name=old").requireSuccess())
+        .contains("0 new, 3 with a duplicate id");
 
     cluster.waitForEmptyBacklog();
-    cluster.waitForTotals("06", 4, 6, 2);
+    cluster.waitForTotals("06", 14, 26, 3);
   }
 
   @Test

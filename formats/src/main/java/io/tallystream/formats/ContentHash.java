@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -19,19 +20,37 @@ import org.jspecify.annotations.Nullable;
  * length in that form followed by its UTF-8 bytes.
  */
 public final class ContentHash {
-  /** The first two big-endian 64-bit words of the hash, without their sign bits. */
-  public record StreamIdentity(long siteId, long streamId) {}
+  /**
+   * The first two big-endian 64-bit words of the hash, without their sign bits. Unless release 0.1
+   * assigned it, {@code streamId} has only the low 32 bits, which tells the two apart.
+   */
+  public record StreamIdentity(long siteId, long streamId) {
+    private StreamIdentity truncateStreamId() {
+      return new StreamIdentity(siteId, streamId & 0xFFFF_FFFFL);
+    }
+  }
+
+  /**
+   * The first {@code rowCount} rows, and the identity that release 0.1 gave a file of just those.
+   */
+  public record Prefix(StreamIdentity identity, long rowCount) {}
 
   private final ByteWriter rowBytes = new ByteWriter(256);
   private final MessageDigest digest = createDigest();
+  private final LongSet knownSiteIds;
+  private long rowCount;
+  private @Nullable Prefix knownPrefix;
   private @Nullable StreamIdentity firstRowIdentity;
 
-  ContentHash() {}
+  ContentHash(LongSet knownSiteIds) {
+    this.knownSiteIds = knownSiteIds;
+  }
 
   /** Returns the identity of a source that the user has named. */
   public static StreamIdentity deriveFromName(String sourceName) {
     return parseIdentity(
-        createDigest().digest(("name:" + sourceName).getBytes(StandardCharsets.UTF_8)));
+            createDigest().digest(("name:" + sourceName).getBytes(StandardCharsets.UTF_8)))
+        .truncateStreamId();
   }
 
   void addRow(Columns rows, int rowIndex) {
@@ -48,7 +67,15 @@ public final class ContentHash {
     ByteSlice encoded = rowBytes.asSlice();
     digest.update(encoded.array(), encoded.offset(), encoded.length());
     if (firstRowIdentity == null) {
-      firstRowIdentity = parseIdentity(createDigest().digest(encoded.toByteArray()));
+      firstRowIdentity =
+          parseIdentity(createDigest().digest(encoded.toByteArray())).truncateStreamId();
+    }
+    rowCount++;
+    if (!knownSiteIds.isEmpty()) {
+      StreamIdentity identity = parseIdentity(copyDigest().digest());
+      if (knownSiteIds.contains(identity.siteId())) {
+        knownPrefix = new Prefix(identity, rowCount);
+      }
     }
   }
 
@@ -57,11 +84,17 @@ public final class ContentHash {
     return Optional.ofNullable(firstRowIdentity);
   }
 
-  /**
-   * Returns the identity of all rows, which release 0.1 assigned. Call once, after the last row.
-   */
-  public StreamIdentity finishIdentity() {
-    return parseIdentity(digest.digest());
+  /** Returns the longest prefix whose site id is a known one. */
+  public Optional<Prefix> findKnownPrefix() {
+    return Optional.ofNullable(knownPrefix);
+  }
+
+  private MessageDigest copyDigest() {
+    try {
+      return (MessageDigest) digest.clone();
+    } catch (CloneNotSupportedException unsupported) {
+      throw new IllegalStateException(unsupported);
+    }
   }
 
   private static StreamIdentity parseIdentity(byte[] hash) {

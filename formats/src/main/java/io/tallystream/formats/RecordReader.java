@@ -6,6 +6,7 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -68,10 +69,11 @@ public final class RecordReader {
    * Accepts records without a complete id, instead of refusing them. They get {@link #NO_ID} and
    * consecutive sequences from 0.
    *
+   * @param knownSiteIds see {@link ContentHash#findKnownPrefix}
    * @return the hash of the values of those records, which grows as they are read
    */
-  public ContentHash allowMissingIds() {
-    contentHash = new ContentHash();
+  public ContentHash allowMissingIds(LongSet knownSiteIds) {
+    contentHash = new ContentHash(knownSiteIds);
     return contentHash;
   }
 

@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.Polling;
@@ -12,6 +13,8 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -20,8 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the leader which record ids the cluster has accepted. */
@@ -84,7 +87,7 @@ final class AcceptedIds {
 
   /** Returns how many ids of {@code runs} are accepted, or nothing if no leader answers in time. */
   OptionalLong countAccepted(List<Run> runs, Duration timeout) {
-    AtomicLong total = new AtomicLong();
+    long total = 0;
     for (int start = 0; start < runs.size(); start += AcceptedIdsRoute.MAX_RUN_COUNT) {
       RunList page = new RunList();
       for (Run run :
@@ -92,31 +95,47 @@ final class AcceptedIds {
         page.addRun(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount(), 0);
       }
       byte[] body = page.encodeRuns().toByteArray();
-      if (!Polling.waitUntil(timeout, () -> addLeaderCount(body, total))) {
+      Optional<JsonNode> answer = askLeader(AcceptedIdsRoute.PATH, body, timeout);
+      if (answer.isEmpty()) {
         return OptionalLong.empty();
       }
+      total += Json.convertJson(answer.get(), AcceptedIdsRoute.Body.class).acceptedCount();
     }
-    return OptionalLong.of(total.get());
+    return OptionalLong.of(total);
   }
 
-  private boolean addLeaderCount(byte[] body, AtomicLong total) {
+  /**
+   * Returns the sites of the files that release 0.1 may have sent, or nothing if no leader answers
+   * in time.
+   */
+  Optional<LongSet> readHashedSiteIds(Duration timeout) {
+    return askLeader(AcceptedIdsRoute.HASHED_SITES_PATH, null, timeout)
+        .map(ids -> new LongOpenHashSet(Json.convertJson(ids, long[].class)));
+  }
+
+  private Optional<JsonNode> askLeader(String path, byte @Nullable [] body, Duration timeout) {
+    List<JsonNode> answers = new ArrayList<>();
+    Polling.waitUntil(timeout, () -> askCoordinators(path, body).map(answers::add).isPresent());
+    return answers.stream().findFirst();
+  }
+
+  private Optional<JsonNode> askCoordinators(String path, byte @Nullable [] body) {
     for (int attempt = 0; attempt < coordinators.size(); attempt++) {
       try {
-        HttpURLConnection request =
-            httpClient.openRequest(coordinators.get(0), AcceptedIdsRoute.PATH);
-        request.setRequestProperty("Content-Type", "application/octet-stream");
-        request.setDoOutput(true);
-        request.getOutputStream().write(body);
+        HttpURLConnection request = httpClient.openRequest(coordinators.get(0), path);
+        if (body != null) {
+          request.setRequestProperty("Content-Type", "application/octet-stream");
+          request.setDoOutput(true);
+          request.getOutputStream().write(body);
+        }
         try (InputStream response = request.getInputStream()) {
-          String json = new String(response.readAllBytes(), StandardCharsets.UTF_8);
-          total.addAndGet(
-              Json.convertJson(Json.parseJson(json), AcceptedIdsRoute.Body.class).acceptedCount());
-          return true;
+          return Optional.of(
+              Json.parseJson(new String(response.readAllBytes(), StandardCharsets.UTF_8)));
         }
       } catch (IOException notLeadingOrUnreachable) {
         Collections.rotate(coordinators, -1);
       }
     }
-    return false;
+    return Optional.empty();
   }
 }

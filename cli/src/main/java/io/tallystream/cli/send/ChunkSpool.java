@@ -24,20 +24,26 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds checked records in an unlinked temporary file until all of the input is checked. What is
  * sent is thus exactly what was checked, and the input is parsed once.
  */
 final class ChunkSpool implements Closeable {
+  /**
+   * The stream of the records without an id, of which the first {@code skippedCount} are left out.
+   */
+  record AssignedIds(StreamIdentity stream, long skippedCount) {
+    static final AssignedIds NONE =
+        new AssignedIds(new StreamIdentity(RecordReader.NO_ID, RecordReader.NO_ID), 0);
+  }
+
   private final Schema schema;
   private final FileChannel file;
   private final ByteWriter encoded = new ByteWriter(1 << 16);
   private long readPosition;
   private long recordCount;
-  private long assignedCount;
-  private @Nullable StreamIdentity assignedStream;
+  private AssignedIds assignedIds = AssignedIds.NONE;
 
   ChunkSpool(Schema schema) throws IOException {
     this.schema = schema;
@@ -48,18 +54,9 @@ final class ChunkSpool implements Closeable {
     return recordCount;
   }
 
-  /** Returns the number of records that had no id. */
-  long getAssignedCount() {
-    return assignedCount;
-  }
-
-  /**
-   * Restarts reading at the first chunk.
-   *
-   * @param stream the stream of the records that had no id, or null to leave out their runs
-   */
-  void startReading(@Nullable StreamIdentity stream) {
-    assignedStream = stream;
+  /** Restarts reading at the first chunk. */
+  void startReading(AssignedIds ids) {
+    assignedIds = ids;
     readPosition = 0;
   }
 
@@ -68,7 +65,6 @@ final class ChunkSpool implements Closeable {
     RunList runs = new RunList();
     for (Run run : chunk.runs()) {
       runs.addRun(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount(), 0);
-      assignedCount += run.siteId() == RecordReader.NO_ID ? run.rowCount() : 0;
     }
     encoded.clear();
     runs.writeRuns(encoded);
@@ -102,18 +98,23 @@ final class ChunkSpool implements Closeable {
     int rowCount = 0;
     for (int runIndex = 0; runIndex < runList.getRunCount(); runIndex++) {
       int runLength = (int) runList.getCount(runIndex);
+      long firstSequence = runList.getFirstSequence(runIndex);
       StreamIdentity stream =
-          runList.getSiteId(runIndex) == RecordReader.NO_ID
-              ? assignedStream
-              : new StreamIdentity(runList.getSiteId(runIndex), runList.getStreamId(runIndex));
-      if (stream != null) {
+          new StreamIdentity(runList.getSiteId(runIndex), runList.getStreamId(runIndex));
+      int skippedCount = 0;
+      if (stream.siteId() == RecordReader.NO_ID) {
+        stream = assignedIds.stream();
+        skippedCount =
+            (int) Math.min(runLength, Math.max(0, assignedIds.skippedCount() - firstSequence));
+      }
+      if (skippedCount < runLength) {
         runs.add(
             new Run(
                 stream.siteId(),
                 stream.streamId(),
-                runList.getFirstSequence(runIndex),
-                rowCount,
-                runLength));
+                firstSequence + skippedCount,
+                rowCount + skippedCount,
+                runLength - skippedCount));
       }
       rowCount += runLength;
     }

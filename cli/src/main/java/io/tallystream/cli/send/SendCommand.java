@@ -2,9 +2,11 @@ package io.tallystream.cli.send;
 
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Pipeline;
 import io.tallystream.cli.DirectoryOption;
 import io.tallystream.cli.ExitCode;
 import io.tallystream.cli.SenderOptions;
+import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.Json;
@@ -16,6 +18,7 @@ import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Lines;
 import io.tallystream.formats.RecordReader.Run;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -103,11 +106,15 @@ public final class SendCommand implements Callable<Integer> {
     ClusterConfig config =
         (checkOnly ? directoryOption.openCluster() : directoryOption.openRunningCluster())
             .getConfig();
-    Schema schema = JobLoader.loadJob(config.job()).getSchemas().inputSchema();
+    Pipeline pipeline = JobLoader.loadJob(config.job()).pipeline();
+    Schema schema = pipeline.getSchemas().inputSchema();
     try (ChunkSpool spool = new ChunkSpool(schema)) {
-      ContentHash hash = checkFile(schema, spool);
-      OptionalLong duplicateCount =
-          checkOnly ? OptionalLong.empty() : sendSpool(config, spool, hash);
+      OptionalLong duplicateCount = OptionalLong.empty();
+      if (checkOnly) {
+        checkFile(schema, spool, LongSet.of());
+      } else {
+        duplicateCount = sendFile(config, pipeline, spool);
+      }
       printResult(
           spool.getRecordCount(), duplicateCount, Duration.ofNanos(System.nanoTime() - startNanos));
     }
@@ -115,13 +122,13 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   /** Parses the file into {@code spool}, and returns the hash of its records without an id. */
-  private @Nullable ContentHash checkFile(Schema schema, ChunkSpool spool)
+  private @Nullable ContentHash checkFile(Schema schema, ChunkSpool spool, LongSet hashedSiteIds)
       throws IOException, InterruptedException {
     try (InputFile input = new InputFile(file);
         ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking");
         SpoolWriter writer = new SpoolWriter(spool, schema)) {
       RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
-      ContentHash hash = assignIds ? reader.allowMissingIds() : null;
+      ContentHash hash = assignIds ? reader.allowMissingIds(hashedSiteIds) : null;
       long recordCount = 0;
       for (Lines lines = reader.readLines(CHUNK_ROW_COUNT);
           lines.rows().getRowCount() > 0;
@@ -147,58 +154,64 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   /** Returns the number of records whose ids the cluster already had, if a leader answered. */
-  private OptionalLong sendSpool(ClusterConfig config, ChunkSpool spool, @Nullable ContentHash hash)
+  private OptionalLong sendFile(ClusterConfig config, Pipeline pipeline, ChunkSpool spool)
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
-    long assignedCount = spool.getAssignedCount();
-    StreamIdentity stream =
-        hash == null || assignedCount == 0 ? null : selectStream(hash, assignedCount, acceptedIds);
-    spool.startReading(stream);
+    LongSet hashedSiteIds =
+        assignIds
+            ? acceptedIds.readHashedSiteIds(timeout).orElseThrow(this::createLeaderError)
+            : LongSet.of();
+    ContentHash hash = checkFile(pipeline.getSchemas().inputSchema(), spool, hashedSiteIds);
+    AssignedIds ids = hash == null ? AssignedIds.NONE : selectIds(hash, acceptedIds);
+    spool.startReading(ids);
     OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
-    spool.startReading(stream);
+    spool.startReading(ids);
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
       // The wait lets a send that follows at once count these records as duplicates.
-      acceptedIds.waitUntilAccepted(sender.sendRecords(), MAX_PLANNING_WAIT);
+      acceptedIds.waitUntilAccepted(
+          sender.sendRecords(pipeline.window().isPresent()), MAX_PLANNING_WAIT);
     }
-    return duplicateCount.stream()
-        .map(count -> count + (stream == null ? assignedCount : 0))
-        .findAny();
+    return duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny();
   }
 
   /**
-   * Returns the stream of the records without an id, or null if the cluster has all of them under
-   * the hash of the whole file. Release 0.1 assigned that, and a file that it sent keeps it.
+   * A file that begins with all rows of one that release 0.1 sent continues that one's stream.
+   * Those rows are left out if the cluster has them all, because their hash proves them equal.
    */
-  private @Nullable StreamIdentity selectStream(
-      ContentHash hash, long recordCount, AcceptedIds acceptedIds) {
-    if (sourceName != null) {
-      return ContentHash.deriveFromName(sourceName);
+  private AssignedIds selectIds(ContentHash hash, AcceptedIds acceptedIds) {
+    ContentHash.Prefix prefix = hash.findKnownPrefix().orElse(null);
+    if (prefix != null) {
+      StreamIdentity stream = prefix.identity();
+      List<Run> runs = new ArrayList<>();
+      for (long first = 0; first < prefix.rowCount(); first += Integer.MAX_VALUE) {
+        runs.add(
+            new Run(
+                stream.siteId(),
+                stream.streamId(),
+                first,
+                0,
+                (int) Math.min(Integer.MAX_VALUE, prefix.rowCount() - first)));
+      }
+      long acceptedCount =
+          acceptedIds.countAccepted(runs, timeout).orElseThrow(this::createLeaderError);
+      if (acceptedCount > 0) {
+        return new AssignedIds(stream, acceptedCount == prefix.rowCount() ? acceptedCount : 0);
+      }
     }
-    StreamIdentity wholeFile = hash.finishIdentity();
-    List<Run> runs = new ArrayList<>();
-    for (long first = 0; first < recordCount; first += Integer.MAX_VALUE) {
-      runs.add(
-          new Run(
-              wholeFile.siteId(),
-              wholeFile.streamId(),
-              first,
-              0,
-              (int) Math.min(Integer.MAX_VALUE, recordCount - first)));
-    }
-    long acceptedCount =
-        acceptedIds
-            .countAccepted(runs, timeout)
-            .orElseThrow(
-                () ->
-                    new ClusterException(
-                        "no leader answered within %d s whether it has this file (nothing was sent)"
-                            .formatted(timeout.toSeconds())));
-    if (acceptedCount == 0) {
-      return hash.findFirstRowIdentity().orElseThrow();
-    }
-    return acceptedCount == recordCount ? null : wholeFile;
+    return hash.findFirstRowIdentity()
+        .map(
+            firstRow ->
+                new AssignedIds(
+                    sourceName == null ? firstRow : ContentHash.deriveFromName(sourceName), 0))
+        .orElse(AssignedIds.NONE);
+  }
+
+  private ClusterException createLeaderError() {
+    return new ClusterException(
+        "no leader answered within %d s whether it has this file (nothing was sent)"
+            .formatted(timeout.toSeconds()));
   }
 
   private MalformedDataException createRefusal(String reason, Exception cause) {

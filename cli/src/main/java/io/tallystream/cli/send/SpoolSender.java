@@ -38,22 +38,23 @@ final class SpoolSender implements AutoCloseable {
     this.progress = progress;
   }
 
-  /** Sends the rest of the spool, and returns the runs of its last chunk. */
-  List<Run> sendRecords() throws IOException, InterruptedException {
+  /**
+   * Sends the rest of the spool, and returns the runs of its last chunk.
+   *
+   * @param holdsWatermark whether to send each chunk in a {@link WatermarkOrder}
+   */
+  List<Run> sendRecords(boolean holdsWatermark) throws IOException, InterruptedException {
     List<Run> lastRuns = List.of();
     while (spool.hasNextChunk()) {
       Chunk chunk = spool.readChunk();
-      for (Run run : chunk.runs()) {
-        Future<?> acknowledgement =
-            client.sendRecords(
-                run.siteId(),
-                run.streamId(),
-                run.firstSequence(),
-                chunk.records(),
-                run.firstRow(),
-                run.rowCount());
-        pendingRuns.addLast(new PendingRun(acknowledgement, run.rowCount()));
-        awaitAcknowledgements(MAX_PENDING_RUNS);
+      if (holdsWatermark) {
+        WatermarkOrder order = WatermarkOrder.splitChunk(chunk);
+        for (List<Run> runs : List.of(order.firstRecords(), order.remainingRuns())) {
+          sendRuns(chunk, runs);
+          awaitAcknowledgements(0);
+        }
+      } else {
+        sendRuns(chunk, chunk.runs());
       }
       awaitAcknowledgements(chunk.runs().size());
       lastRuns = chunk.runs();
@@ -65,6 +66,21 @@ final class SpoolSender implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  private void sendRuns(Chunk chunk, List<Run> runs) throws InterruptedException {
+    for (Run run : runs) {
+      Future<?> acknowledgement =
+          client.sendRecords(
+              run.siteId(),
+              run.streamId(),
+              run.firstSequence(),
+              chunk.records(),
+              run.firstRow(),
+              run.rowCount());
+      pendingRuns.addLast(new PendingRun(acknowledgement, run.rowCount()));
+      awaitAcknowledgements(MAX_PENDING_RUNS);
+    }
   }
 
   private void awaitAcknowledgements(int maxPendingCount) throws InterruptedException {

@@ -6,14 +6,22 @@ import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.http.Access;
+import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
+import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.RunList;
+import java.util.Arrays;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Tells a sender how many ids of its {@link RunList} the committed plans have accepted. */
 public final class AcceptedIdsRoute {
   public static final String PATH = "/v1/accepted-ids";
+
+  /** Answers with the ids of the {@link HashedSites}, as a JSON array. */
+  public static final String HASHED_SITES_PATH = PATH + "/hashed-sites";
 
   /** Bounds the time that one request takes from the leader. */
   public static final int MAX_RUN_COUNT = 10_000;
@@ -23,22 +31,45 @@ public final class AcceptedIdsRoute {
 
   private AcceptedIdsRoute() {}
 
-  static void addRoute(NodeContext context, Coordinator coordinator) {
+  static void addRoutes(NodeContext context, Coordinator coordinator) {
     context
         .routes()
         .addRoute(
             "POST",
             PATH,
             Access.INGEST,
-            (request, responder) ->
-                context
-                    .environment()
-                    .getEventLoop()
-                    .execute(() -> answerRequest(context, coordinator, request, responder)));
+            createHandler(context, coordinator, AcceptedIdsRoute::countIds));
+    context
+        .routes()
+        .addRoute(
+            "GET",
+            HASHED_SITES_PATH,
+            Access.INGEST,
+            createHandler(context, coordinator, AcceptedIdsRoute::listHashedSites));
+  }
+
+  private static HttpHandler createHandler(
+      NodeContext context,
+      Coordinator coordinator,
+      BiFunction<Metadata, HttpRequest, HttpResponse> query) {
+    return (request, responder) ->
+        context
+            .environment()
+            .getEventLoop()
+            .execute(
+                () ->
+                    answerRequest(
+                        context,
+                        coordinator,
+                        metadata -> query.apply(metadata, request),
+                        responder));
   }
 
   private static void answerRequest(
-      NodeContext context, Coordinator coordinator, HttpRequest request, HttpResponder responder) {
+      NodeContext context,
+      Coordinator coordinator,
+      Function<Metadata, HttpResponse> query,
+      HttpResponder responder) {
     if (!coordinator.isLeading()) {
       responder.sendResponse(HttpResponse.createUnavailable("this coordinator is not the leader"));
       return;
@@ -48,11 +79,20 @@ public final class AcceptedIdsRoute {
         .environment()
         .getComputeExecutor()
         .submitTask(
-            () -> countIds(metadata, request),
+            () -> query.apply(metadata),
             responder::sendResponse,
             failure ->
                 responder.sendResponse(
-                    HttpResponse.createError(500, "cannot count the accepted ids: " + failure)));
+                    HttpResponse.createError(500, "cannot read the accepted ids: " + failure)));
+  }
+
+  private static HttpResponse listHashedSites(Metadata metadata, HttpRequest request) {
+    return HttpResponse.createJson(
+        200,
+        Json.formatJson(
+            Arrays.stream(metadata.listHashedSiteIds())
+                .filter(request.principal()::maySendForSite)
+                .toArray()));
   }
 
   private static HttpResponse countIds(Metadata metadata, HttpRequest request) {

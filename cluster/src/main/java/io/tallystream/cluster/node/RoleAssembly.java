@@ -46,7 +46,7 @@ final class RoleAssembly {
         context.environment(), context.config().spec(), context.node().name(), context.messenger());
     CoordinatorMonitor.start(context, coordinator);
     DashboardAssets.addRoutes(context.routes());
-    AcceptedIdsRoute.addRoute(context, coordinator);
+    AcceptedIdsRoute.addRoutes(context, coordinator);
     PendingRoute.addRoute(context, coordinator);
     DismissalRoute.addRoute(context, coordinator);
     MembershipRoutes.addRoutes(context, coordinator);

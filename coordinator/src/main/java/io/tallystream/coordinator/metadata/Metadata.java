@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.RunList;
@@ -242,6 +243,13 @@ public final class Metadata {
     }
   }
 
+  /** Returns the {@link HashedSites}. Call it off the main loop, as {@link #countAcceptedIds}. */
+  public long[] listHashedSiteIds() {
+    synchronized (sequenceIndex) {
+      return sequenceIndex.getHashedSiteIds().toLongArray();
+    }
+  }
+
   public SegmentBlocks getPlannedBlocks() {
     return plannedBlocks;
   }
@@ -283,6 +291,7 @@ public final class Metadata {
     List<FrameRange> pending = new ArrayList<>(excludedRecords.getPending().getRanges());
     return () -> {
       snapshot.setStreamTimes(streamTimes.writeSnapshot());
+      snapshot.addAllHashedSiteIds(sequenceIndex.getHashedSiteIds());
       snapshot.addAllIndexLayerCounts(sequenceIndex.getPackedIds().exportLayers(chunks));
       for (RunList page : sequenceIndex.exportIntervals(SNAPSHOT_RUNS_PER_CHUNK)) {
         chunks.add(ByteStrings.toSlice(page.encodeRuns()));
@@ -310,6 +319,7 @@ public final class Metadata {
             ? OptionalLong.of(snapshot.getWatermarkMillis())
             : OptionalLong.empty();
     metadata.streamTimes.readSnapshot(snapshot.getStreamTimes());
+    metadata.sequenceIndex.getHashedSiteIds().addAll(snapshot.getHashedSiteIdsList());
     metadata.release = snapshot.getRelease();
     snapshot
         .getOutputDigestsList()

@@ -1,11 +1,14 @@
 package io.tallystream.coordinator.metadata;
 
 import io.tallystream.coordinator.metadata.StreamTable.Column;
+import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -48,6 +51,9 @@ public final class SequenceIndex {
   /** The number of new intervals after which ids are packed. */
   private final int packingIntervalCount;
 
+  /** See {@link HashedSites}. */
+  private final LongSet hashedSiteIds = new LongLinkedOpenHashSet();
+
   private long lowerIntervalCount;
   private int keptStreamCount;
 
@@ -58,6 +64,10 @@ public final class SequenceIndex {
   SequenceIndex(PackedIdSet packedIds, int packingIntervalCount) {
     this.packedIds = packedIds;
     this.packingIntervalCount = packingIntervalCount;
+  }
+
+  LongSet getHashedSiteIds() {
+    return hashedSiteIds;
   }
 
   PackedIdSet getPackedIds() {
@@ -320,6 +330,9 @@ public final class SequenceIndex {
 
   /** Adds a stream whose only recent interval is {@code run}. */
   private void addStream(long siteId, long streamId, long packedLast, Interval run) {
+    if (HashedSites.isHashedStream(siteId, streamId)) {
+      hashedSiteIds.add(siteId);
+    }
     int row = streams.addRow(siteId, streamId);
     setHighestInterval(row, run);
     streams.setCell(row, Column.PACKED_LAST, packedLast);

@@ -76,10 +76,27 @@ class MetadataTest {
     assertThat(restored.getPlan(3).getManifest().getRecordCount()).isEqualTo(5);
   }
 
+  @Test
+  void listsTheSitesOfHashedStreamsAlsoAfterTheyArePacked() {
+    RunList runs = new RunList();
+    runs.addRun(1L << 60, 1L << 50, 0, 1, 0);
+    for (int streamId = 0; streamId < 40_000; streamId++) {
+      runs.addRun(1L << 61, streamId, 0, 1, 0);
+    }
+    metadata.applyEntry(createCut(runs));
+
+    assertThat(Metadata.readSnapshot(metadata.captureSnapshot().get()).listHashedSiteIds())
+        .containsExactly(1L << 60);
+  }
+
   /** Returns the next batch: one block with one run. */
   private ByteSlice createCut(long firstSequence, long count, long maxEventTime) {
     RunList runs = new RunList();
     runs.addRun(1, 1, firstSequence, count, maxEventTime);
+    return createCut(runs);
+  }
+
+  private ByteSlice createCut(RunList runs) {
     long blockIndex = metadata.getPlannedBatch();
     CutRange.Builder range =
         CutRange.newBuilder()
