@@ -41,12 +41,19 @@ final class BatchesArePublishedInOrder implements Invariant {
       Manifest manifest = message.envelope().getPublish().getManifest();
       long batch = manifest.getHeader().getBatch();
       if (batch > getPublishedBatch() + 1
-          || !manifest.equals(history.getPlan(batch).getManifest())) {
+          || !isManifestOf(manifest, batch)) {
         throw createViolation(
             "%s publishes batch=%d out of order or with another manifest; publishedBatch=%d"
                 .formatted(message.sender(), batch, getPublishedBatch()));
       }
     }
+  }
+
+  /** Batch 0 has no plan. It ends a reseed from before the first release. */
+  private boolean isManifestOf(Manifest manifest, long batch) {
+    return batch == 0
+        ? manifest.getRecordCount() == 0
+        : manifest.equals(history.getPlan(batch).getManifest());
   }
 
   @Override

@@ -17,10 +17,13 @@ import java.util.Set;
 
 /**
  * Invariant 6: once a shard has answered a fence, it applies no request of a lower epoch. Every
- * commit, publication and discard must stem from a request that was not stale when it arrived.
+ * commit, publication and discard must stem from a request that was not stale when it arrived. Each
+ * epoch of a shard has one holder, because a shared sink tells its writers apart only by epoch.
  */
 final class StaleEpochsAreRejected implements Invariant {
   private record CommitKey(long batch, int partition, long attempt) {}
+
+  private record ShardEpoch(int shardIndex, long epoch) {}
 
   private static final class Shard {
     final Set<CommitKey> permittedCommits = new HashSet<>();
@@ -36,6 +39,7 @@ final class StaleEpochsAreRejected implements Invariant {
 
   private final SimulatedCluster cluster;
   private final Map<String, Shard> shardsByName = new HashMap<>();
+  private final Map<ShardEpoch, String> holdersByEpoch = new HashMap<>();
 
   StaleEpochsAreRejected(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -126,6 +130,13 @@ final class StaleEpochsAreRejected implements Invariant {
     }
     if (status.getFenced()) {
       shard.fencedEpoch = status.getEpoch();
+    }
+    if (status.getFenced() && !status.getCopy()) {
+      ShardEpoch epoch = new ShardEpoch(status.getShardIndex(), status.getEpoch());
+      String holder = holdersByEpoch.computeIfAbsent(epoch, absent -> name);
+      if (!holder.equals(name)) {
+        throw createViolation("%s and %s are both holders in %s".formatted(holder, name, epoch));
+      }
     }
   }
 
