@@ -40,8 +40,7 @@ final class BatchesArePublishedInOrder implements Invariant {
     } else if (message.envelope().hasPublish()) {
       Manifest manifest = message.envelope().getPublish().getManifest();
       long batch = manifest.getHeader().getBatch();
-      if (batch > getPublishedBatch() + 1
-          || !isManifestOf(manifest, batch)) {
+      if (batch > getPublishedBatch() + 1 || !isManifestOf(manifest, batch)) {
         throw createViolation(
             "%s publishes batch=%d out of order or with another manifest; publishedBatch=%d"
                 .formatted(message.sender(), batch, getPublishedBatch()));
