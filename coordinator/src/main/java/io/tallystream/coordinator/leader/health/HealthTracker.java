@@ -339,7 +339,7 @@ public final class HealthTracker {
     if (!suspicion.isDegraded()) {
       context.alarms.clearAlarm(SLOW_DISK, name);
       context.alarms.clearAlarm(SLOW_LINK, name);
-    } else if (nowMillis - suspicion.getSinceMillis() >= ALARM_DELAY_MILLIS) {
+    } else if (suspicion.getSlowMillis(nowMillis) >= ALARM_DELAY_MILLIS) {
       Degradation degradation = suspicion.getDegradation();
       if (degradation.getDisk()) {
         context.alarms.raiseAlarm(

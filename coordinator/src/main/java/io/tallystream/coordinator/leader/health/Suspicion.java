@@ -35,6 +35,7 @@ final class Suspicion {
   private final Set<String> peers = new TreeSet<>();
   private State state = State.HEALTHY;
   private boolean disk;
+  private boolean testFailed;
   private long sinceMillis;
   private long lastFindingMillis;
   private long testDelayMillis;
@@ -52,9 +53,13 @@ final class Suspicion {
     return state == State.DEGRADED || state == State.TESTING;
   }
 
-  /** Returns when the current run of findings began. */
-  long getSinceMillis() {
-    return sinceMillis;
+  /**
+   * Returns for how long the node is known to have been slow. The time after its last finding
+   * counts only once it has failed a test, since a fault that has ended also leaves it degraded for
+   * a while.
+   */
+  long getSlowMillis(long nowMillis) {
+    return (testFailed ? nowMillis : lastFindingMillis) - sinceMillis;
   }
 
   /** Returns all that was found slow since the node was last healthy. */
@@ -72,6 +77,7 @@ final class Suspicion {
   void advanceState(@Nullable Degradation finding, boolean testStarted, long nowMillis) {
     if (finding != null) {
       recordFinding(finding, nowMillis);
+      testFailed |= state == State.TESTING;
       // One slow sync is reported for less than twice slowMillis, and is no reason to move.
       long confirmationMillis = peers.isEmpty() ? 2 * slowMillis : LINK_CONFIRMATION_MILLIS;
       if (state == State.TESTING
@@ -95,6 +101,7 @@ final class Suspicion {
       state = State.PENDING;
       sinceMillis = nowMillis;
       disk = false;
+      testFailed = false;
       peers.clear();
       if (nowMillis - lastFindingMillis > MEMORY_MILLIS) {
         testDelayMillis = 0;

@@ -9,6 +9,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SuspicionTest {
   private static final long STEP_MILLIS = 500;
 
+  private final Suspicion suspicion = new Suspicion(1_000);
+
   /**
    * Each character is one step. An input is a slow disk (d), a slow link (l), no finding (.), or no
    * finding from a worker that has not started its test (?). An output is the state's initial.
@@ -37,8 +39,14 @@ class SuspicionTest {
         .endsWith(expectedEnd);
   }
 
-  private static String listStates(String inputs) {
-    Suspicion suspicion = new Suspicion(1_000);
+  @ParameterizedTest
+  @CsvSource({"llll..., 1500", "ll....??????, 500", "ll.....l...., 6000"})
+  void countsTimeAfterLastFindingOnlyAfterFailedTest(String inputs, long expectedMillis) {
+    listStates(inputs);
+    assertThat(suspicion.getSlowMillis(inputs.length() * STEP_MILLIS)).isEqualTo(expectedMillis);
+  }
+
+  private String listStates(String inputs) {
     StringBuilder states = new StringBuilder();
     for (int index = 0; index < inputs.length(); index++) {
       char input = inputs.charAt(index);
