@@ -13,7 +13,7 @@ import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
-import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.io.IOException;
@@ -74,8 +74,7 @@ public final class ArchiveHost {
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
     ArchiveHost host = new ArchiveHost(environment, cluster, nodeName, messenger);
     messenger.setHandler(
-        Envelope.BodyCase.LEDGER,
-        (sender, envelope) -> host.handleMessage(sender, envelope.getLedger()));
+        Envelope.BodyCase.LEDGER, (sender, envelope) -> host.handleMessage(sender, envelope));
     host.archivesByShard.values().forEach(host::scrubArchive);
     return host;
   }
@@ -122,7 +121,8 @@ public final class ArchiveHost {
         onResult);
   }
 
-  private void handleMessage(String sender, LedgerMessage message) {
+  private void handleMessage(String sender, Envelope envelope) {
+    LedgerMessage message = envelope.getLedger();
     if (message.hasAuditRepair()) {
       handleRepair(sender, message.getAuditRepair());
     }
@@ -130,22 +130,30 @@ public final class ArchiveHost {
     if (archive == null
         || !message.hasArchiveRequest()
         || cluster.findNode(sender).filter(node -> node.role() == Role.LEDGER).isEmpty()
-        || !archive.busySenders.add(sender)) {
+        || archive.busySenders.contains(sender)) {
       return;
     }
+    messenger
+        .getRequests()
+        .acceptRequest(sender, envelope)
+        .ifPresent(
+            responder -> serveRequest(archive, sender, message.getArchiveRequest(), responder));
+  }
+
+  private void serveRequest(
+      Archive archive, String sender, ArchiveRequest request, Requests.Responder responder) {
+    archive.busySenders.add(sender);
     StoreContext context = LedgerSettings.createStoreContext(environment, cluster);
     executor.submitTask(
-        () -> executeRequest(archive, context, message.getArchiveRequest()),
+        () -> executeRequest(archive, context, request),
         response -> {
           archive.busySenders.remove(sender);
-          response.ifPresent(
+          response.ifPresentOrElse(
               value ->
-                  messenger.sendMessage(
-                      sender,
-                      Priority.SPARE_COPY,
+                  responder.sendResponse(
                       Envelope.newBuilder()
-                          .setLedger(LedgerMessage.newBuilder().setArchiveResponse(value))
-                          .build()));
+                          .setLedger(LedgerMessage.newBuilder().setArchiveResponse(value))),
+              responder::sendFailure);
         });
   }
 
@@ -171,8 +179,6 @@ public final class ArchiveHost {
       }
       ArchiveResponse.Builder response =
           ArchiveResponse.newBuilder()
-              .setRequestId(request.getRequestId())
-              .setShardIndex(archive.shardIndex)
               .setPosition(
                   request.hasPage() ? store.appendPage(request.getPage()) : store.getPosition());
       if (request.hasFetchPosition()) {

@@ -17,6 +17,7 @@ import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.protocol.transport.LinkMonitor;
+import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LedgerNode {
   private final List<HostedShard> shards = new ArrayList<>();
+  private final Requests requests;
   private final QueryRouter router;
   private final LedgerReader reader;
   private boolean fenceReceived;
@@ -48,6 +50,7 @@ public final class LedgerNode {
           new SinkSpec(
               cluster.clusterId(), index, nodeNames.size(), cluster.partitionCount(), schemas));
     }
+    requests = messenger.getRequests();
     router = new QueryRouter(environment, cluster, nodeName, messenger, this::executeQuery);
     reader = new LedgerReader(environment, specs.get(nodeNames.indexOf(nodeName)), router);
     NodeContext context =
@@ -144,8 +147,13 @@ public final class LedgerNode {
   private void handlePeerMessage(String sender, Envelope envelope) {
     LedgerMessage message = envelope.getLedger();
     switch (message.getBodyCase()) {
-      case QUERY_REQUEST -> router.handleRequest(sender, message.getQueryRequest());
-      case QUERY_RESPONSE -> router.handleResponse(message.getQueryResponse());
+      case QUERY_REQUEST ->
+          requests
+              .acceptRequest(sender, envelope)
+              .ifPresent(
+                  responder ->
+                      router.handleRequest(
+                          sender, message.getQueryRequest().getQuery(), responder));
       case PUBLISHED_BATCH -> {
         reader.notifyPublished();
         shards.forEach(shard -> shard.findSession().ifPresent(ShardSession::advanceCopy));
@@ -153,11 +161,7 @@ public final class LedgerNode {
       case AUDIT_REPAIR ->
           findSession(message.getAuditRepair().getItem().getShardIndex())
               .ifPresent(session -> session.handleRepair(sender, message.getAuditRepair()));
-      case ARCHIVE_RESPONSE ->
-          findSession(message.getArchiveResponse().getShardIndex())
-              .ifPresent(
-                  session -> session.handleArchiveResponse(sender, message.getArchiveResponse()));
-      case ARCHIVE_REQUEST, BODY_NOT_SET -> {}
+      case QUERY_RESPONSE, ARCHIVE_RESPONSE, ARCHIVE_REQUEST, BODY_NOT_SET -> {}
     }
   }
 

@@ -40,11 +40,7 @@ public final class LedgerSettings {
       new Setting("ledger_file_bytes", 32 << 20, 1024, 1 << 30, "Size of one data file.");
   public static final Setting PAGE_BYTES =
       new Setting(
-          "ledger_page_bytes",
-          1 << 20,
-          64,
-          4 << 20,
-          "Size of one message with audit items or a part of a read.");
+          "ledger_page_bytes", 1 << 20, 64, 4 << 20, "Size of one message with audit items.");
   public static final Setting COMPACTION_RATIO_PERCENT =
       new Setting(
           "ledger_compaction_ratio_percent",

@@ -15,7 +15,6 @@ import io.tallystream.ledger.read.OldestReadableVersion;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.proto.ArchiveResponse;
 import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
@@ -186,10 +185,6 @@ final class ShardSession {
 
   void handleStateRequest(String sender, StateRequest request) {
     states.handleRequest(sender, request);
-  }
-
-  void handleArchiveResponse(String sender, ArchiveResponse response) {
-    archive.handleResponse(sender, response);
   }
 
   void handleRepair(String sender, AuditRepair repair) {

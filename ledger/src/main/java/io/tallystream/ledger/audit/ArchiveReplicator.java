@@ -16,6 +16,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
@@ -23,7 +24,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +36,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ArchiveReplicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveReplicator.class);
-  private static final long REQUEST_TIMEOUT_MILLIS = 1500;
 
   /** The shard's own copy, and the thread that uses it. */
   public record LocalCopy(
@@ -55,7 +54,9 @@ public final class ArchiveReplicator {
     /** Whether it has lost batches since the last fence, so that its log may be restored too. */
     boolean rolledBack;
 
-    long requestId;
+    /** Identifies the latest exchange, which replaces any earlier one. */
+    long requestNumber;
+
     long requestMillis = Long.MIN_VALUE / 2;
 
     Host(NodeSpec node) {
@@ -64,7 +65,6 @@ public final class ArchiveReplicator {
   }
 
   private final EventLoop eventLoop;
-  private final RandomGenerator random;
   private final Messenger messenger;
   private final String shardName;
   private final LocalCopy local;
@@ -94,7 +94,6 @@ public final class ArchiveReplicator {
       Messenger messenger,
       LocalCopy local) {
     eventLoop = environment.getEventLoop();
-    random = environment.getRandom();
     this.messenger = messenger;
     this.local = local;
     soleNode = cluster.getNodes(Role.LEDGER).size() == 1;
@@ -196,10 +195,7 @@ public final class ArchiveReplicator {
       host.position = AuditPosition.getDefaultInstance();
       host.responsive = false;
       sendRequest(
-          host,
-          ArchiveRequest.newBuilder()
-              .setRequestId(startRequest(host, eventLoop.getMonotonicMillis()))
-              .addAllTruncations(truncations));
+          host, startRequest(host), ArchiveRequest.newBuilder().addAllTruncations(truncations));
     }
     int localIndex = marks.indexOf(localPosition.getMark());
     if (affectedHosts.isEmpty() && localIndex >= 0) {
@@ -236,71 +232,57 @@ public final class ArchiveReplicator {
                 updateLocalPosition(position, currentPublishedBatch);
               });
     }
-    long nowMillis = eventLoop.getMonotonicMillis();
     for (Host host : hosts) {
-      if (host.waiting && nowMillis - host.requestMillis > REQUEST_TIMEOUT_MILLIS) {
-        host.waiting = false;
-        host.responsive = false;
-      }
       if (!host.waiting) {
-        contactHost(host, nowMillis);
+        contactHost(host);
       }
     }
   }
 
-  public void handleResponse(String sender, ArchiveResponse response) {
-    for (Host host : hosts) {
-      if (host.node.name().equals(sender)
-          && host.waiting
-          && host.requestId == response.getRequestId()) {
-        host.rolledBack |= response.getPosition().getBatch() < host.position.getBatch();
-        host.position = response.getPosition();
-        host.responsive = true;
-        if (response.hasPage()) {
-          restorePage(host, response.getPage());
-        } else {
-          host.waiting = false;
-          contactHost(host, eventLoop.getMonotonicMillis());
-        }
-      }
+  private void handleResponse(Host host, ArchiveResponse response) {
+    host.rolledBack |= response.getPosition().getBatch() < host.position.getBatch();
+    host.position = response.getPosition();
+    host.responsive = true;
+    if (response.hasPage()) {
+      restorePage(host, response.getPage());
+    } else {
+      host.waiting = false;
+      contactHost(host);
     }
   }
 
-  private void contactHost(Host host, long nowMillis) {
+  private void contactHost(Host host) {
     long hostBatch = host.position.getBatch();
     if (fenced
         && !hotCopy
         && !host.rolledBack
         && host.responsive
         && hostBatch < localPosition.getBatch()) {
-      long requestId = startRequest(host, nowMillis);
+      long requestNumber = startRequest(host);
       AuditPosition start = host.position;
       local
           .tasks()
           .submitTask(
               () -> readPage(start),
               result ->
-                  result.ifPresent(
+                  result.ifPresentOrElse(
                       page ->
                           sendRequest(
-                              host,
-                              ArchiveRequest.newBuilder().setRequestId(requestId).setPage(page))));
+                              host, requestNumber, ArchiveRequest.newBuilder().setPage(page)),
+                      () -> handleFailure(host, requestNumber)));
     } else if (fenced
         && canFetchFrom(host)
         && (fetchHost == null || fetchHost.equals(host) || !canFetchFrom(fetchHost))) {
       // A batch of several pages must come from one host.
       fetchHost = host;
       sendRequest(
-          host,
-          ArchiveRequest.newBuilder()
-              .setRequestId(startRequest(host, nowMillis))
-              .setFetchPosition(localPosition));
-    } else if (nowMillis - host.requestMillis >= Timeouts.RETRY_MILLIS) {
-      sendRequest(host, ArchiveRequest.newBuilder().setRequestId(startRequest(host, nowMillis)));
+          host, startRequest(host), ArchiveRequest.newBuilder().setFetchPosition(localPosition));
+    } else if (eventLoop.getMonotonicMillis() - host.requestMillis >= Timeouts.RETRY_MILLIS) {
+      sendRequest(host, startRequest(host), ArchiveRequest.newBuilder());
     }
   }
 
-  /** Returns empty while an item awaits its repair; the request then times out. */
+  /** Returns empty while an item awaits its repair. */
   private Optional<AuditPage> readPage(AuditPosition start) throws IOException {
     try {
       return Optional.of(local.store().readPage(start, local.pageBytes()));
@@ -317,23 +299,37 @@ public final class ArchiveReplicator {
     return host.responsive && host.position.getBatch() > localPosition.getBatch();
   }
 
-  private long startRequest(Host host, long nowMillis) {
+  private long startRequest(Host host) {
     host.waiting = true;
-    host.requestMillis = nowMillis;
-    host.requestId = random.nextLong();
-    return host.requestId;
+    host.requestMillis = eventLoop.getMonotonicMillis();
+    return ++host.requestNumber;
   }
 
-  private void sendRequest(Host host, ArchiveRequest.Builder request) {
+  private void sendRequest(Host host, long requestNumber, ArchiveRequest.Builder request) {
     LedgerMessage.Builder message =
         LedgerMessage.newBuilder().setArchiveRequest(request.setShardIndex(local.shardIndex()));
-    messenger.sendMessage(
-        host.node.name(), Priority.SPARE_COPY, Envelope.newBuilder().setLedger(message).build());
+    messenger
+        .getRequests()
+        .sendRequest(
+            new Requests.Target(host.node.name(), Priority.SPARE_COPY, Requests.Deadline.SHORT),
+            Envelope.newBuilder().setLedger(message),
+            response -> {
+              if (host.requestNumber == requestNumber) {
+                handleResponse(host, response.getLedger().getArchiveResponse());
+              }
+            },
+            () -> handleFailure(host, requestNumber));
+  }
+
+  private static void handleFailure(Host host, long requestNumber) {
+    if (host.requestNumber == requestNumber) {
+      host.waiting = false;
+      host.responsive = false;
+    }
   }
 
   private void restorePage(Host host, AuditPage page) {
     restoredPages.increment();
-    host.requestId = 0;
     local
         .tasks()
         .submitTask(
