@@ -1,19 +1,29 @@
 package io.tallystream.cli;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tallystream.cluster.config.KnownSettings;
+import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.log.MetadataLog;
+import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.NodeEnvironment;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +87,63 @@ class ArchitectureTest {
         .orShould()
         .callMethod(Thread.class, "start")
         .check(CLASSES);
+  }
+
+  @Test
+  void leaderStateAndPoliciesHaveNoClockAndNoIo() {
+    noClasses()
+        .that()
+        .resideInAPackage("..leader.state..")
+        .or()
+        .implement(Policy.class)
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(
+            LeaderContext.class,
+            NodeEnvironment.class,
+            EventLoop.class,
+            Messenger.class,
+            MetadataLog.class,
+            RandomGenerator.class)
+        .check(CLASSES);
+  }
+
+  /**
+   * The state has no public mutable field, and every method that changes it is void or named so.
+   */
+  @Test
+  void leaderPoliciesDoNotWriteState() {
+    noClasses()
+        .that()
+        .implement(Policy.class)
+        .or()
+        .haveSimpleName("AttemptPlacer")
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.describe(
+                "changes the state or the metadata",
+                call ->
+                    call.getTargetOwner()
+                            .getPackageName()
+                            .matches(".*coordinator\\.(leader\\.state|metadata)")
+                        && (call.getTarget().getRawReturnType().isEquivalentTo(void.class)
+                            || call.getName()
+                                .matches("(accept|apply|start(?!Millis)|take|remove)[A-Z].*"))))
+        .check(CLASSES);
+    fields()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAPackage("..leader.state..")
+        .and()
+        .arePublic()
+        .should()
+        .beFinal()
+        .check(CLASSES);
+  }
+
+  @Test
+  void leaderPackagesHaveNoCycle() {
+    slices().matching("..coordinator.leader.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -1,0 +1,229 @@
+package io.tallystream.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.proto.AttemptSpec;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.LinkWait;
+import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The leader's handlers and commands, when a node fails or is slow. */
+class LeaderFaultsTest {
+  private final FakeCluster cluster =
+      new FakeCluster(4, 2, 4, Map.of(CoordinatorSettings.CHECKPOINT_INTERVAL, 2_000));
+
+  @BeforeEach
+  void releaseFirstBatches() {
+    cluster.publishBatches(3);
+    cluster.waitUntil("a release", () -> cluster.getMetadata().getReleasedBatch() == 3);
+    cluster.waitUntilFullyReplicated();
+  }
+
+  @Test
+  void recoversAndRepairsAfterCrashThenMovesPartitionBack() {
+    cluster.planBatch(10);
+    cluster.getWorker(1).host.killProcess();
+    cluster.publishBatches(2);
+    assertThat(cluster.getMetric("partition_recoveries_total")).isEqualTo(1);
+    assertThat(cluster.getStatus().workers())
+        .extracting(WorkerStatus::live)
+        .containsExactly(true, false, true, true);
+    assertThat(cluster.getStatus().fullyReplicated()).isFalse();
+    cluster.getWorker(1).host.restartProcess();
+    cluster.waitUntil(
+        "even load",
+        () ->
+            cluster.workers.stream().allMatch(worker -> worker.getPartitions().size() == 1)
+                && cluster.getMetric("partition_moves_total") == 1);
+    cluster.waitUntilFullyReplicated();
+  }
+
+  @Test
+  void copiesBlocksAndCheckpointsThatWorkerLost() {
+    cluster.setStalled(true);
+    cluster.planBatch(10);
+    cluster.getWorker(1).blocks.removeInterval(0, Long.MAX_VALUE);
+    cluster.getWorker(1).checkpoints.clear();
+    cluster.simulator.runFor(3_000);
+    assertThat(cluster.workers)
+        .filteredOn(worker -> worker.blocks.containsInterval(3, 4))
+        .hasSize(3);
+    for (int partition : List.of(0, 1, 2, 3)) {
+      assertThat(cluster.workers)
+          .filteredOn(
+              worker ->
+                  worker.checkpoints.stream()
+                      .anyMatch(checkpoint -> checkpoint.getPartition() == partition))
+          .hasSizeGreaterThanOrEqualTo(3);
+    }
+  }
+
+  @Test
+  void suspectsPausedWorkerAfterTimeoutOnly() {
+    SimulatedHost host = cluster.getWorker(2).host;
+    for (long pauseMillis : List.of(150L, 600L)) {
+      host.setPaused(true);
+      cluster.simulator.runFor(pauseMillis);
+      host.setPaused(false);
+      cluster.simulator.runFor(5_000);
+      assertThat(cluster.getMetric("worker_suspicions_total")).isEqualTo(pauseMillis > 300 ? 1 : 0);
+    }
+    assertThat(cluster.workers).allMatch(worker -> worker.getPartitions().size() == 1);
+  }
+
+  @Test
+  void speculatesBesideStalledAttempt() {
+    cluster.simulator.runFor(5_000);
+    cluster.getWorker(3).stalled = true;
+    cluster.publishBatches(1);
+    assertThat(cluster.getMetric("speculative_attempts_total")).isEqualTo(1);
+    assertThat(cluster.getStatus().batches().get(3).speculativeAttemptCount()).isEqualTo(1);
+  }
+
+  @Test
+  void adoptsAttemptsAfterRestartOfLeader() {
+    cluster.restartCoordinator();
+    cluster.publishBatches(1);
+    assertThat(cluster.getMetric("attempts_adopted_total")).isEqualTo(4);
+    assertThat(cluster.getMetric("partition_recoveries_total")).isZero();
+  }
+
+  @Test
+  void movesShardOfCrashedLedgerNode() {
+    cluster.ledger.hosts.get(0).killProcess();
+    cluster.simulator.runFor(20);
+    assertThat(cluster.getStatus().waitingFor()).contains("l0, which is unreachable");
+    cluster.publishBatches(1);
+    assertThat(cluster.getMetadata().getLedgerView().getHoldersList())
+        .contains(ShardHolder.newBuilder().setViewNumber(1).setNode("l1").build());
+    assertThat(cluster.waitForAlarm("ledger_copy_missing").cause()).contains("the loss of l1");
+  }
+
+  @Test
+  void reseedsShardThatLostReleasedBatches() {
+    cluster.ledger.statuses.get(1).setPublishedBatch(0).clearPublishedPlanHash();
+    cluster.ledger.dropCommits(1, 0);
+    cluster.publishBatches(1);
+    assertThat(cluster.getMetric("ledger_reseed_requests_total")).isEqualTo(1);
+    assertThat(
+            cluster.workers.stream()
+                .flatMap(
+                    worker ->
+                        worker
+                            .listReceived(Envelope::hasWorkerPoll, Envelope::getWorkerPoll)
+                            .stream())
+                .flatMap(poll -> poll.getAssignment().getAttemptsList().stream())
+                .filter(AttemptSpec::getSeed)
+                .map(AttemptSpec::getPartition))
+        .containsOnly(1, 3);
+  }
+
+  @Test
+  void withholdsAndRecomputesBatchWhoseTotalsLackRecord() {
+    cluster.ledger.lostRecordCount = 1;
+    cluster.planBatch(10);
+    assertThat(cluster.waitForAlarm("control_totals").cause())
+        .contains("account for 9 of 10 records");
+    cluster.simulator.runFor(12_000);
+    assertThat(cluster.getMetadata().getIntentBatch()).isEqualTo(3);
+    assertThat(cluster.getMetric("ledger_discard_requests_total")).isEqualTo(4);
+    assertThat(cluster.callCoordinator(Coordinator::findJobStall).orElseThrow())
+        .startsWith("batch 4 has been stalled for 12 s");
+    cluster.ledger.lostRecordCount = 0;
+    cluster.waitUntilPublished();
+  }
+
+  @Test
+  void showsAlarmOfShardWhileItIsReported() {
+    cluster
+        .ledger
+        .statuses
+        .get(0)
+        .addAlarms(
+            new AlarmType("disk_low", "Add space.").createAlarm("l0", "The disk is nearly full."));
+    assertThat(cluster.waitForAlarm("disk_low").subject()).isEqualTo("l0");
+    cluster.ledger.statuses.get(0).clearAlarms();
+    cluster.simulator.runFor(500);
+    assertThat(cluster.listAlarmCodes()).isEmpty();
+  }
+
+  @Test
+  void avoidsWorkerWithSlowDiskUntilItPassesLoadTest() {
+    FakeWorker slow = cluster.getWorker(2);
+    slow.reportChange =
+        report -> report.setHealth(report.getHealth().toBuilder().setDiskWaitMillis(5_000));
+    assertThat(cluster.waitForAlarm("slow_disk").subject()).isEqualTo("w2");
+    assertThat(slow.getPartitions()).isEmpty();
+    assertThat(cluster.getWorker(0).lastPoll.getHealth().getDegradedWorkersList())
+        .containsExactly("w2");
+    slow.reportChange = report -> {};
+    cluster.waitUntil(
+        "a load test", () -> slow.lastPoll.getHealth().getLoadTest().getDiskBytes() > 0);
+    cluster.waitUntil("its return", () -> slow.getPartitions().size() == 1);
+    assertThat(cluster.listAlarmCodes()).isEmpty();
+  }
+
+  @Test
+  void evacuatesWorkerWithSlowLinks() {
+    cluster.getWorker(2).reportChange =
+        report ->
+            report.setHealth(
+                report.getHealth().toBuilder()
+                    .addLinks(LinkWait.newBuilder().setPeer("w0").setWaitMillis(5_000))
+                    .addLinks(LinkWait.newBuilder().setPeer("w1").setWaitMillis(5_000)));
+    assertThat(cluster.waitForAlarm("slow_link").cause())
+        .startsWith("The link between w2 and w0, w1 is slow");
+    assertThat(cluster.getMetric("attempts_evacuated_total")).isEqualTo(1);
+    assertThat(cluster.getWorker(2).getPartitions()).isEmpty();
+  }
+
+  @Test
+  void lowersShareOfBusyMachineAndMovesItsSites() {
+    for (FakeWorker worker : cluster.workers) {
+      int percent = worker.name.equals("w0") ? 100 : 30;
+      worker.reportChange =
+          report ->
+              report
+                  .setTotalCpuTicks(100 * cluster.simulator.getNowMillis())
+                  .setBusyCpuTicks(percent * cluster.simulator.getNowMillis())
+                  .setReceivedRecordCount(500 * cluster.simulator.getNowMillis());
+    }
+    FakeWorker busy = cluster.getWorker(0);
+    cluster.waitUntil("a lower share", () -> busy.lastPoll.getLoadSharePercent() > 0);
+    assertThat(busy.lastPoll.getLoadSharePercent()).isBetween(60, 80);
+    cluster.waitUntil("a transfer", () -> busy.lastPoll.hasSiteTransfer());
+    assertThat(busy.lastPoll.getSiteTransfer().getReceiver()).isIn("w1:3", "w2:3", "w3:3");
+  }
+
+  @Test
+  void refusesInputWhileLostPartitionFitsNoWorker() {
+    cluster.workers.forEach(
+        worker -> worker.reportChange = report -> setStateBytes(report, 400 << 20));
+    assertThat(cluster.waitForAlarm("state_memory_low").cause()).contains("takes 1600 MiB");
+    assertThat(cluster.getWorker(0).lastPoll.getStateMemoryFull()).isFalse();
+    cluster.getWorker(3).host.killProcess();
+    assertThat(cluster.waitForAlarm("state_memory_full").cause())
+        .startsWith("No live worker has room");
+    cluster.waitUntil("the refusal", () -> cluster.getWorker(0).lastPoll.getStateMemoryFull());
+    cluster.getWorker(0).reportChange =
+        report -> setStateBytes(report.setMaxHeapBytes(4L << 30), 400 << 20);
+    cluster.waitUntil("the recovery", () -> cluster.getWorker(0).getPartitions().size() == 2);
+    cluster.waitUntil("input", () -> !cluster.getWorker(0).lastPoll.getStateMemoryFull());
+  }
+
+  private static void setStateBytes(WorkerReport.Builder report, long byteCount) {
+    for (int index = 0; index < report.getAttemptsCount(); index++) {
+      report.setAttempts(index, report.getAttempts(index).toBuilder().setStateBytes(byteCount));
+    }
+  }
+}
