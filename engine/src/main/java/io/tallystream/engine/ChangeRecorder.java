@@ -181,7 +181,7 @@ final class ChangeRecorder {
     gaps.addRows(count);
     long[] gapColumn = gaps.getColumn(0);
     for (int index = 0, nextSlot = 0; index < count; nextSlot = rowIndexes[index++] + 1) {
-      gapColumn[index] = rowIndexes[index] - nextSlot;
+      gapColumn[index] = (long) rowIndexes[index] - nextSlot;
     }
     values.clear();
     rows.gatherTrailingFields(rowIndexes, count, values);

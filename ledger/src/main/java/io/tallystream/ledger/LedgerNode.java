@@ -3,7 +3,6 @@ package io.tallystream.ledger;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
-import io.tallystream.ledger.copy.StateServer;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.read.QueryRouter;
@@ -76,7 +75,11 @@ public final class LedgerNode {
     messenger.setHandler(Envelope.BodyCase.LEDGER, this::handlePeerMessage);
     messenger.setHandler(
         Envelope.BodyCase.STATE_REQUEST,
-        (sender, envelope) -> handleStateRequest(messenger, sender, envelope.getStateRequest()));
+        (sender, envelope) ->
+            messenger
+                .getRequests()
+                .acceptRequest(sender, envelope)
+                .ifPresent(responder -> handleStateRequest(envelope.getStateRequest(), responder)));
     shards.forEach(HostedShard::openIfStored);
   }
 
@@ -133,11 +136,10 @@ public final class LedgerNode {
     findShard(shardIndex).ifPresent(shard -> shard.handleWrite(sender, envelope));
   }
 
-  private void handleStateRequest(Messenger messenger, String sender, StateRequest request) {
+  private void handleStateRequest(StateRequest request, Requests.Responder responder) {
     findSession(getShardIndex(request.getPartition()))
         .ifPresentOrElse(
-            session -> session.handleStateRequest(sender, request),
-            () -> StateServer.refuseRequest(messenger, sender, request));
+            session -> session.handleStateRequest(request, responder), responder::sendFailure);
   }
 
   private int getShardIndex(int partition) {

@@ -22,6 +22,7 @@ import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.StateRequest;
+import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
@@ -129,8 +130,7 @@ final class ShardSession {
             floor,
             ContractMetrics.registerMetrics(environment.getMetrics()));
     follower = new CopyFollower(environment, writes, node.router(), archive::getLocalBatch);
-    states =
-        new StateServer(sink, tasks.createLane(environment.getComputeExecutor()), node.messenger());
+    states = new StateServer(sink, tasks.createLane(environment.getComputeExecutor()));
     eventLoop.execute(this::runTick);
     eventLoop.execute(this::scrubAuditStore);
   }
@@ -183,8 +183,8 @@ final class ShardSession {
     queries.executeQuery(view, query, onResult);
   }
 
-  void handleStateRequest(String sender, StateRequest request) {
-    states.handleRequest(sender, request);
+  void handleStateRequest(StateRequest request, Requests.Responder responder) {
+    states.handleRequest(request, responder);
   }
 
   void handleRepair(String sender, AuditRepair repair) {

@@ -56,6 +56,7 @@ public final class SimulationRun {
     simulator.writeTrace(() -> shape + " " + profile + " " + model.getClass().getSimpleName());
     this.simulator = simulator;
     cluster = new SimulatedCluster(simulator, shape.createSpec(), model);
+    cluster.setExternalSink(shape.hasExternalSink());
     workload = new Workload(cluster, profile);
     BlockContents blocks =
         new BlockContents(

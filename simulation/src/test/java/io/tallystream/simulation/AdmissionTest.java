@@ -58,7 +58,10 @@ class AdmissionTest extends ScenarioTestBase {
 
   @SeededTest
   void stopsReplayWhenWorkerReturnsFirst(long seed) {
-    shape.setPartitionCount(16).putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 60_000);
+    shape
+        .useExternalSink()
+        .setPartitionCount(16)
+        .putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 60_000);
     startCluster(seed);
     simulator.runFor(20_000);
     cluster.listNodes(Role.WORKER).forEach(worker -> worker.getCpuCost().setCosts(10_000, 20));
@@ -74,6 +77,7 @@ class AdmissionTest extends ScenarioTestBase {
   @SeededTest
   void replaysThroughSmallQueuesWithoutDroppingMapOutput(long seed) {
     shape
+        .useExternalSink()
         .putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 600_000)
         .putSetting(MessengerSettings.MAX_QUEUED_BYTES, 4_096);
     startCluster(seed);

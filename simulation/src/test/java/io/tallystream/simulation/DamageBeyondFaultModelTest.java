@@ -12,6 +12,7 @@ import java.util.List;
 class DamageBeyondFaultModelTest extends ScenarioTestBase {
   @SeededTest
   void namesPartitionWhoseCheckpointIsLost(long seed) {
+    shape.useExternalSink();
     startCluster(seed);
     run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() > 0);
     wipeNodes(cluster.listNodes(Role.WORKER));
@@ -22,7 +23,7 @@ class DamageBeyondFaultModelTest extends ScenarioTestBase {
 
   @SeededTest
   void namesBlocksThatAreLost(long seed) {
-    shape.putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 3_600_000);
+    shape.useExternalSink().putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 3_600_000);
     startCluster(seed);
     wipeNodes(cluster.listNodes(Role.WORKER));
     assertThat(waitForAlarm("cannot be recomputed"))

@@ -323,6 +323,18 @@ class PublishedFailuresTest extends ScenarioTestBase {
   /** The etcd 3.5 post-mortem: the progress marker was saved ahead of the data. */
   @SeededTest
   void staysExactThroughHundredsOfCrashesWithFrequentCheckpoints(long seed) {
+    shape.useExternalSink();
+    crashHundredsOfTimes(seed);
+    assertThat(getCount("checkpoints_loaded_total")).isGreaterThan(20);
+  }
+
+  @SeededTest
+  void staysExactThroughHundredsOfCrashesWithStatesFromLedger(long seed) {
+    crashHundredsOfTimes(seed);
+    assertThat(getCount("states_restored_total")).isGreaterThan(20);
+  }
+
+  private void crashHundredsOfTimes(long seed) {
     shape.putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 100);
     startCluster(seed);
     List<SimulatedNode> nodes = cluster.listNodes();
@@ -333,7 +345,6 @@ class PublishedFailuresTest extends ScenarioTestBase {
     }
     nodes.forEach(node -> node.getHost().getDisk().cancelCrash());
     run.finishRun();
-    assertThat(getCount("checkpoints_loaded_total")).isGreaterThan(20);
   }
 
   /** Twilio, 2013: charges were repeated after the balance store had lost its data. */

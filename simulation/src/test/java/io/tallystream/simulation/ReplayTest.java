@@ -17,6 +17,7 @@ class ReplayTest extends ScenarioTestBase {
   @SeededTest
   void mapsEachRangeOnceWhenLineageExceedsReplayWindow(long seed) {
     shape
+        .useExternalSink()
         .setPartitionCount(16)
         .putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 5_000)
         .putSetting(CoordinatorSettings.REPLAY_WINDOW_RECORDS, 50);

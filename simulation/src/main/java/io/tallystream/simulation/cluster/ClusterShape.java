@@ -21,6 +21,7 @@ public final class ClusterShape {
   private int domainCount = Integer.MAX_VALUE;
   private int partitionCount = 6;
   private long batchIntervalMillis = 200;
+  private boolean externalSink;
 
   public static ClusterShape drawShape(Simulator simulator) {
     RandomGenerator random = simulator.getRandom();
@@ -36,6 +37,7 @@ public final class ClusterShape {
     shape.partitionCount = (int) simulator.drawLogUniform(shape.shardCount, 12);
     shape.batchIntervalMillis = simulator.drawChance(0.03) ? 1_000 : random.nextLong(50, 300);
     SettingRanges.drawSettings(simulator, shape::putSetting);
+    shape.externalSink = shape.shardCount == 1 && simulator.drawChance(0.5);
     return shape;
   }
 
@@ -67,6 +69,16 @@ public final class ClusterShape {
   public ClusterShape setPartitionCount(int count) {
     partitionCount = count;
     return this;
+  }
+
+  /** Gives the cluster one shard, whose sink stores no state, so that all recovery uses lineage. */
+  public ClusterShape useExternalSink() {
+    externalSink = true;
+    return setShardCount(1);
+  }
+
+  public boolean hasExternalSink() {
+    return externalSink;
   }
 
   public ClusterShape putSetting(Setting setting, long value) {
@@ -104,11 +116,12 @@ public final class ClusterShape {
 
   @Override
   public String toString() {
-    return "workers=%d coordinators=%d shards=%d domains=%s partitions=%d batchIntervalMillis=%d %s"
+    return "workers=%d coordinators=%d shards=%d externalSink=%b domains=%s partitions=%d batchIntervalMillis=%d %s"
         .formatted(
             workerCount,
             coordinatorCount,
             shardCount,
+            externalSink,
             domainCount == Integer.MAX_VALUE ? "per node" : domainCount,
             partitionCount,
             batchIntervalMillis,

@@ -54,7 +54,7 @@ public final class CpuCost {
   private long computeCostMicros(String methodName, Object[] arguments) {
     return switch (methodName) {
       case "mapRange" -> microsPerMappedRecord * ((PlanRange) arguments[1]).getRecordCount();
-      case "applyBatch", "replayBatch" ->
+      case "applyBatch", "applyBatchWithChanges", "replayBatch" ->
           microsPerReducedByte
               * ((List<?>) arguments[1])
                   .stream().mapToLong(section -> ((ByteSlice) section).length()).sum();

@@ -46,6 +46,7 @@ public final class SimulatedCluster {
   private final SortedMap<String, Long> stoppedProcessCounters = new TreeMap<>();
   private boolean hasAlteredOutput;
   private boolean hasHadFileError;
+  private boolean externalSink;
 
   /** Creates the hosts. No node runs before {@link #startNodes}. */
   public SimulatedCluster(Simulator simulator, ClusterSpec spec, JobModel model) {
@@ -55,6 +56,15 @@ public final class SimulatedCluster {
     this.model = model;
     this.messageFaults = new MessageFaults(simulator);
     spec.nodes().forEach(node -> nodesByName.put(node.name(), new SimulatedNode(this, node, spec)));
+  }
+
+  /** Sets whether ledger nodes use an {@link ExternalSink}. */
+  public void setExternalSink(boolean external) {
+    externalSink = external;
+  }
+
+  boolean hasExternalSink() {
+    return externalSink;
   }
 
   public void startNodes() {

@@ -239,7 +239,15 @@ public final class SimulatedNode {
       case LEDGER -> {
         new MembershipTracker(environment, clusterSpec, name, messenger).start();
         LedgerNode shard =
-            LedgerNode.start(environment, clusterSpec, name, messenger, cluster.getSchemas());
+            cluster.hasExternalSink()
+                ? LedgerNode.start(
+                    environment,
+                    clusterSpec,
+                    name,
+                    messenger,
+                    cluster.getSchemas(),
+                    new ExternalSink(environment, clusterSpec))
+                : LedgerNode.start(environment, clusterSpec, name, messenger, cluster.getSchemas());
         LedgerHttpApi.addRoutes(routes, environment, shard.getReader());
       }
     }

@@ -1,6 +1,7 @@
 package io.tallystream.simulation.invariant;
 
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.simulation.model.BatchHistory;
@@ -14,17 +15,20 @@ import java.util.Map;
 
 /**
  * Invariant 4: every attempt at a (plan, partition) yields the same output, and a batch has an
- * intent only when the outputs of its plan together are what the model expects.
+ * intent only when the outputs of its plan together are what the model expects. The state that
+ * their changelog builds equals the reducers'.
  */
 final class AttemptsAgree implements Invariant {
   private final BatchHistory history;
   private final JobSchemas schemas;
   private final int partitionCount;
+  private final ChangelogModel changelog;
   private final Map<Long, Map<Integer, PartitionOutput>> outputsByPlanHash = new HashMap<>();
 
   AttemptsAgree(BatchHistory history, JobSchemas schemas, int partitionCount) {
     this.history = history;
     this.schemas = schemas;
+    changelog = new ChangelogModel(schemas.outputSchema());
     this.partitionCount = partitionCount;
   }
 
@@ -35,7 +39,10 @@ final class AttemptsAgree implements Invariant {
       Map<Integer, PartitionOutput> outputs =
           outputsByPlanHash.computeIfAbsent(output.getPlanHash(), planHash -> new HashMap<>());
       PartitionOutput first = outputs.putIfAbsent(output.getPartition(), output);
-      if (first != null && !first.equals(output)) {
+      if (first != null && first.getOmittedRowCount() > 0) {
+        outputs.put(output.getPartition(), output);
+      }
+      if (first != null && !haveSameContent(first, output)) {
         throw createViolation(
             "attempt=%d on %s differs from an earlier attempt at batch=%d, partition=%d"
                 .formatted(
@@ -60,7 +67,7 @@ final class AttemptsAgree implements Invariant {
     List<List<Object>> rows = new ArrayList<>();
     List<List<Object>> rejects = new ArrayList<>();
     for (PartitionOutput output : outputs.values()) {
-      rows.addAll(Rows.decodeRows(schemas.outputSchema(), output.getRows()));
+      rows.addAll(listChangedRows(output));
       rows.addAll(Rows.decodeRows(schemas.outputSchema(), output.getFinalRows()));
       rejects.addAll(Rows.decodeRows(schemas.getRejectSchema(), output.getRejects()));
     }
@@ -71,5 +78,41 @@ final class AttemptsAgree implements Invariant {
             difference -> {
               throw createViolation("the outputs of batch=%d have %s".formatted(batch, difference));
             });
+  }
+
+  private List<List<Object>> listChangedRows(PartitionOutput output) {
+    List<List<Object>> rows = Rows.decodeRows(schemas.outputSchema(), output.getRows());
+
+    String subject = "batch=%d, partition=%d".formatted(output.getBatch(), output.getPartition());
+    List<List<Object>> derivedRows;
+    try {
+      derivedRows = changelog.applyOutput(output);
+    } catch (MalformedDataException mismatch) {
+      throw createViolation(
+          "the changelog of %s is wrong: %s".formatted(subject, mismatch.getMessage()));
+    }
+    if (output.getStateChanges().isEmpty()) {
+      return rows;
+    }
+    if (output.getOmittedRowCount() > 0
+        ? derivedRows.size() != output.getOmittedRowCount()
+        : Rows.findDifference(derivedRows, rows).isPresent()) {
+      throw createViolation("the changelog of %s yields other rows".formatted(subject));
+    }
+    return derivedRows;
+  }
+
+  /** Each attempt decides for itself whether it omits the rows that its changes determine. */
+  private static boolean haveSameContent(PartitionOutput first, PartitionOutput second) {
+    return (first.getOmittedRowCount() > 0) == (second.getOmittedRowCount() > 0)
+        ? first.equals(second)
+        : omitRows(first).equals(omitRows(second));
+  }
+
+  private static PartitionOutput omitRows(PartitionOutput output) {
+    return output.toBuilder()
+        .clearRows()
+        .setOmittedRowCount(output.getOmittedRowCount() + output.getRows().getRowCount())
+        .build();
   }
 }

@@ -49,6 +49,7 @@ public final class Executor {
   private final MapRunner mapRunner;
   private final ReduceRunner reduceRunner;
   private final LedgerWriter ledgerWriter;
+  private final StateFetcher stateFetcher;
   private final RejectFetcher rejectFetcher;
   private final JobSampler jobSampler;
   private String leader = "";
@@ -79,6 +80,7 @@ public final class Executor {
         new ReduceRunner(context, attempts, inbox, screener, stageTimer, this::scheduleAdvance);
     ledgerWriter = new LedgerWriter(context, attempts, worker.cluster());
     rejectFetcher = new RejectFetcher(attempts);
+    stateFetcher = new StateFetcher(context, attempts, this::scheduleAdvance);
     jobSampler = new JobSampler(context, worker, screener, this::sendUnaskedReport);
   }
 
@@ -297,6 +299,7 @@ public final class Executor {
 
   private void advanceAttempts() {
     ledgerWriter.sendWrites();
+    stateFetcher.sendRequests();
     reduceRunner.startTasks();
     reduceRunner.storeCheckpoints(publishedBatch);
     List<RecordLookup> lookups = rejectFetcher.takeDueLookups(context.getMonotonicMillis());

@@ -145,6 +145,9 @@ final class LedgerWriter {
       if (attempt == null || !getHolderName(attempt).equals(shard)) {
         continue;
       }
+      if (response.getMinOmittedRowCount() > 0) {
+        attempt.minOmittedRowCount = response.getMinOmittedRowCount();
+      }
       switch (result.getStatus()) {
         case COMMIT_STATUS_COMMITTED, COMMIT_STATUS_DUPLICATE -> confirmWrite(attempt, result);
         case COMMIT_STATUS_CHECKSUM_CONFLICT ->

@@ -61,6 +61,12 @@ final class PartitionAttempt {
   /** Whether the shard has answered RETRY since it last announced capacity. */
   boolean commitRefused;
 
+  /** Whether the state cannot be loaded from the ledger. The leader then starts another attempt. */
+  boolean sourceFailed;
+
+  /** The fewest changed rows that a commit may omit, as the shard last announced it. */
+  int minOmittedRowCount = Integer.MAX_VALUE;
+
   /** When the seed is next sent. */
   long seedDueMillis;
 
@@ -82,8 +88,11 @@ final class PartitionAttempt {
     this.spec = spec;
     target = spec;
     partition = spec.getPartition();
-    appliedBatch = spec.getCheckpoint().getBatch();
-    branchId = HistoryMarks.getBranchId(spec.getCheckpoint());
+    appliedBatch = Math.max(spec.getCheckpoint().getBatch(), spec.getStateSource().getBatch());
+    branchId =
+        spec.hasStateSource()
+            ? spec.getStateSource().getBranchId()
+            : HistoryMarks.getBranchId(spec.getCheckpoint());
     committedBatch = spec.getSeed() ? -1 : Math.max(appliedBatch, spec.getCommitAfterBatch());
   }
 
@@ -225,6 +234,7 @@ final class PartitionAttempt {
         .setCommittedBatch(committedBatch)
         .setLoading(phase != Phase.RUNNING)
         .setAwaitingInput(awaitingInput)
+        .setSourceFailed(sourceFailed)
         .setInputBytes(inputBytes)
         .setStateBytes(stateBytes)
         .setCheckpointing(checkpoints.isPending())

@@ -1,7 +1,10 @@
 package io.tallystream.worker.execution;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.engine.PartitionState;
+import io.tallystream.engine.ReduceResult;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.EncodedRows;
@@ -34,7 +37,8 @@ final class ReduceRunner {
       PartitionAttempt attempt,
       PartitionState state,
       List<BatchInput> inputs,
-      JobSandbox.Limit limit) {}
+      JobSandbox.Limit limit,
+      int minOmittedRowCount) {}
 
   private final ExecutorContext context;
   private final AttemptSet attempts;
@@ -65,7 +69,7 @@ final class ReduceRunner {
     List<Work> group = new ArrayList<>();
     long groupBytes = 0;
     for (PartitionAttempt attempt : attempts.getAttempts()) {
-      if (attempt.canStartTask(Task.LOAD)) {
+      if (attempt.canStartTask(Task.LOAD) && !attempt.spec.hasStateSource()) {
         loadState(attempt);
       } else if (attempt.canStartTask(Task.EXPORT_SEED)) {
         if (!attempt.holdsSeed() && seedCount++ < MAX_CONCURRENT_SEEDS) {
@@ -133,7 +137,9 @@ final class ReduceRunner {
   }
 
   private static List<SeedRequest> createSeed(AttemptSpec spec, PartitionState state) {
-    List<EncodedRows> chunks = state.exportRows();
+    List<ByteSlice> image = spec.getSendsChangelog() ? state.exportChangelogImage() : List.of();
+    List<EncodedRows> chunks =
+        image.isEmpty() ? state.exportRows() : List.of(EncodedRows.getDefaultInstance());
     List<SeedRequest> requests = new ArrayList<>();
     for (EncodedRows rows : chunks) {
       requests.add(
@@ -146,6 +152,7 @@ final class ReduceRunner {
               .setChunkIndex(requests.size())
               .setChunkCount(chunks.size())
               .setRows(rows)
+              .addAllStateChunks(image.stream().map(ByteStrings::wrapSlice).toList())
               .build());
     }
     return requests;
@@ -179,7 +186,9 @@ final class ReduceRunner {
       inputs.add(input);
       attempt.recordInput(input.byteCount());
     }
-    return workLimit == null ? null : new Work(attempt, state, inputs, workLimit);
+    return workLimit == null
+        ? null
+        : new Work(attempt, state, inputs, workLimit, attempt.minOmittedRowCount);
   }
 
   private void reduceGroup(List<Work> group) {
@@ -216,9 +225,13 @@ final class ReduceRunner {
       if (batch <= work.attempt().spec.getCommitAfterBatch()) {
         work.state().replayBatch(input.header(), input.sections());
       } else {
-        outputs.add(
-            new UncommittedOutput(
-                input.header(), work.state().applyBatch(input.header(), input.sections())));
+        ReduceResult result =
+            work.attempt().spec.getSendsChangelog()
+                ? work.state()
+                    .applyBatchWithChanges(
+                        input.header(), input.sections(), work.minOmittedRowCount())
+                : work.state().applyBatch(input.header(), input.sections());
+        outputs.add(new UncommittedOutput(input.header(), result));
       }
     }
     return outputs;

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.balancing;
 
 import io.tallystream.coordinator.leader.scheduling.AttemptPlacer;
+import io.tallystream.coordinator.leader.scheduling.StateSources;
 import io.tallystream.coordinator.leader.state.BalancingProgress.Move;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Starts the target's attempt of each move whose checkpoint has arrived, and ends failed moves. */
+/** Starts the target's attempt of each move whose state is available, and ends failed moves. */
 public record MoveCompletionPolicy(ClusterState state, Metadata metadata, long nowMillis)
     implements Policy {
   private static final long MOVE_TIMEOUT_MILLIS = 10_000;
@@ -28,7 +29,7 @@ public record MoveCompletionPolicy(ClusterState state, Metadata metadata, long n
             .anyMatch(
                 entry ->
                     nowMillis - entry.getValue().startMillis() < MOVE_TIMEOUT_MILLIS / 2
-                        && !hasCheckpoint(entry.getKey(), entry.getValue()))) {
+                        && !hasState(entry.getKey(), entry.getValue()))) {
       return List.of();
     }
     List<Command> commands = new ArrayList<>();
@@ -36,7 +37,7 @@ public record MoveCompletionPolicy(ClusterState state, Metadata metadata, long n
     moves.forEach(
         (partition, move) -> {
           Optional<StartAttempt> start =
-              hasCheckpoint(partition, move)
+              hasState(partition, move)
                   ? placer.placeAttempt(
                       partition, worker -> worker == move.target(), StartReason.MOVE)
                   : Optional.empty();
@@ -50,8 +51,9 @@ public record MoveCompletionPolicy(ClusterState state, Metadata metadata, long n
     return commands;
   }
 
-  private boolean hasCheckpoint(int partition, Move move) {
+  private boolean hasState(int partition, Move move) {
     return move.minCheckpointBatch() == 0
+        || StateSources.findSource(state, metadata, partition).isPresent()
         || state.checkpoints.getCopies(partition).stream()
             .anyMatch(
                 copy ->

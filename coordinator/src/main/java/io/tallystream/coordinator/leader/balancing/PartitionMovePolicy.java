@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.balancing;
 
 import io.tallystream.coordinator.leader.replication.CheckpointPolicy;
+import io.tallystream.coordinator.leader.scheduling.StateSources;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -18,8 +19,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Moves partitions from loaded or draining workers to light ones without a stall: the owner sends a
- * fresh checkpoint to the target, whose attempt runs beside the owner's until it has caught up.
+ * Moves partitions from loaded or draining workers to light ones without a stall: the target's
+ * attempt starts from the ledger's state, or else from a fresh checkpoint, and runs beside the
+ * owner's until it has caught up.
  */
 public record PartitionMovePolicy(ClusterState state, Metadata metadata, long nowMillis)
     implements Policy {
@@ -92,7 +94,9 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
         loads.merge(target, weights[moved.partition], Double::sum);
         movedPartitions.set(moved.partition);
         commands.add(new StartMove(moved.partition, target));
-        commands.add(CheckpointPolicy.planCheckpoint(state, moved, List.of(target)));
+        if (StateSources.findSource(state, metadata, moved.partition).isEmpty()) {
+          commands.add(CheckpointPolicy.planCheckpoint(state, moved, List.of(target)));
+        }
       }
     }
     return commands;

@@ -32,6 +32,7 @@ public record AttemptCleanupPolicy(ClusterState state, Metadata metadata, long n
         if (hasLostCommits(attempt, spec, shard)) {
           commands.add(new StopAttempt(attempt, StopReason.COMMITS_LOST));
         } else if (spec.getGeneration() != shard.getStatus().getGeneration()
+            || attempt.getProgress().getSourceFailed()
             || needsReleasedBatch(attempt)) {
           commands.add(new StopAttempt(attempt, StopReason.OBSOLETE));
         } else {

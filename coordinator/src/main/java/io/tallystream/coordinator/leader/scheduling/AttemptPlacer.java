@@ -5,6 +5,7 @@ import io.tallystream.coordinator.leader.state.CheckpointDirectory.Copy;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command.StartAttempt;
 import io.tallystream.coordinator.leader.state.Command.StartReason;
+import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.AttemptSpec;
@@ -19,9 +20,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Chooses the workers and the checkpoints of new attempts, for one run of a policy. An attempt
- * always starts where its checkpoint is stored, and counts toward its worker's load in later
- * choices.
+ * Chooses the workers and the first states of new attempts, for one run of a policy. An attempt
+ * starts on any worker if the ledger has its state, and otherwise where its checkpoint is stored.
+ * It counts toward its worker's load in later choices.
  */
 public final class AttemptPlacer {
   /** A disk with such a wait may have hung too recently to be marked as degraded. */
@@ -94,17 +95,19 @@ public final class AttemptPlacer {
     long minBatch = metadata.getReleasedCheckpointBatch(partition);
     long maxBatch =
         committedBatch < 0 ? metadata.getLatestReleasedCheckpointBatch() : committedBatch;
-    Stream<Copy> candidates = state.checkpoints.getCopies(partition).stream();
-    if (minBatch == 0) {
-      candidates =
-          Stream.concat(
-              candidates,
-              state.workers.getWorkers().stream()
-                  .map(worker -> new Copy(worker, CheckpointRef.getDefaultInstance())));
+    Stream<Copy> candidates =
+        state.checkpoints.getCopies(partition).stream()
+            .filter(copy -> copy.getBatch() >= minBatch && copy.getBatch() <= maxBatch);
+    Stream<Copy> withoutCheckpoint =
+        state.workers.getWorkers().stream()
+            .map(worker -> new Copy(worker, CheckpointRef.getDefaultInstance()));
+    if (StateSources.findSource(state, metadata, partition).isPresent()) {
+      candidates = withoutCheckpoint;
+    } else if (minBatch == 0) {
+      candidates = Stream.concat(candidates, withoutCheckpoint);
     }
     boolean required = isRequired(partition);
     return candidates
-        .filter(copy -> copy.getBatch() >= minBatch && copy.getBatch() <= maxBatch)
         .filter(copy -> required ? copy.replica().isLive() : copy.replica().isHealthy())
         .filter(
             copy ->
@@ -126,7 +129,9 @@ public final class AttemptPlacer {
     if (source.getBatch() > 0) {
       spec.setCheckpoint(source.checkpoint());
     }
-    return state.shards.getShard(partition).addressAttempt(spec).build();
+    StateSources.findSource(state, metadata, partition).ifPresent(spec::setStateSource);
+    ShardView shard = state.shards.getShard(partition);
+    return shard.addressAttempt(spec).setSendsChangelog(shard.getStatus().getStoresState()).build();
   }
 
   private Comparator<Copy> getPreference() {

@@ -23,6 +23,10 @@ public final class AttemptTable {
   private final List<List<Attempt>> attemptsByPartition = new ArrayList<>();
   private final int[] failureCounts;
   private final long[] failureMillis;
+
+  /** By partition, the attempts in a row that could not load their state from the ledger. */
+  private final int[] sourceFailureCounts;
+
   private long lastAttemptId;
   private boolean adoptedAny;
   private boolean placementEnabled;
@@ -34,6 +38,7 @@ public final class AttemptTable {
     this.metrics = metrics;
     lastAttemptId = epoch * IDS_PER_EPOCH;
     failureCounts = new int[partitionCount];
+    sourceFailureCounts = new int[partitionCount];
     failureMillis = new long[failureCounts.length];
     for (int partition = 0; partition < failureCounts.length; partition++) {
       attemptsByPartition.add(new ArrayList<>());
@@ -56,6 +61,10 @@ public final class AttemptTable {
     return backoffMillis > 0 && nowMillis - failureMillis[partition] < backoffMillis;
   }
 
+  public int getSourceFailureCount(int partition) {
+    return sourceFailureCounts[partition];
+  }
+
   /** Returns whether the wait for the workers' first reports has ended. */
   public boolean isPlacementEnabled() {
     return placementEnabled;
@@ -67,12 +76,12 @@ public final class AttemptTable {
 
   public void startAttempt(StartAttempt command) {
     AttemptSpec spec = command.spec();
-    long checkpointBatch = spec.getCheckpoint().getBatch();
+    long startBatch = Math.max(spec.getCheckpoint().getBatch(), spec.getStateSource().getBatch());
     AttemptProgress progress =
         AttemptProgress.newBuilder()
-            .setAppliedBatch(checkpointBatch)
+            .setAppliedBatch(startBatch)
             .setCommittedBatch(
-                spec.getSeed() ? -1 : Math.max(checkpointBatch, spec.getCommitAfterBatch()))
+                spec.getSeed() ? -1 : Math.max(startBatch, spec.getCommitAfterBatch()))
             .setViewNumber(spec.getViewNumber())
             .setLoading(true)
             .build();
@@ -143,6 +152,11 @@ public final class AttemptTable {
         if (progress.getCommittedBatch() != attempt.progress.getCommittedBatch()
             || progress.getViewNumber() != attempt.progress.getViewNumber()) {
           attempt.committedRequestNumber = shards.getRequestNumber();
+        }
+        if (progress.getSourceFailed() && !attempt.progress.getSourceFailed()) {
+          sourceFailureCounts[attempt.partition]++;
+        } else if (attempt.progress.getLoading() && !progress.getLoading()) {
+          sourceFailureCounts[attempt.partition] = 0;
         }
         attempt.progress = progress;
         attempt.launchedBatch = Math.max(attempt.launchedBatch, progress.getAppliedBatch());

@@ -190,6 +190,13 @@ public final class ShardReplicas {
         .filter(first -> first != holder && isFailbackDue(first, intentBatch));
   }
 
+  /** Returns the copies that answer, if the holder does not. */
+  public List<ShardView> listSubstitutes() {
+    return isAnswering(holder)
+        ? List.of()
+        : streamCopies().filter(ShardReplicas::isAnswering).toList();
+  }
+
   /** Returns whether the loss of the holder would cost no rebuild, or there is no other node. */
   boolean hasCurrentCopy() {
     return nodes.size() == 1 || streamCopies().anyMatch(this::isCurrent);
