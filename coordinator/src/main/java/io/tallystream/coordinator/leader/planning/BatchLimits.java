@@ -49,6 +49,14 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
             : sumShares(heapBytes, HEAP_BYTES_PER_WINDOW_RECORD, WINDOW_RECORDS_PER_WORKER));
   }
 
+  /**
+   * Returns whether an interval with {@code intervalRecordCount} records is planned as two batches.
+   * Their shuffles and commits overlap, so the links carry an even load; see journal/peak-rate.md.
+   */
+  boolean splitsInterval(long intervalRecordCount) {
+    return 3 * intervalRecordCount > 2 * recordCount;
+  }
+
   private static long sumShares(long[] heapBytes, long heapBytesPerUnit, long maxUnitsPerWorker) {
     return Math.max(
         MIN_HEAP_BYTES / heapBytesPerUnit,

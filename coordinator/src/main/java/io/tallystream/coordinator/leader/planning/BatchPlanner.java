@@ -24,6 +24,7 @@ public final class BatchPlanner {
   private final ControlCommandQueue commands;
   private final ResendVerifier verifier;
   private final TimePlanner timePlanner;
+  private long intervalStartBatch;
   private boolean batchDue = true;
   private boolean allocating;
 
@@ -42,10 +43,11 @@ public final class BatchPlanner {
     this.commands = commands;
     this.verifier = verifier;
     this.timePlanner = timePlanner;
+    intervalStartBatch = context.metadata.getPlannedBatch();
   }
 
   /**
-   * Makes an allocation due every batch interval after {@code previousMillis}, and runs {@code
+   * Makes an allocation due every batch interval, or twice at a high rate, after {@code previousMillis}, and runs {@code
    * onDue}.
    */
   public void scheduleBatches(long previousMillis, Runnable onDue) {
@@ -54,10 +56,24 @@ public final class BatchPlanner {
     context.schedule(
         dueMillis - nowMillis,
         () -> {
-          batchDue = true;
-          onDue.run();
+          makeBatchDue(onDue);
           scheduleBatches(dueMillis, onDue);
+          scheduleSecondBatchIfBusy(onDue);
         });
+  }
+
+  private void scheduleSecondBatchIfBusy(Runnable onDue) {
+    long plannedBatch = context.metadata.getPlannedBatch();
+    long recordCount = context.metadata.countRecords(intervalStartBatch, plannedBatch);
+    intervalStartBatch = plannedBatch;
+    if (BatchLimits.computeLimits(state).splitsInterval(recordCount)) {
+      context.schedule(context.cluster.batchIntervalMillis() / 2, () -> makeBatchDue(onDue));
+    }
+  }
+
+  private void makeBatchDue(Runnable onDue) {
+    batchDue = true;
+    onDue.run();
   }
 
   /**

@@ -77,9 +77,7 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
             / cluster.getSetting(CoordinatorSettings.CHECKPOINT_RECORDS);
     // Time is credited continuously and records once per batch, so a batch adds only its excess.
     double batchTimeShare =
-        (publishedBatch - progress.getCreditedBatch())
-            * cluster.batchIntervalMillis()
-            / intervalMillis;
+measureCutMillis(progress.getCreditedBatch(), publishedBatch) / intervalMillis;
     double maxRecordShare =
         batchTimeShare * cluster.getSetting(CoordinatorSettings.CHECKPOINT_MAX_SPEEDUP);
     double share =
@@ -88,6 +86,18 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
     return Math.min(
         progress.getCredit() + share * cluster.partitionCount(),
         Math.max(1, Math.max(share, MAX_CREDIT_SHARE) * cluster.partitionCount()));
+  }
+
+  /** Returns the time of input in the batches after {@code firstBatch} up to {@code lastBatch}. */
+  private long measureCutMillis(long firstBatch, long lastBatch) {
+    long maxMillis = (lastBatch - firstBatch) * state.cluster.batchIntervalMillis();
+    return metadata.hasPlan(firstBatch) && metadata.hasPlan(lastBatch)
+        ? Math.min(maxMillis, Math.max(0, getCutTimeMillis(lastBatch) - getCutTimeMillis(firstBatch)))
+        : maxMillis;
+  }
+
+  private long getCutTimeMillis(long batch) {
+    return metadata.getPlan(batch).getManifest().getHeader().getCutTimeMillis();
   }
 
   private int getPressureFactor() {

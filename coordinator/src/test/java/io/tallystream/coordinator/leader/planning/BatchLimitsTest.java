@@ -31,6 +31,13 @@ class BatchLimitsTest {
   }
 
   @Test
+  void splitsAnIntervalFromTwoMillionRecordsPerWorker() {
+    BatchLimits limits = BatchLimits.computeLimits(0, 0, new long[] {1L << 34, 1L << 34});
+    assertThat(limits.splitsInterval(4_000_000)).isFalse();
+    assertThat(limits.splitsInterval(4_000_001)).isTrue();
+  }
+
+  @Test
   void prefersConfiguredValues() {
     assertThat(BatchLimits.computeLimits(46, 1_000, new long[] {1L << 34}))
         .isEqualTo(new BatchLimits(46, 1_000, 92));
