@@ -70,7 +70,7 @@ public final class SiteServer {
   private long lastAcknowledgementMillis = Long.MIN_VALUE / 2;
 
   /** Excludes HTTP input, which could otherwise keep the read window closed. */
-  private long unansweredBytes;
+  private final ReadWindow readWindow;
 
   private SiteServer(
       WorkerContext context, Receiver receiver, SiteRedirector steering, Schema schema) {
@@ -79,6 +79,7 @@ public final class SiteServer {
     this.steering = steering;
     validator = new FrameValidator(schema);
     this.schema = schema;
+    readWindow = new ReadWindow(receiver.getReadWindowBytes(), receiver.getMaxPendingBytes() / 2, context.getMonotonicMillis());
     encodedWorkerList = encodeWorkerList();
     context.roster().addListener(this::announceWorkers);
     maxConnectionCount = context.getSetting(IngestSettings.MAX_SITE_CONNECTIONS);
@@ -96,13 +97,12 @@ public final class SiteServer {
   public static void start(
       WorkerContext context, Receiver receiver, SiteRedirector steering, Schema schema) {
     SiteServer server = new SiteServer(context, receiver, steering, schema);
-    long windowBytes = receiver.getReadWindowBytes();
     context
         .environment()
         .getNetwork()
         .limitSiteReads(
             () ->
-                server.unansweredBytes < windowBytes && context.inputLimiter().allowsSocketRead());
+                server.readWindow.isOpen() && context.inputLimiter().allowsSocketRead());
     context
         .environment()
         .getNetwork()
@@ -302,7 +302,7 @@ public final class SiteServer {
       detectSynchronousSender();
       busyConnectionCount += pendingBytes == 0 ? 1 : 0;
       pendingBytes += chargedBytes;
-      unansweredBytes += chargedBytes;
+      readWindow.recordFrame(chargedBytes);
       if (!readSuspended && pendingBytes > getMemoryShareBytes()) {
         readSuspended = true;
         suspensionCount.increment();
@@ -329,7 +329,7 @@ public final class SiteServer {
     private void answerFrame(long requestId, int chargedBytes, boolean durable) {
       answerMillis = context.getMonotonicMillis();
       pendingBytes -= chargedBytes;
-      unansweredBytes -= chargedBytes;
+      readWindow.recordAnswer(chargedBytes, durable, answerMillis);
       busyConnectionCount -= pendingBytes == 0 ? 1 : 0;
       if (durable) {
         lastAcknowledgementMillis = context.getMonotonicMillis();
