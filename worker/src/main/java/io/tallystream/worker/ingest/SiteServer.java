@@ -79,7 +79,11 @@ public final class SiteServer {
     this.steering = steering;
     validator = new FrameValidator(schema);
     this.schema = schema;
-    readWindow = new ReadWindow(receiver.getReadWindowBytes(), receiver.getMaxPendingBytes() / 2, context.getMonotonicMillis());
+    readWindow =
+        new ReadWindow(
+            receiver.getReadWindowBytes(),
+            receiver.getMaxPendingBytes() / 2,
+            context.getMonotonicMillis());
     encodedWorkerList = encodeWorkerList();
     context.roster().addListener(this::announceWorkers);
     maxConnectionCount = context.getSetting(IngestSettings.MAX_SITE_CONNECTIONS);
@@ -101,8 +105,7 @@ public final class SiteServer {
         .environment()
         .getNetwork()
         .limitSiteReads(
-            () ->
-                server.readWindow.isOpen() && context.inputLimiter().allowsSocketRead());
+            () -> server.readWindow.isOpen() && context.inputLimiter().allowsSocketRead());
     context
         .environment()
         .getNetwork()

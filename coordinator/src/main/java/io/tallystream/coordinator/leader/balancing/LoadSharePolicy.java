@@ -20,8 +20,11 @@ import java.util.TreeMap;
  */
 public record LoadSharePolicy(ClusterState state, Metadata metadata, long nowMillis)
     implements Policy {
-  /** While no machine is busier than this, none limits the cluster, and shares stay. */
-  private static final double MIN_PEAK_UTILIZATION = 0.5;
+  /**
+   * While no machine is busier than this, its CPU is not the limit, and uneven shares would only
+   * overload some links.
+   */
+  private static final double MIN_PEAK_UTILIZATION = 0.75;
 
   /** A smaller difference from the mean utilization is noise. */
   private static final double TOLERANCE = 0.04;

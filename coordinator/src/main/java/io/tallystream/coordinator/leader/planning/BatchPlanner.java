@@ -47,8 +47,8 @@ public final class BatchPlanner {
   }
 
   /**
-   * Makes an allocation due every batch interval, or twice at a high rate, after {@code previousMillis}, and runs {@code
-   * onDue}.
+   * Makes an allocation due every batch interval, or twice at a high rate, after {@code
+   * previousMillis}, and runs {@code onDue}.
    */
   public void scheduleBatches(long previousMillis, Runnable onDue) {
     long nowMillis = context.getMonotonicMillis();

@@ -77,7 +77,7 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
             / cluster.getSetting(CoordinatorSettings.CHECKPOINT_RECORDS);
     // Time is credited continuously and records once per batch, so a batch adds only its excess.
     double batchTimeShare =
-measureCutMillis(progress.getCreditedBatch(), publishedBatch) / intervalMillis;
+        measureCutMillis(progress.getCreditedBatch(), publishedBatch) / intervalMillis;
     double maxRecordShare =
         batchTimeShare * cluster.getSetting(CoordinatorSettings.CHECKPOINT_MAX_SPEEDUP);
     double share =
@@ -92,7 +92,8 @@ measureCutMillis(progress.getCreditedBatch(), publishedBatch) / intervalMillis;
   private long measureCutMillis(long firstBatch, long lastBatch) {
     long maxMillis = (lastBatch - firstBatch) * state.cluster.batchIntervalMillis();
     return metadata.hasPlan(firstBatch) && metadata.hasPlan(lastBatch)
-        ? Math.min(maxMillis, Math.max(0, getCutTimeMillis(lastBatch) - getCutTimeMillis(firstBatch)))
+        ? Math.min(
+            maxMillis, Math.max(0, getCutTimeMillis(lastBatch) - getCutTimeMillis(firstBatch)))
         : maxMillis;
   }
 

@@ -5,6 +5,7 @@ import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.StartReason;
+import io.tallystream.coordinator.leader.state.FailureDetector;
 import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.coordinator.metadata.Metadata;
 import java.util.ArrayList;
@@ -18,11 +19,15 @@ public record SpeculationPolicy(ClusterState state, Metadata metadata, long nowM
     implements Policy {
   private static final int WORKERS_PER_STRAGGLER = 8;
 
+  /** A worker scans a replayed record in about 25 ns. */
+  private static final long REPLAY_RECORDS_PER_MILLI = 40_000;
+
   @Override
   public List<Command> planCommands() {
     if (!state.attempts.isPlacementEnabled()
         || !state.publication.hasFencedAll()
         || !state.isNextBatchLate(nowMillis)
+        || state.publication.getWaitMillis(nowMillis) < estimateReplayMillis()
         || !state.budget.allows(Work.SPECULATION, nowMillis)
         || !state.isLedgerCaughtUp(nowMillis)) {
       return List.of();
@@ -45,6 +50,14 @@ public record SpeculationPolicy(ClusterState state, Metadata metadata, long nowM
       }
     }
     return commands;
+  }
+
+  /** Returns how long the replay for a second attempt would delay every worker. */
+  private long estimateReplayMillis() {
+    long recordCount = metadata.countRecords(0, metadata.getPlannedBatch());
+    int workerCount = Math.max(1, state.workers.getWorkers().size());
+    return Math.min(
+        FailureDetector.MAX_PAUSE_MILLIS, recordCount / workerCount / REPLAY_RECORDS_PER_MILLI);
   }
 
   private List<Attempt> listStragglers() {

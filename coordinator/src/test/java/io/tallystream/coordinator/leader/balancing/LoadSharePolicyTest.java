@@ -17,7 +17,7 @@ class LoadSharePolicyTest {
   Stream<DynamicTest> plansCommands() {
     return Stream.of(
         table.createRow("no CPU times", cluster -> {}),
-        table.createRow("no busy machine", cluster -> reportUtilizations(cluster, 50, 5, 5)),
+        table.createRow("no busy machine", cluster -> reportUtilizations(cluster, 75, 5, 5)),
         table.createRow(
             "differences within the noise", cluster -> reportUtilizations(cluster, 80, 77, 76)),
         table.createRow(

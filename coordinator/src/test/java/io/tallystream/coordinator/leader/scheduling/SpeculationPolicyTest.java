@@ -2,6 +2,10 @@ package io.tallystream.coordinator.leader.scheduling;
 
 import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.CutRange;
+import io.tallystream.protocol.proto.MetadataEntry;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -42,6 +46,12 @@ class SpeculationPolicyTest {
               }
               cluster.advanceTime(1_199);
             }),
+        table.createRow(
+            "within the time of a replay", cluster -> planLargeBatch(cluster).advanceTime(999)),
+        table.createRow(
+            "past the time of a replay",
+            cluster -> planLargeBatch(cluster).advanceTime(1_000),
+            "start p0 on w1 from 2, committing after 5: SPECULATION"),
         table.createRow("busy cluster", cluster -> cluster.advanceTime(400).setLoad(0.8)),
         table.createRow(
             "recent recovery",
@@ -54,5 +64,22 @@ class SpeculationPolicyTest {
         table.createRow("only replica drains", cluster -> cluster.drainWorker(1).advanceTime(400)),
         table.createRow(
             "second attempt exists", cluster -> cluster.runAttempt(0, 1, 3).advanceTime(400)));
+  }
+
+  /** Adds a second's replay for eight workers. */
+  private static TestCluster planLargeBatch(TestCluster cluster) {
+    RunList runs = new RunList();
+    for (int index = 0; index < 5_000; index++) {
+      runs.addRun(2, 1, 64_000L * index, 64_000, 0);
+    }
+    return cluster.appendEntry(
+        MetadataEntry.newBuilder()
+            .setCut(
+                BatchCut.newBuilder()
+                    .setPreviousPlanHash(cluster.metadata.getLastHeader().getPlanHash())
+                    .addRanges(
+                        CutRange.newBuilder()
+                            .setBlocks(TestCluster.createBlocks(7, 8))
+                            .addBlockRuns(runs.encodeRuns()))));
   }
 }
