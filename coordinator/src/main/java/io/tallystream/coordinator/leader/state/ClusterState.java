@@ -95,12 +95,11 @@ public final class ClusterState {
   /** Derives the progress of the map and reduce stages from the latest reports. */
   public void updateStageProgress(Metadata metadata, long nowMillis) {
     for (WorkerView worker : workers.getWorkers()) {
-      if (!worker.live) {
-        // Launches skip it from now on, and those in flight may be lost.
-        worker
-            .attempts
-            .values()
-            .forEach(attempt -> attempt.launchedBatch = attempt.getAppliedBatch());
+      for (Attempt attempt : worker.attempts.values()) {
+        if (!isRunning(attempt, metadata)) {
+          // Launches skip it from now on, and those in flight may be lost and are not retried.
+          attempt.launchedBatch = attempt.getAppliedBatch();
+        }
       }
     }
     List<Attempt> running = listRunningAttempts(metadata);
@@ -125,12 +124,16 @@ public final class ClusterState {
     List<Attempt> running = new ArrayList<>();
     for (WorkerView worker : workers.getWorkers()) {
       for (Attempt attempt : worker.attempts.values()) {
-        if (worker.live && attempt.getAppliedBatch() >= metadata.getReleasedBatch()) {
+        if (isRunning(attempt, metadata)) {
           running.add(attempt);
         }
       }
     }
     return running;
+  }
+
+  private static boolean isRunning(Attempt attempt, Metadata metadata) {
+    return attempt.worker.live && attempt.getAppliedBatch() >= metadata.getReleasedBatch();
   }
 
   /** Returns whether data that no inventory lists is missing, and not merely unreported. */

@@ -87,6 +87,18 @@ class MapPolicyTest {
                     .advanceTime(1_200),
             "map batch 3 on [w1] for [p0 on w3, p1 on w4]: TIMEOUT"),
         table.createRow(
+            "attempt passes a release after its launches were dropped",
+            cluster -> {
+              launchMaps(cluster.runAttempt(1, 1, 1), false)
+                  .reportProgress(3, progress -> progress.setAppliedBatch(3))
+                  .reportProgress(4, progress -> progress.setAppliedBatch(3))
+                  .releaseBatches(2)
+                  .state
+                  .updateStageProgress(cluster.metadata, cluster.nowMillis);
+              cluster.reportProgress(1, progress -> progress.setAppliedBatch(2));
+            },
+            "map batch 3 on [w0] for [p1 on w1]: NEXT_BATCH"),
+        table.createRow(
             "mapper crashes",
             cluster -> launchMaps(cluster, false).disconnectWorker(0),
             "map batch 3 on [w2] for [p0 on w3, p1 on w4]: MAPPER_FAILED"),
