@@ -30,7 +30,10 @@ final class RemovedHolders {
     if (message.envelope().getStorage().hasReplicateBlock()) {
       Set<String> holders =
           holdersByBlock.computeIfAbsent(
-              message.envelope().getStorage().getReplicateBlock(), block -> new HashSet<>());
+              message.envelope().getStorage().getReplicateBlock().toBuilder()
+                  .clearWriterLogFull()
+                  .build(),
+              block -> new HashSet<>());
       holders.add(message.sender());
       holders.add(message.recipient());
     }

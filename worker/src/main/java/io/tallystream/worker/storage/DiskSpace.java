@@ -69,9 +69,16 @@ final class DiskSpace {
     return getInputHeadroomBytes(0) > 0;
   }
 
-  /** Allows a margin past the input bound, so that blocks already admitted can become durable. */
-  boolean canAcceptReplica() {
-    return blockLog.getLiveBytes() < maxLogBytes + maxLogBytes / 8
+  boolean isLogFull() {
+    return blockLog.getLiveBytes() >= maxLogBytes;
+  }
+
+  /**
+   * Allows a margin past the input bound, so that blocks already admitted can become durable. One
+   * request may exceed any margin, but then fills its writer's log, which admits no further input.
+   */
+  boolean canAcceptReplica(boolean writerLogFull) {
+    return (writerLogFull || blockLog.getLiveBytes() < maxLogBytes + maxLogBytes / 8)
         && getFreeBytes() > checkpointReserveBytes + reserveBytes * 3 / 4;
   }
 

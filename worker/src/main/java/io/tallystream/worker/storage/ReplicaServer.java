@@ -33,7 +33,7 @@ final class ReplicaServer {
   }
 
   void handleBlock(String sender, ReplicateBlock message) {
-    if (!acceptsBlocksFrom(sender)) {
+    if (!acceptsBlocksFrom(sender, message.getWriterLogFull())) {
       refusalCount.increment();
       sendStatus(sender, ReplicaStatus.newBuilder().setAvailable(false));
       return;
@@ -54,7 +54,8 @@ final class ReplicaServer {
 
   void handleProbe(String sender) {
     boolean available =
-        acceptsBlocksFrom(sender) && blocks.getStore().getSyncLagMillis() <= maxSyncLagMillis;
+        acceptsBlocksFrom(sender, /* writerLogFull= */ false)
+            && blocks.getStore().getSyncLagMillis() <= maxSyncLagMillis;
     sendStatus(sender, ReplicaStatus.newBuilder().setAvailable(available));
   }
 
@@ -62,10 +63,10 @@ final class ReplicaServer {
    * A copy on a leaving worker must not count toward an acknowledgement. Either end refuses,
    * because the other may have lost its disk or its link to the leader, and not know.
    */
-  private boolean acceptsBlocksFrom(String writer) {
+  private boolean acceptsBlocksFrom(String writer, boolean writerLogFull) {
     return !context.roster().isDraining()
         && !context.roster().isLeaving(writer)
-        && diskSpace.canAcceptReplica()
+        && diskSpace.canAcceptReplica(writerLogFull)
         && blocks.getStore().getUnsyncedBytes() < maxUnsyncedBytes;
   }
 

@@ -210,6 +210,7 @@ final class Replicator implements BlockLog {
             ReplicateBlock.newBuilder()
                 .setSegment(segment.toProto())
                 .setIndex(block.index)
+                .setWriterLogFull(diskSpace.isLogFull())
                 .setBlock(ByteStrings.wrapSlice(block.content));
         context.sendMessage(
             peer.name(),

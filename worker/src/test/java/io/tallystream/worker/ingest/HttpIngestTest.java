@@ -10,17 +10,19 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.runtime.Principal;
 import io.tallystream.worker.TestRecords.StoredRow;
 import io.tallystream.worker.TestWorkers;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HttpIngestTest {
   private static final String HEADER =
       "site_id,stream_id,sequence,subscriber_id,event_time,volume\n";
 
-  private final TestWorkers cluster =
-      new TestWorkers(1, "ab", Map.of(IngestSettings.MAX_BLOCK_RUNS, 2));
+  private TestWorkers cluster = new TestWorkers(1, "ab", Map.of(IngestSettings.MAX_BLOCK_RUNS, 2));
 
   @Test
   void acknowledgesUnorderedRecordsOfSeveralSitesOnceDurable() {
@@ -48,6 +50,23 @@ class HttpIngestTest {
     assertThat(getText(postRecords("application/x-ndjson", "", Principal.LOCAL)))
         .isEqualTo("200 {\"acknowledged\": 0}");
     assertThat(cluster.getWorker(1).readAllRows()).containsExactly(new StoredRow(1, 2, 3, 4));
+  }
+
+  @Test
+  void acknowledgesRequestThatExceedsTheLogBound() {
+    cluster =
+        new TestWorkers(
+            1,
+            "ab",
+            Map.of(IngestSettings.MAX_BLOCK_RUNS, 2, StorageSettings.MAX_LOG_BYTES, 1_024));
+    String csv =
+        IntStream.range(0, 200)
+            .mapToObj(siteId -> siteId + ",1,0,01,0,5")
+            .collect(Collectors.joining("\n", HEADER, ""));
+    assertThat(getText(postRecords("text/csv", csv, Principal.LOCAL)))
+        .isEqualTo("200 {\"acknowledged\": 200}");
+    assertThat(cluster.getWorker(1).readAllRows()).hasSize(200);
+    assertThat(postRecords("text/csv", csv, Principal.LOCAL).status()).isEqualTo(503);
   }
 
   @Test
