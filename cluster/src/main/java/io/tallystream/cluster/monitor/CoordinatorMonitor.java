@@ -5,6 +5,7 @@ import io.tallystream.cluster.node.NodeContext;
 import io.tallystream.coordinator.ClusterStatus;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.http.Access;
+import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -90,8 +91,9 @@ public final class CoordinatorMonitor {
             "GET",
             path,
             Access.MONITOR,
-            (request, responder) ->
-                loop.execute(() -> answerRequest(reportSource, responder::sendResponse)));
+            HttpHandler.runOnLoop(
+                loop,
+                (request, responder) -> answerRequest(reportSource, responder::sendResponse)));
   }
 
   private void answerRequest(
@@ -100,12 +102,12 @@ public final class CoordinatorMonitor {
       onResponse.accept(HttpResponse.createUnavailable("too many status requests are pending"));
       return;
     }
-    pendingRequestCount++;
     reportSource.accept(
         json -> {
           pendingRequestCount--;
           onResponse.accept(HttpResponse.createJson(200, json));
         });
+    pendingRequestCount++; // Last, so that a failed request does not stay counted.
   }
 
   private void sampleStatus() {

@@ -11,6 +11,7 @@ import io.tallystream.http.HttpRoutes;
 import io.tallystream.http.HttpServer;
 import io.tallystream.protocol.config.MembershipFile;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.NodeRefusedException;
 import io.tallystream.runtime.log.DirectoryIdentity;
@@ -24,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -140,10 +142,21 @@ public final class NodeMain {
             ShutdownHook.registerHook(environment));
     TlsContext tls = environment.getTlsContext();
     if (tls != null && credential != null) {
-      new CertificateMonitor(node.name(), credential)
-          .start(environment, config.spec(), context.messenger());
+      CertificateMonitor certificates =
+          new CertificateMonitor(node.name(), credential, tls.getExpiringPeers());
+      NodeAlarmReporter.startChecks(
+          context,
+          () -> certificates.listAlarms(Instant.ofEpochMilli(environment.getWallClockMillis())));
       RevocationService.start(environment, tls, config, context.messenger()).addRoutes(routes);
     }
+    if (node.role() != Role.WORKER) { // A worker refuses input before its disk is full.
+      NodeAlarmReporter.startChecks(
+          context,
+          () ->
+              NodeAlarmReporter.listDiskAlarms(
+                  node.name(), environment.getDisk().getUsableBytes()));
+    }
+
     HealthRoutes.addRoutes(context, RoleAssembly.startRole(context));
     MetricsExporter.start(context);
     return context;

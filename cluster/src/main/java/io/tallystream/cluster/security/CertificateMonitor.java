@@ -1,49 +1,41 @@
 package io.tallystream.cluster.security;
 
 import io.tallystream.protocol.AlarmType;
-import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Alarm;
-import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.Principal.Kind;
 import io.tallystream.runtime.security.Credential;
+import io.tallystream.runtime.security.ExpiringPeers;
+import io.tallystream.runtime.security.ExpiringPeers.Peer;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
 
-/** Reports to the leader that a certificate which this node uses expires within 30 days. */
-public record CertificateMonitor(String nodeName, Credential credential) {
+/** Finds the certificates that this node or its clients use and that expire within 30 days. */
+public record CertificateMonitor(String nodeName, Credential credential, ExpiringPeers peers) {
   private static final AlarmType NODE_EXPIRY =
       new AlarmType(
           "certificate_expiring",
-          "Run 'tally credentials issue --node NAME', copy the file to the node and restart it. Renew the credentials of sites and clients that were issued with it too.");
+          "Run 'tally credentials issue --node NAME', copy the file to the node and restart it.");
   private static final AlarmType AUTHORITY_EXPIRY =
       new AlarmType(
           "authority_expiring",
           "Stop the cluster, move its credentials directory away, run 'tally cluster init', and replace every credential.");
+  private static final AlarmType CLIENT_EXPIRY =
+      new AlarmType(
+          "client_certificate_expiring",
+          "Issue each credential again with 'tally credentials issue', and replace its holder's file.");
   private static final Duration NOTICE = Duration.ofDays(30);
-  private static final long INTERVAL_MILLIS = 5_000;
+  private static final int MAX_NAMED_CLIENTS = 10;
 
-  /** Starts the checks. Call on the main event loop. */
-  public void start(NodeEnvironment environment, ClusterSpec spec, Messenger messenger) {
-    environment
-        .getEventLoop()
-        .scheduleRepeating(
-            INTERVAL_MILLIS,
-            () -> {
-              for (Alarm alarm :
-                  listAlarms(Instant.ofEpochMilli(environment.getWallClockMillis()))) {
-                Envelope.Builder envelope = Envelope.newBuilder().setNodeAlarm(alarm);
-                spec.getNodes(Role.COORDINATOR)
-                    .forEach(coordinator -> messenger.sendMessage(coordinator.name(), envelope));
-              }
-            });
-  }
+  /** Nodes report their own certificates. */
+  private static final List<Kind> NODE_KINDS = List.of(Kind.COORDINATOR, Kind.WORKER, Kind.LEDGER);
 
-  List<Alarm> listAlarms(Instant now) {
+  /** Call it periodically; a client's use counts from the first call on. */
+  public List<Alarm> listAlarms(Instant now) {
     List<Alarm> alarms = new ArrayList<>();
     Instant nodeExpiry = getExpiry(credential.certificate());
     if (now.plus(NOTICE).isAfter(nodeExpiry)) {
@@ -57,7 +49,31 @@ public record CertificateMonitor(String nodeName, Credential credential) {
           AUTHORITY_EXPIRY.createAlarm(
               "", "The authority's certificate expires at %s.".formatted(authorityExpiry)));
     }
+    List<Peer> clients =
+        peers.advanceHorizon(now.plus(NOTICE)).stream()
+            .filter(peer -> !NODE_KINDS.contains(peer.principal().kind()))
+            .toList();
+    if (!clients.isEmpty()) {
+      alarms.add(CLIENT_EXPIRY.createAlarm(nodeName, describeClients(clients)));
+    }
     return alarms;
+  }
+
+  private String describeClients(List<Peer> clients) {
+    return "The certificates of %d clients of %s expire within 30 days; the earliest: %s."
+        .formatted(
+            clients.size(),
+            nodeName,
+            clients.stream()
+                .limit(MAX_NAMED_CLIENTS)
+                .map(
+                    peer ->
+                        "%s %s at %s"
+                            .formatted(
+                                peer.principal().kind().name().toLowerCase(Locale.ROOT),
+                                peer.principal().name(),
+                                peer.expiry()))
+                .collect(Collectors.joining(", ")));
   }
 
   private static Instant getExpiry(X509Certificate certificate) {

@@ -6,7 +6,9 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.protocol.proto.Alarm;
+import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
+import io.tallystream.runtime.security.ExpiringPeers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,13 +70,37 @@ class SecureClusterSetupTest {
   @Test
   void raisesAlarmThirtyDaysBeforeExpiry() {
     Credential credential = readCredential("host-1", "worker-1");
-    CertificateMonitor monitor = new CertificateMonitor("worker-1", credential);
+    CertificateMonitor monitor =
+        new CertificateMonitor("worker-1", credential, new ExpiringPeers());
     Instant expiry = credential.certificate().getNotAfter().toInstant();
 
     assertThat(monitor.listAlarms(expiry.minus(Duration.ofDays(31)))).isEmpty();
     assertThat(monitor.listAlarms(expiry.minus(Duration.ofDays(29))))
         .extracting(Alarm::getCode)
         .containsExactly("certificate_expiring");
+  }
+
+  @Test
+  void namesAnExpiringSiteUntilItPresentsALaterCertificate() {
+    ExpiringPeers peers = new ExpiringPeers();
+    Credential credential = readCredential("host-1", "worker-1");
+    CertificateMonitor monitor = new CertificateMonitor("worker-1", credential, peers);
+    Instant now = credential.certificate().getNotBefore().toInstant();
+    Instant expiry = now.plus(Duration.ofDays(29));
+    Principal site = new Principal(Principal.Kind.SITE, "60");
+    assertThat(monitor.listAlarms(now)).isEmpty();
+
+    peers.recordUse(site, expiry.toEpochMilli());
+    peers.recordUse(new Principal(Principal.Kind.WORKER, "worker-2"), expiry.toEpochMilli());
+    assertThat(monitor.listAlarms(now))
+        .extracting(Alarm::getCause)
+        .containsExactly(
+            "The certificates of 1 clients of worker-1 expire within 30 days; the earliest: site 60 at "
+                + expiry
+                + ".");
+
+    peers.recordUse(site, now.plus(Duration.ofDays(31)).toEpochMilli());
+    assertThat(monitor.listAlarms(now)).isEmpty();
   }
 
   private void writeBundles() throws IOException {

@@ -4,6 +4,7 @@ import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Identity;
 import io.tallystream.runtime.security.RevocationList;
 import io.tallystream.runtime.security.TlsContext;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ public final class TlsSession {
   private final TlsContext.Side side;
   private @Nullable Identity identity;
   private @Nullable RevocationList checkedList;
+  private long expiryMillis;
+  private long recordedHorizonMillis;
 
   public TlsSession(TlsContext context, TlsContext.Side side) {
     this.context = context;
@@ -23,6 +26,12 @@ public final class TlsSession {
   /** Identifies the peer after a successful handshake. */
   public void authenticatePeer(SSLEngine engine) throws SSLException {
     identity = context.authenticatePeer(engine, side);
+    expiryMillis =
+        ((X509Certificate) engine.getSession().getPeerCertificates()[0])
+            .getNotAfter()
+            .toInstant()
+            .toEpochMilli();
+    context.getExpiringPeers().recordUse(identity.principal(), expiryMillis);
   }
 
   /** Returns the peer, or {@link Principal#ANONYMOUS} if it is unidentified or revoked. */
@@ -33,6 +42,14 @@ public final class TlsSession {
       checkedList = currentList;
       identity = currentList.isRevoked(identity) ? null : identity;
     }
-    return identity == null ? Principal.ANONYMOUS : identity.principal();
+    if (identity == null) {
+      return Principal.ANONYMOUS;
+    }
+    long horizonMillis = context.getExpiringPeers().getHorizonMillis();
+    if (expiryMillis < horizonMillis && horizonMillis != recordedHorizonMillis) {
+      recordedHorizonMillis = horizonMillis;
+      context.getExpiringPeers().recordUse(identity.principal(), expiryMillis);
+    }
+    return identity.principal();
   }
 }

@@ -54,6 +54,7 @@ public final class TlsContext {
   private List<Object> fileVersion = List.of();
 
   private final Map<Side, SslContext> contexts = new EnumMap<>(Side.class);
+  private final ExpiringPeers expiringPeers = new ExpiringPeers();
   private volatile RevocationList revocations = RevocationList.EMPTY;
 
   public TlsContext(Credential credential) {
@@ -62,6 +63,10 @@ public final class TlsContext {
 
   public X509Certificate getAuthorityCertificate() {
     return credential.authorityCertificate();
+  }
+
+  public ExpiringPeers getExpiringPeers() {
+    return expiringPeers;
   }
 
   public RevocationList getRevocations() {

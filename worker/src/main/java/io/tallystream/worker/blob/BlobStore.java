@@ -73,6 +73,7 @@ public final class BlobStore {
   private final RecordLog log;
   private final TaskExecutor writeExecutor;
   private final FileIndex files = new FileIndex();
+  private final PendingReads reads = new PendingReads();
   private final Metric damageCount;
   private final Metric syncCount;
   private final Metric writtenBytes;
@@ -158,6 +159,11 @@ public final class BlobStore {
     return oldest.isEmpty() ? 0 : context.getMonotonicMillis() - oldest.startMillis;
   }
 
+  /** Returns how long the oldest unfinished read or unsynced write has waited, or 0. */
+  public long getDiskLagMillis() {
+    return Math.max(getSyncLagMillis(), reads.getLagMillis(context.getMonotonicMillis()));
+  }
+
   public StoredBlob appendRecord(ByteSlice key, ByteSlice payload) {
     StoredBlob record = new StoredBlob(key, payload.length());
     addLiveRecord(record);
@@ -216,6 +222,7 @@ public final class BlobStore {
     if (location == null) {
       throw new IOException("A record of the %s log is deleted or unsynced".formatted(name));
     }
+    long readId = reads.startRead(context.getMonotonicMillis());
     try {
       ByteSlice content = log.readRecord(location);
       if (!content.slice(0, record.key.length()).asByteBuffer().equals(record.key.asByteBuffer())) {
@@ -230,6 +237,8 @@ public final class BlobStore {
       }
       context.getEventLoop().execute(() -> reportDamage(record, location, failure));
       throw failure;
+    } finally {
+      reads.finishRead(readId);
     }
   }
 

@@ -106,7 +106,7 @@ public final class WorkerHealth {
     long nowMillis = context.getMonotonicMillis();
     long waitMillis = nowMillis - diskTestStartMillis.orElse(nowMillis);
     for (BlobStore store : stores) {
-      waitMillis = Math.max(waitMillis, store.getSyncLagMillis());
+      waitMillis = Math.max(waitMillis, store.getDiskLagMillis());
     }
     diskWait.addSample(Math.min(waitMillis, links.getRunningMillis()), nowMillis);
     return diskWait.getPeak(nowMillis);
@@ -163,6 +163,7 @@ public final class WorkerHealth {
         file.writeBytes(position, chunk);
       }
       file.sync();
+      file.readBytes(0, chunk.array(), 0, chunk.length());
     } finally {
       disk.deleteFile(LOAD_TEST_FILE);
     }

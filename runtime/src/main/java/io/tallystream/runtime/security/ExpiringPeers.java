@@ -1,0 +1,54 @@
+package io.tallystream.runtime.security;
+
+import io.tallystream.runtime.Principal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The peers that have recently used a certificate which expires soon. Thread-safe. */
+public final class ExpiringPeers {
+  /** A peer, and when its certificate expires. */
+  public record Peer(Principal principal, Instant expiry) {}
+
+  private record Use(long expiryMillis, long horizonMillis) {}
+
+  /** How long a peer stays listed after its last use, unless it presents a later certificate. */
+  private static final Duration RETENTION = Duration.ofHours(1);
+
+  private final Map<Principal, Use> usesByPeer = new ConcurrentHashMap<>();
+  private volatile long horizonMillis = Long.MIN_VALUE;
+
+  /** Returns the time before which an expiry counts as soon. Record one use per value. */
+  public long getHorizonMillis() {
+    return horizonMillis;
+  }
+
+  public void recordUse(Principal peer, long expiryMillis) {
+    long currentMillis = horizonMillis;
+    if (expiryMillis < currentMillis) {
+      usesByPeer.put(peer, new Use(expiryMillis, currentMillis));
+    } else {
+      usesByPeer.remove(peer);
+    }
+  }
+
+  /**
+   * Moves the horizon, and returns the peers whose certificates expire before it, earliest first.
+   */
+  public List<Peer> advanceHorizon(Instant horizon) {
+    horizonMillis = horizon.toEpochMilli();
+    long oldestMillis = horizon.minus(RETENTION).toEpochMilli();
+    usesByPeer
+        .values()
+        .removeIf(use -> use.horizonMillis() < oldestMillis || use.expiryMillis() >= horizonMillis);
+    return usesByPeer.entrySet().stream()
+        .map(
+            entry ->
+                new Peer(entry.getKey(), Instant.ofEpochMilli(entry.getValue().expiryMillis())))
+        .sorted(Comparator.comparing(Peer::expiry).thenComparing(peer -> peer.principal().name()))
+        .toList();
+  }
+}
