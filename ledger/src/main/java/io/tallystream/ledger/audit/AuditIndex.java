@@ -97,6 +97,10 @@ final class AuditIndex {
     return hash;
   }
 
+  long getExpirableBytes() {
+    return expirableBytes;
+  }
+
   long sumRejectBytes(long endBatch) {
     return rejectBytes - sumValues(rejectBytesByBatch.tailMap(endBatch));
   }

@@ -309,6 +309,11 @@ public final class AuditStore implements Closeable {
     return index.hashRejects(batch);
   }
 
+  /** Returns the disk space that the stored rejects take or could take. */
+  synchronized long computeRejectSpaceBytes() throws IOException {
+    return sumRejectBytes(Long.MAX_VALUE) + context.disk().getUsableBytes();
+  }
+
   /** Returns whether a later batch holds what is left of the rejects of retained {@code batch}. */
   synchronized boolean areRejectsCarried(long batch) {
     return !index.rejectBytesByBatch.containsKey(batch)
@@ -379,7 +384,8 @@ public final class AuditStore implements Closeable {
     AuditIndexUpdate update =
         AuditIndexUpdate.newBuilder()
             .setFirstBatch(
-                Math.max(minFirstBatch, index.findRetainedBatch(retentionBytes, maxFirstBatch)))
+                Math.max(
+                    minFirstBatch, index.findRetainedBatch(computeRetentionBytes(), maxFirstBatch)))
             .setFormatVersion(AuditIndex.FORMAT_VERSION)
             .setLastBatch(lastBatch)
             .setCarriedBatch(Math.max(carriedBatch, index.getCarriedBatch()))
@@ -432,6 +438,11 @@ public final class AuditStore implements Closeable {
           index.itemsByBatch.getOrDefault(item.getBatch(), new ArrayList<>()), item, rewritten);
       indexLog.writeImage(index.toImage());
     }
+  }
+
+  /** The oldest batches also expire while the disk is nearly full. */
+  private long computeRetentionBytes() throws IOException {
+    return context.computeShortageBytes(index.getExpirableBytes()) > 0 ? 0 : retentionBytes;
   }
 
   private ByteSlice readItem(StoredAuditItem item) throws IOException {

@@ -35,6 +35,9 @@ final class RejectKeeper {
   private @Nullable RejectCounter nextCounter;
   private @Nullable RejectReport report;
 
+  /** The configured budget, or less if the disk has no room for it. */
+  private long budgetBytes;
+
   /** Whether carrying has changed the open rejects' shares of the stored bytes. */
   private boolean resized;
 
@@ -43,6 +46,7 @@ final class RejectKeeper {
     this.schemas = schemas;
     rejectSchema = schemas.getRejectSchema();
     this.options = options;
+    budgetBytes = options.rejectBytes();
   }
 
   /** Call it when the store has changed other than by recording. */
@@ -77,11 +81,15 @@ final class RejectKeeper {
     if (counter == null) {
       return true;
     }
-    if (changed || !counter.isComplete()) {
+    long previousBudgetBytes = budgetBytes;
+    // Closed rejects and those in flight need room too. Rounding keeps the report from changing
+    // often.
+    long diskBudgetBytes =
+        Math.max(1, store.computeRejectSpaceBytes() / 2 / STEP_BYTES) * STEP_BYTES;
+    budgetBytes = Math.min(options.rejectBytes(), diskBudgetBytes);
+    if (changed || !counter.isComplete() || budgetBytes != previousBudgetBytes) {
       counter.countRejects(state, STEP_BYTES);
-      report =
-          RejectReport.createReport(
-              options.shardName(), counter.listSites(), options.rejectBytes());
+      report = RejectReport.createReport(options.shardName(), counter.listSites(), budgetBytes);
     }
     return nextCounter != null || !counter.isComplete();
   }
@@ -100,7 +108,7 @@ final class RejectKeeper {
     }
     // Rejects that are yet to be counted would pass for closed ones.
     long closedBytes = store.sumRejectBytes(counter.getNextBatch()) - counter.getByteCount();
-    if (closedBytes <= options.rejectBytes() / 2) {
+    if (closedBytes <= budgetBytes / 2) {
       endBatch = Math.min(endBatch, store.getFirstBatch() + 1);
     }
     long firstBatch = store.findRejectBatch(1);

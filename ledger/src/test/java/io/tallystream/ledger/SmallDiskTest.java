@@ -1,0 +1,29 @@
+package io.tallystream.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SmallDiskTest {
+  private static final List<String> HOLDERS =
+      List.of("ledger-0", "coordinator-0", "coordinator-1", "coordinator-2");
+
+  private static final long CAPACITY_BYTES = 290_000;
+
+  /** The totals, final rows and rejects fit these disks, but not beside all manifests. */
+  @Test
+  void deletesOldBatchesInsteadOfFillingADisk() {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
+    HOLDERS.forEach(holder -> ledger.getHost(holder).getDisk().setCapacityBytes(CAPACITY_BYTES));
+
+    ledger.publishThrough(400);
+    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 400);
+
+    assertThat(ledger.getMetric("ledger-0", "ledger_storage_failures_total")).isZero();
+    for (String holder : HOLDERS) {
+      assertThat(ledger.getMetric(holder, "archive_failures_total")).as(holder).isZero();
+    }
+  }
+}
