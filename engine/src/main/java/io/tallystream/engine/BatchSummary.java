@@ -68,7 +68,8 @@ final class BatchSummary {
     }
   }
 
-  PartitionOutput.Builder toBuilder() {
+  /** The output hash covers a range's encoded summary, so its plan decides on {@code compact}. */
+  PartitionOutput.Builder toBuilder(boolean compact) {
     PartitionOutput.Builder output =
         PartitionOutput.newBuilder()
             .setTotals(
@@ -82,7 +83,12 @@ final class BatchSummary {
                     .setShuffleChecksum(shuffleChecksum));
     filteredCountBySite.forEach(
         (siteId, count) -> output.addFilteredSiteIds(siteId).addFilteredCounts(count[0]));
-    return rejects == null ? output : output.setRejects(RowCodec.encodeRows(rejects));
+    Columns rows = rejects;
+    return rows == null
+        ? output
+        : output.setRejects(
+            RowCodec.encodeRows(
+                rows, bytes -> rows.writeRows(0, rows.getRowCount(), compact, bytes)));
   }
 
   private void addFilteredCount(long siteId, long count) {

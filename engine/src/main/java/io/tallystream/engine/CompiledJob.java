@@ -39,6 +39,9 @@ public interface CompiledJob {
   ByteSlice[] mapRange(
       BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet partitions);
 
+  /** Returns whether version 0, or a later version that has been loaded, has a flatMap. */
+  boolean expandsRecords();
+
   /** Returns the state of {@code partition} before batch 1. */
   PartitionState createState(int partition);
 
@@ -52,12 +55,12 @@ public interface CompiledJob {
    * Returns the input records at {@code recordIndexes} of a range, in an opaque form for {@link
    * ReduceResult#completeOutput}.
    */
-  default ByteSlice extractRecords(List<ByteSlice> blocks, List<Integer> recordIndexes) {
+  default ByteSlice extractRecords(List<ByteSlice> blocks, int[] recordIndexes) {
     return extractRecordGroups(blocks, List.of(recordIndexes)).get(0);
   }
 
   /** Returns {@link #extractRecords} for each of {@code groups}, and decodes the blocks once. */
-  List<ByteSlice> extractRecordGroups(List<ByteSlice> blocks, List<List<Integer>> groups);
+  List<ByteSlice> extractRecordGroups(List<ByteSlice> blocks, List<int[]> groups);
 
   /**
    * Returns whether the batch's code comes from a JAR, so that JVMs should compare their results.

@@ -169,6 +169,6 @@ final class KeyedPartition implements PartitionState {
     return new PendingOutput(
         output.rows().toBuilder().setOutputHash(state.outputHash).build(),
         output.summary(),
-        output.reasonsByRange());
+        output.reducerRejects());
   }
 }

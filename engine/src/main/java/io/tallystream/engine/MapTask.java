@@ -19,6 +19,7 @@ import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.time.EventTimeLimits;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,12 @@ import org.jspecify.annotations.Nullable;
  * one is requested, records of other partitions are dropped as early as possible.
  */
 final class MapTask implements OperatorContext {
+  /** For a plan without a limit. It keeps a section below the size of an array. */
+  private static final long DEFAULT_OUTPUT_LIMIT_BYTES = 512 << 20;
+
+  /** The most records that one run of a chain with a flatMap starts with. */
+  private static final int MAX_SLICE_RECORDS = 1024;
+
   private final Program program;
   private final BatchContexts contexts;
   private final OperatorChain chain;
@@ -46,6 +53,9 @@ final class MapTask implements OperatorContext {
   /** A copy of the current chunk, for the reject output; operators compact theirs in place. */
   private final RowBatch original;
 
+  /** For a job with a flatMap, the chunk's records, which the chain takes in slices. */
+  private final RowBatch unsliced;
+
   private long[] hashes = new long[0];
   private int[] partitions = new int[0];
   private BatchContext context = new BatchContext(0, 0, 0);
@@ -53,6 +63,8 @@ final class MapTask implements OperatorContext {
   private int nextExclusion;
   private int nextQuarantine;
   private int rangeIndex;
+  private int firstDeferredOrigin;
+  private int rowAllowance;
 
   /** The limits on the current batch's event times, if it has any. */
   private @Nullable BatchTimes times;
@@ -63,6 +75,7 @@ final class MapTask implements OperatorContext {
     chain = program.createMapChain();
     input = chain.getInput();
     original = new RowBatch(program.schemas.inputSchema());
+    unsliced = new RowBatch(program.schemas.inputSchema());
     sectionWriter = new SectionWriter(program, chain.getOutput());
     eventTimeField = program.schemas.inputSchema().findEventTimeIndex();
     ranks = program.partitionsByInputFields ? new RecordRanks(program) : null;
@@ -90,6 +103,17 @@ final class MapTask implements OperatorContext {
   @Override
   public long getRecordKey(int origin) {
     return (long) rangeIndex << 32 | (reader.getFirstRecordIndex() + origin);
+  }
+
+  @Override
+  public boolean deferOrigins(int firstOrigin) {
+    firstDeferredOrigin = Math.min(firstDeferredOrigin, firstOrigin);
+    return true;
+  }
+
+  @Override
+  public int getRowAllowance() {
+    return rowAllowance;
   }
 
   ByteSlice[] mapRange(
@@ -122,8 +146,6 @@ final class MapTask implements OperatorContext {
       } else {
         mapRequestedRecords(range, summary);
       }
-      computeOutputPartitions();
-      sectionWriter.appendRows(partitions, reader);
     }
     if (range.getRejectsOnly()
         ? reader.getFirstRecordIndex() < range.getRecordCount()
@@ -153,13 +175,11 @@ final class MapTask implements OperatorContext {
     removePlaceholders(summary);
     rejectInvalidTimes();
     rejectQuarantinedRecords(range);
-    chain.run(this, rejections, origin -> summary.countFiltered(reader.getSiteId(origin)));
-    summary.countRejected(rejections.getReasons().size());
-    rejections
-        .getReasons()
-        .forEach(
-            (origin, reason) ->
-                reader.appendReject(original.getColumns(), origin, reason, summary.getRejects()));
+    runChain(range, origin -> summary.countFiltered(reader.getSiteId(origin)));
+    summary.countRejected(rejections.getCount());
+    rejections.visitRejections(
+        (origin, reason) ->
+            reader.appendReject(original.getColumns(), origin, reason, summary.getRejects()));
   }
 
   private void mapRequestedRecords(PlanRange range, BatchSummary unusedSummary) {
@@ -178,7 +198,49 @@ final class MapTask implements OperatorContext {
       }
       input.retainSelection(selectedCount);
     }
-    chain.run(this, rejections, origin -> {});
+    runChain(range, origin -> {});
+  }
+
+  /** Runs the chain on the input, and passes its rows to the section writer. */
+  private void runChain(PlanRange range, IntConsumer filteredOrigins) {
+    if (!program.expandsRecords) {
+      chain.run(this, rejections, filteredOrigins);
+      appendOutput();
+      return;
+    }
+    long limitBytes =
+        range.getOutputLimitBytes() > 0 ? range.getOutputLimitBytes() : DEFAULT_OUTPUT_LIMIT_BYTES;
+    int recordCount = input.getRowCount();
+    unsliced.copyFrom(input, recordCount);
+    int[] origins = unsliced.getOrigins();
+    int sliceRecordCount = MAX_SLICE_RECORDS;
+    for (int start = 0; start < recordCount; ) {
+      int end = Math.min(recordCount, start + sliceRecordCount);
+      input.copySlice(unsliced, start, end);
+      // A step before the flatMap may have rejected a record that was then deferred.
+      input.retainRows(rowIndex -> !rejections.isRejected(input.getOrigins()[rowIndex]));
+      firstDeferredOrigin = Integer.MAX_VALUE;
+      rowAllowance = sectionWriter.computeRowAllowance(limitBytes, range.getRecordCount());
+      chain.run(
+          this,
+          rejections,
+          origin -> {
+            if (origin < firstDeferredOrigin) {
+              filteredOrigins.accept(origin);
+            }
+          });
+      appendOutput();
+      int sliceStart = start;
+      while (start < end && origins[start] < firstDeferredOrigin) {
+        start++;
+      }
+      sliceRecordCount = Math.min(MAX_SLICE_RECORDS, 2 * (start - sliceStart));
+    }
+  }
+
+  private void appendOutput() {
+    computeOutputPartitions();
+    sectionWriter.appendRows(partitions, reader);
   }
 
   private void removeExcludedRecords(PlanRange range, BatchSummary summary) {
@@ -247,7 +309,7 @@ final class MapTask implements OperatorContext {
     }
     if (nextQuarantine > firstQuarantine) {
       int[] origins = input.getOrigins();
-      input.retainRows(rowIndex -> !rejections.getReasons().containsKey(origins[rowIndex]));
+      input.retainRows(rowIndex -> !rejections.isRejected(origins[rowIndex]));
     }
   }
 

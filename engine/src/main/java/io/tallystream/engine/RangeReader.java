@@ -112,6 +112,12 @@ final class RangeReader {
 
   /** Appends a record of the unmodified chunk {@code records} to a table of the reject schema. */
   void appendReject(Columns records, int chunkIndex, String reason, Columns rejects) {
+    int rowIndex = appendRecord(records, chunkIndex, rejects);
+    rejects.setString(rejects.getSchema().getFieldCount() - 1, rowIndex, reason);
+  }
+
+  /** Appends a record's id and fields to {@code rejects}, and returns its row index. */
+  int appendRecord(Columns records, int chunkIndex, Columns rejects) {
     int rowIndex = rejects.addRows(1);
     int firstField = JobSchemas.RECORD_ID_FIELDS.size();
     int fieldCount = records.getSchema().getFieldCount();
@@ -119,7 +125,7 @@ final class RangeReader {
     for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
       rejects.copyCell(firstField + fieldIndex, rowIndex, records, fieldIndex, chunkIndex);
     }
-    rejects.setString(firstField + fieldCount, rowIndex, reason);
+    return rowIndex;
   }
 
   /** Each field gets its valid value nearest to zero, since the ledger checks rejected rows too. */

@@ -1,11 +1,9 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.engine.operator.RowBatch;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Identifies a record by its rank among those records of its range that have the same partition,
@@ -43,6 +41,14 @@ final class RecordRanks {
 
   static int createReference(long rank, int partition, int partitionCount) {
     return Integer.MIN_VALUE + (int) (rank * partitionCount + partition);
+  }
+
+  static int getRank(int reference, int partitionCount) {
+    return (reference - Integer.MIN_VALUE) / partitionCount;
+  }
+
+  static int getPartition(int reference, int partitionCount) {
+    return (reference - Integer.MIN_VALUE) % partitionCount;
   }
 
   static boolean isReference(int recordIndex) {
@@ -83,43 +89,5 @@ final class RecordRanks {
     while (nextOrigin < recordCount) {
       droppedCounts[partitions[nextOrigin++]]++;
     }
-  }
-
-  /** Returns {@code groups} with each reference replaced by its record's index in the range. */
-  List<List<Integer>> resolveReferences(List<ByteSlice> blocks, List<List<Integer>> groups) {
-    int[] references =
-        groups.stream()
-            .flatMap(List::stream)
-            .mapToInt(Integer::intValue)
-            .sorted()
-            .distinct()
-            .toArray();
-    // A reference that matches no record is past the end of the range.
-    int[] recordIndexes = new int[references.length];
-    Arrays.setAll(
-        recordIndexes,
-        index -> isReference(references[index]) ? Integer.MAX_VALUE : references[index]);
-    int[] ranks = new int[program.partitionCount];
-    Columns records = new Columns(program.schemas.inputSchema(), 0);
-    RangeReader reader = new RangeReader();
-    reader.openRange(blocks);
-    while (reader.readRecords(records)) {
-      startChunk(records);
-      for (int origin = 0; origin < recordCount; origin++) {
-        int partition = partitions[origin];
-        int reference = createReference(ranks[partition]++, partition, program.partitionCount);
-        int found = Arrays.binarySearch(references, reference);
-        if (found >= 0 && isReference(reference)) {
-          recordIndexes[found] = reader.getFirstRecordIndex() + origin;
-        }
-      }
-    }
-    return groups.stream()
-        .map(
-            group ->
-                group.stream()
-                    .map(index -> recordIndexes[Arrays.binarySearch(references, index)])
-                    .toList())
-        .toList();
   }
 }

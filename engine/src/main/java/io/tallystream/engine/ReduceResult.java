@@ -2,7 +2,6 @@ package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.PartitionOutput;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 
@@ -16,7 +15,7 @@ public interface ReduceResult {
    * Returns the records that the reducer rejected, by range index; usually none. Each is a record
    * index or a reference of {@link RecordRanks}.
    */
-  SortedMap<Integer, List<Integer>> getRejectedRecordIndexes();
+  SortedMap<Integer, int[]> getRejectedRecordIndexes();
 
   /**
    * Returns the output.

@@ -23,8 +23,6 @@ import io.tallystream.table.RowHashTable;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** The reduce stage, with buffers that are reused by all partitions. Not thread-safe. */
 final class ReduceTask {
@@ -114,7 +112,7 @@ final class ReduceTask {
     state.outputHash = hash;
     state.hasChangelog = reduction.getPlanRules() != PlanRules.VERSION_1;
     output.setStateChanges(recorder.finishBatch(state));
-    return new PendingOutput(output.build(), reduction.summary, reduction.reasonsByRange);
+    return new PendingOutput(output.build(), reduction.summary, reduction.rejects);
   }
 
   /** The progress of one call. */
@@ -128,7 +126,9 @@ final class ReduceTask {
     final boolean mayHaveRanks;
     final Columns splitRecords = new Columns(SplitRecords.SCHEMA, 0);
     final BatchSummary summary = new BatchSummary(program.rejectSchema);
-    final SortedMap<Integer, SortedMap<Integer, String>> reasonsByRange = new TreeMap<>();
+    final ReducerRejects rejects = new ReducerRejects();
+    String latestReason = "";
+    ByteSlice latestReasonBytes = ByteSlice.EMPTY;
 
     /** Covers the summaries of ranges and the records that this reducer rejects. */
     long inputHash;
@@ -161,8 +161,24 @@ final class ReduceTask {
     /** Appends a section, in the layout of {@link SectionWriter}, to the chunk. */
     void readSection(int rangeIndex, ByteSlice section) {
       ByteReader reader = new ByteReader(section);
+      while (readPiece(rangeIndex, reader) > 0 && hasSplits && reader.getRemaining() > 0) {
+        if (input.getRowCount() >= TARGET_CHUNK_ROWS) {
+          reduceChunk();
+        }
+      }
+      ByteSlice encodedRows = section.slice(0, section.length() - reader.getRemaining());
+      summary.shuffleChecksum -= SectionWriter.computeChecksum(state.partition, encodedRows);
+      if (reader.getRemaining() > 0) {
+        ByteSlice encodedSummary = reader.readSlice(reader.getRemaining());
+        summary.addSummary(ByteStrings.parseMessage(PartitionOutput.parser(), encodedSummary));
+        inputHash = KeyHash.combineBytes(inputHash, encodedSummary);
+      }
+    }
+
+    /** Appends the rows up to the next piece or the summary, and returns their count. */
+    private int readPiece(int rangeIndex, ByteReader reader) {
       // Equal rows with ranks, and one record's rows, can take no bits. Others take at least one.
-      long maxCount = Math.max(MAX_EQUAL_ROW_COUNT, 8L * section.length());
+      long maxCount = Math.max(MAX_EQUAL_ROW_COUNT, 8L * reader.getRemaining());
       int count = reader.readCount((int) Math.min(Integer.MAX_VALUE, maxCount));
       if (count > 0) {
         int firstRow = input.getRowCount();
@@ -187,14 +203,8 @@ final class ReduceTask {
           BitPacking.readColumn(reader, splits, firstRow, count);
         }
       }
-      ByteSlice encodedRows = section.slice(0, section.length() - reader.getRemaining());
       summary.consumedRowCount += count;
-      summary.shuffleChecksum -= SectionWriter.computeChecksum(state.partition, encodedRows);
-      if (reader.getRemaining() > 0) {
-        ByteSlice encodedSummary = reader.readSlice(reader.getRemaining());
-        summary.addSummary(ByteStrings.parseMessage(PartitionOutput.parser(), encodedSummary));
-        inputHash = KeyHash.combineBytes(inputHash, encodedSummary);
-      }
+      return count;
     }
 
     void reduceChunk() {
@@ -222,7 +232,7 @@ final class ReduceTask {
       chain.run(this, rejections, this::countFiltered);
       updater.updateState(state.table, this, expiry, rejections);
       rejections.addPartialReasons();
-      rejections.getReasons().forEach(this::rejectRecord);
+      rejections.visitRejections(this::rejectRecord);
     }
 
     /** Gives the rows of one record, which are adjacent, the index of the first one. */
@@ -276,13 +286,14 @@ final class ReduceTask {
       } else {
         summary.countRejected(1);
       }
-      reasonsByRange
-          .computeIfAbsent(rangeIndexes[origin], key -> new TreeMap<>())
-          .put((int) recordIndexes[origin], reason);
+      if (!reason.equals(latestReason)) {
+        latestReason = reason;
+        latestReasonBytes = ByteSlice.wrap(reason.getBytes(StandardCharsets.UTF_8));
+      }
+      rejects.addRecord(rangeIndexes[origin], (int) recordIndexes[origin], latestReasonBytes);
       inputHash =
           KeyHash.combineBytes(
-              KeyHash.combineHash(inputHash, getRecordKey(origin)),
-              ByteSlice.wrap(reason.getBytes(StandardCharsets.UTF_8)));
+              KeyHash.combineHash(inputHash, getRecordKey(origin)), latestReasonBytes);
     }
   }
 }

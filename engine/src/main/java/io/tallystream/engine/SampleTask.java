@@ -86,7 +86,7 @@ final class SampleTask implements OperatorContext {
     state.table.getRows().exportRows(0, state.table.getRowCount(), stateRows);
     digest = KeyHash.combineHash(digest, RowDigest.computeDigest(stateRows));
     digest = KeyHash.combineHash(digest, RowDigest.computeDigest(changes.getFinalOutput()));
-    return KeyHash.combineHash(digest, rejections.getReasons().hashCode());
+    return KeyHash.combineHash(digest, rejections.computeDigest());
   }
 
   @Override

@@ -20,8 +20,15 @@ import org.jspecify.annotations.Nullable;
  * rows of its record have one partition, and otherwise the number of their partitions times the
  * job's partition count, plus the partition of the first row. If the program shuffles ranks, a byte
  * precedes the record indexes; if it is 1, the counts of {@link RecordRanks} replace them.
+ *
+ * <p>A flatMap has no bound on its rows, so they are encoded in pieces as they arrive. A section
+ * with splits is a sequence of such pieces, each from the row count to the splits; in the home
+ * partition, a row count of 0 precedes the summary.
  */
 final class SectionWriter {
+  private static final int TARGET_PIECE_ROWS = 1 << 18;
+  private static final int TARGET_PIECE_STRING_BYTES = 8 << 20;
+
   private final Program program;
   private final RowBatch source;
   private final int[] sourceFields;
@@ -37,6 +44,12 @@ final class SectionWriter {
   private long[] siteIds = new long[0];
   private long[] splits = new long[0];
   private long[] sorted = new long[0];
+
+  /** By partition, the encoded pieces of a range with splits. */
+  private ByteWriter[] pieces = new ByteWriter[0];
+
+  private long pieceRowCount;
+  private long pieceByteCount;
   private boolean mayWriteRanks;
 
   /** Present if {@link #recordIndexes} holds counts of dropped records instead. */
@@ -67,6 +80,10 @@ final class SectionWriter {
     writesSiteIds = program.shufflesSiteIds(rules);
     compact = rules != PlanRules.VERSION_1;
     writesSplits = program.shufflesSplits(rules);
+    pieces = new ByteWriter[writesSplits ? program.partitionCount : 0];
+    Arrays.setAll(pieces, partition -> new ByteWriter(0));
+    pieceRowCount = 0;
+    pieceByteCount = 0;
     rows.clear();
     output.clear();
     Arrays.fill(boundaries, 0);
@@ -101,10 +118,30 @@ final class SectionWriter {
         siteIds[firstRow + index] = reader.getSiteId(origins[index]);
       }
     }
+    if (writesSplits
+        && (rows.getRowCount() >= TARGET_PIECE_ROWS
+            || rows.getStringByteCount() >= TARGET_PIECE_STRING_BYTES)) {
+      writePieces();
+    }
   }
 
-  /** Returns the requested sections, which share one array. */
+  /**
+   * Returns the rows that a further record may have: any number below {@code limitBytes}, and then
+   * its share of the limit, so that a range's output stays near twice the limit.
+   */
+  int computeRowAllowance(long limitBytes, long recordCount) {
+    if (pieceByteCount < limitBytes) {
+      return Integer.MAX_VALUE;
+    }
+    double limitRowCount = (double) limitBytes / (double) pieceByteCount * (double) pieceRowCount;
+    return (int) Math.max(1, limitRowCount / (double) recordCount);
+  }
+
+  /** Returns the requested sections. */
   ByteSlice[] writeSections(BitSet requested, int homePartition, BatchSummary summary) {
+    if (writesSplits) {
+      return finishPieces(requested, homePartition, summary);
+    }
     sortRows();
     int partitionCount = program.partitionCount;
     int[] starts = new int[partitionCount];
@@ -119,12 +156,12 @@ final class SectionWriter {
         continue;
       }
       int start = output.getLength();
-      writeRows(firstRow, count);
+      writeRows(firstRow, count, output);
       summary.shuffleChecksum +=
           computeChecksum(partition, output.asSlice(start, output.getLength() - start));
       if (partition == homePartition) {
         summary.emittedRowCount = rows.getRowCount();
-        output.writeBytes(ByteSlice.wrap(summary.toBuilder().build().toByteArray()));
+        writeSummary(summary, output);
       }
       if (requested.get(partition)) {
         starts[partition] = start;
@@ -164,19 +201,57 @@ final class SectionWriter {
     }
   }
 
-  private void writeRows(int firstRow, int count) {
-    output.writeVarLong(count);
-    if (count > 0) {
-      rows.writeRows(firstRow, count, compact, output);
-      if (mayWriteRanks) {
-        output.writeByte(ranks != null ? 1 : 0);
+  private void writePieces() {
+    sortRows();
+    for (int partition = 0; partition < pieces.length; partition++) {
+      int firstRow = partition == 0 ? 0 : boundaries[partition - 1];
+      if (boundaries[partition] > firstRow) {
+        pieceByteCount -= pieces[partition].getLength();
+        writeRows(firstRow, boundaries[partition] - firstRow, pieces[partition]);
+        pieceByteCount += pieces[partition].getLength();
       }
-      BitPacking.writeColumn(recordIndexes, firstRow, count, output);
+    }
+    pieceRowCount += rows.getRowCount();
+    rows.clear();
+    Arrays.fill(boundaries, 0);
+  }
+
+  private ByteSlice[] finishPieces(BitSet requested, int homePartition, BatchSummary summary) {
+    writePieces();
+    pieces[homePartition].writeVarLong(0);
+    for (int partition = 0; partition < pieces.length; partition++) {
+      summary.shuffleChecksum += computeChecksum(partition, pieces[partition].asSlice());
+    }
+    summary.emittedRowCount = pieceRowCount;
+    writeSummary(summary, pieces[homePartition]);
+    ByteSlice[] sections = new ByteSlice[pieces.length];
+    Arrays.setAll(
+        sections,
+        partition ->
+            requested.get(partition) && pieces[partition].getLength() > 0
+                ? pieces[partition].asSlice()
+                : ByteSlice.EMPTY);
+    pieces = new ByteWriter[0];
+    return sections;
+  }
+
+  private void writeSummary(BatchSummary summary, ByteWriter target) {
+    target.writeBytes(ByteSlice.wrap(summary.toBuilder(compact).build().toByteArray()));
+  }
+
+  private void writeRows(int firstRow, int count, ByteWriter target) {
+    target.writeVarLong(count);
+    if (count > 0) {
+      rows.writeRows(firstRow, count, compact, target);
+      if (mayWriteRanks) {
+        target.writeByte(ranks != null ? 1 : 0);
+      }
+      BitPacking.writeColumn(recordIndexes, firstRow, count, target);
       if (writesSiteIds) {
-        BitPacking.writeColumn(siteIds, firstRow, count, output);
+        BitPacking.writeColumn(siteIds, firstRow, count, target);
       }
       if (writesSplits) {
-        BitPacking.writeColumn(splits, firstRow, count, output);
+        BitPacking.writeColumn(splits, firstRow, count, target);
       }
     }
   }

@@ -1,8 +1,6 @@
 package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.ByteWriter;
-import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.sink.PartitionHead;
@@ -13,8 +11,6 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.PlanRange;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +42,7 @@ final class VersionedJob implements CompiledJob {
 
   private final AtomicBoolean reloadRequested = new AtomicBoolean();
   private boolean reloaded;
+  private volatile boolean loadedFlatMap;
 
   VersionedJob(Program initial, JobResolver resolver) {
     this.initial = initial;
@@ -126,40 +123,13 @@ final class VersionedJob implements CompiledJob {
   }
 
   @Override
-  public List<ByteSlice> extractRecordGroups(List<ByteSlice> blocks, List<List<Integer>> groups) {
-    return groups.stream().flatMap(List::stream).anyMatch(RecordRanks::isReference)
-        ? extractByIndex(blocks, new RecordRanks(initial).resolveReferences(blocks, groups))
-        : extractByIndex(blocks, groups);
+  public List<ByteSlice> extractRecordGroups(List<ByteSlice> blocks, List<int[]> groups) {
+    return RecordExtractor.extractGroups(initial, blocks, groups);
   }
 
-  private List<ByteSlice> extractByIndex(List<ByteSlice> blocks, List<List<Integer>> groups) {
-    int[] recordIndexes =
-        groups.stream().flatMap(List::stream).mapToInt(Integer::intValue).sorted().toArray();
-    Columns records = new Columns(getInputSchema(), 0);
-    Columns rejects = new Columns(initial.rejectSchema, recordIndexes.length);
-    RangeReader reader = new RangeReader();
-    reader.openRange(blocks);
-    for (int recordIndex : recordIndexes) {
-      while (recordIndex >= reader.getFirstRecordIndex() + records.getRowCount()) {
-        if (!reader.readRecords(records)) {
-          throw new IllegalArgumentException(
-              "recordIndex=%d is past the end of the range".formatted(recordIndex));
-        }
-      }
-      reader.appendReject(records, recordIndex - reader.getFirstRecordIndex(), "", rejects);
-    }
-    List<ByteSlice> encodedGroups = new ArrayList<>();
-    Columns selected = new Columns(initial.rejectSchema, 0);
-    for (List<Integer> group : groups) {
-      selected.clear();
-      group.forEach(
-          recordIndex ->
-              selected.appendRow(rejects, Arrays.binarySearch(recordIndexes, recordIndex)));
-      ByteWriter output = new ByteWriter(256);
-      selected.writeRows(0, selected.getRowCount(), output);
-      encodedGroups.add(output.asSlice());
-    }
-    return encodedGroups;
+  @Override
+  public boolean expandsRecords() {
+    return initial.expandsRecords || loadedFlatMap;
   }
 
   /** Returns version 0, whose schemas and state layout every later version shares. */
@@ -212,6 +182,9 @@ final class VersionedJob implements CompiledJob {
         programs.remove(programs.keySet().iterator().next());
       }
       programs.put(key, loaded);
+      if (loaded.program().expandsRecords) {
+        loadedFlatMap = true;
+      }
     }
     return loaded;
   }

@@ -88,7 +88,7 @@ class RecordRanksTest {
     for (int partition = 0; partition < partitionCount; partition++) {
       ReduceResult result =
           job.createState(partition).applyBatch(HEADER, List.of(sections[partition]));
-      List<Integer> rejected = result.getRejectedRecordIndexes().get(0);
+      int[] rejected = result.getRejectedRecordIndexes().get(0);
       if (rejected != null) {
         PartitionOutput output =
             result.completeOutput(Map.of(0, job.extractRecords(range.blocks(), rejected)));

@@ -77,17 +77,22 @@ class ReduceTaskTest {
     Columns records = new Columns(INPUT, 0);
     records.addRows(5_000);
     Arrays.setAll(records.getColumn(0), index -> 10L * index);
-    List<List<Integer>> groups = List.of(List.of(3, 4_000), List.of(1, 3, 2_000));
+    List<int[]> groups = List.of(new int[] {3, 4_000}, new int[] {1, 3, 2_000});
 
     List<ByteSlice> extracted =
         job.extractRecordGroups(TestRange.encodeRange(0, 1, 0, records, 50).blocks(), groups);
 
     for (int index = 0; index < groups.size(); index++) {
-      Columns rejects = new Columns(new JobSchemas(INPUT, INPUT, 1, 1).getRejectSchema(), 0);
-      rejects.readRows(new ByteReader(extracted.get(index)), groups.get(index).size());
+      Columns rejects =
+          new Columns(
+              RecordExtractor.getRecordSchema(new JobSchemas(INPUT, INPUT, 1, 1).getRejectSchema()),
+              0);
+      rejects.readRows(new ByteReader(extracted.get(index)), groups.get(index).length);
       assertThat(Arrays.copyOf(rejects.getColumn(3), rejects.getRowCount()))
           .containsExactly(
-              groups.get(index).stream().mapToLong(recordIndex -> 10L * recordIndex).toArray());
+              Arrays.stream(groups.get(index))
+                  .mapToLong(recordIndex -> 10L * recordIndex)
+                  .toArray());
     }
   }
 

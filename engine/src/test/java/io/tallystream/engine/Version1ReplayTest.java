@@ -17,6 +17,7 @@ import io.tallystream.protocol.proto.BatchHeader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Batches without a plan version keep the output hashes that release 0.1.0 computed for them. */
@@ -72,7 +73,23 @@ class Version1ReplayTest {
     assertThat(computeHash(pipeline)).isEqualTo(-8981910197344346890L);
   }
 
+  @Test
+  void keepsThePlainLayoutOfRejectsWithSkewedValues() {
+    Pipeline pipeline =
+        INPUT
+            .rejectIf(row -> row.getLong(TIME) % 4 > 0, "odd")
+            .keyBy(KEY)
+            .aggregate(Aggregate.count("count"));
+
+    assertThat(computeHash(pipeline, key -> key < 390 ? key : key << 40))
+        .isEqualTo(-3788777963038978466L);
+  }
+
   private static long computeHash(Pipeline pipeline) {
+    return computeHash(pipeline, key -> key);
+  }
+
+  private static long computeHash(Pipeline pipeline, LongUnaryOperator spreadKey) {
     LocalRunner runner =
         new LocalRunner(
             JobCompiler.compileJob(parameters -> pipeline, PARTITION_COUNT), PARTITION_COUNT);
@@ -82,7 +99,7 @@ class Version1ReplayTest {
       Columns records = new Columns(INPUT.getInputSchema(), 0);
       for (int count = 0; count < 500; count++) {
         int rowIndex = records.addRows(1);
-        records.setLong(0, rowIndex, random.nextInt(400));
+        records.setLong(0, rowIndex, spreadKey.applyAsLong(random.nextInt(400)));
         records.setLong(1, rowIndex, timeMillis - random.nextInt(10_000));
       }
       runner.runBatch(

@@ -4,18 +4,25 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.protocol.proto.EncodedRows;
+import java.util.function.Consumer;
 
 /** Converts between {@link Columns} and {@link EncodedRows}. */
 public final class RowCodec {
   private RowCodec() {}
 
   public static EncodedRows encodeRows(Columns rows) {
+    return encodeRows(
+        rows, output -> rows.writeRows(0, rows.getRowCount(), /* compact= */ true, output));
+  }
+
+  /** Encodes {@code rows} by {@code writeRows}, in one of the layouts of {@link Columns}. */
+  public static EncodedRows encodeRows(Columns rows, Consumer<ByteWriter> writeRows) {
     int rowCount = rows.getRowCount();
     if (rowCount == 0) {
       return EncodedRows.getDefaultInstance();
     }
     ByteWriter output = new ByteWriter(rows.getSchema().getFieldCount() * (4 * rowCount + 20));
-    rows.writeRows(0, rowCount, /* compact= */ true, output);
+    writeRows.accept(output);
     return EncodedRows.newBuilder()
         .setRowCount(rowCount)
         .setColumns(ByteStrings.wrapSlice(output.asSlice()))

@@ -8,8 +8,13 @@ import java.util.Arrays;
  *
  * <p>A string cell holds {@code offset << 32 | length} into the table's UTF-8 heap. Encoded, each
  * field is one {@link BitPacking} column; a string field packs its lengths and appends its bytes.
+ * With repetitions, it is instead a marker, a column of 0 for a repetition and otherwise the length
+ * plus 1, and the bytes of the cells that are no repetition.
  */
 public final class Columns {
+  /** Follows the other markers that take the place of a column's width. */
+  private static final int REPEATED_STRINGS_MARKER = LengthClasses.MARKER + 1;
+
   private final Schema schema;
   private final boolean[] stringFields;
   private final long[][] values;
@@ -33,6 +38,11 @@ public final class Columns {
 
   public int getRowCount() {
     return rowCount;
+  }
+
+  /** Returns the size of the text that was stored since the table was last cleared. */
+  public int getStringByteCount() {
+    return stringHeap.getLength();
   }
 
   public void clear() {
@@ -120,10 +130,29 @@ public final class Columns {
    */
   public void writeRows(int firstRow, int count, boolean compact, ByteWriter output) {
     for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
-      if (stringFields[fieldIndex]) {
-        writeStrings(fieldIndex, firstRow, count, output);
-      } else {
-        BitPacking.writeColumn(values[fieldIndex], firstRow, count, compact, output);
+      writeField(fieldIndex, firstRow, count, compact, output);
+    }
+  }
+
+  /**
+   * Encodes all rows compactly, and stores the text of adjacent cells of the last field, a string,
+   * once if one is a copy of the other. Only {@link #readRows} reads the result.
+   */
+  public void writeRowsWithRepetitions(ByteWriter output) {
+    int lastField = values.length - 1;
+    for (int fieldIndex = 0; fieldIndex < lastField; fieldIndex++) {
+      writeField(fieldIndex, 0, rowCount, true, output);
+    }
+    long[] cells = values[lastField];
+    long[] codes = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      codes[row] = row > 0 && cells[row] == cells[row - 1] ? 0 : (int) cells[row] + 1L;
+    }
+    output.writeByte(REPEATED_STRINGS_MARKER);
+    BitPacking.writeColumn(codes, 0, rowCount, true, output);
+    for (int row = 0; row < rowCount; row++) {
+      if (codes[row] > 0) {
+        output.writeBytes(getUtf8(lastField, row));
       }
     }
   }
@@ -131,7 +160,7 @@ public final class Columns {
   /** Returns whether {@code count} encoded rows have no compact column. */
   public static boolean isPlainLayout(Schema schema, ByteReader input, int count) {
     for (Field field : schema.fields()) {
-      if (input.peekByte() == LengthClasses.MARKER) {
+      if (input.peekByte() == LengthClasses.MARKER || input.peekByte() == REPEATED_STRINGS_MARKER) {
         return false;
       }
       if (field.type() == FieldType.STRING) {
@@ -149,6 +178,10 @@ public final class Columns {
   public void readRows(ByteReader input, int count) {
     int firstRow = addRows(count);
     for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
+      if (stringFields[fieldIndex] && input.peekByte() == REPEATED_STRINGS_MARKER) {
+        readRepeatedStrings(fieldIndex, firstRow, input);
+        continue;
+      }
       long[] column = values[fieldIndex];
       BitPacking.readColumn(input, column, firstRow, count);
       if (stringFields[fieldIndex]) {
@@ -182,6 +215,31 @@ public final class Columns {
           ByteSlice text = new ByteSlice(input.getArray(), start, (int) lengths[rowIndex]);
           setUtf8(fieldIndex, firstRow + index++, text);
         }
+      }
+    }
+  }
+
+  private void writeField(
+      int fieldIndex, int firstRow, int count, boolean compact, ByteWriter output) {
+    if (stringFields[fieldIndex]) {
+      writeStrings(fieldIndex, firstRow, count, output);
+    } else {
+      BitPacking.writeColumn(values[fieldIndex], firstRow, count, compact, output);
+    }
+  }
+
+  private void readRepeatedStrings(int fieldIndex, int firstRow, ByteReader input) {
+    long[] cells = values[fieldIndex];
+    input.skip(1);
+    BitPacking.readColumn(input, cells, firstRow, rowCount - firstRow);
+    for (int row = firstRow; row < rowCount; row++) {
+      if (cells[row] != 0) {
+        int start = input.skip(cells[row] - 1);
+        setUtf8(fieldIndex, row, new ByteSlice(input.getArray(), start, (int) cells[row] - 1));
+      } else if (row > firstRow) {
+        cells[row] = cells[row - 1];
+      } else {
+        throw new MalformedDataException("the first string of a column is a repetition");
       }
     }
   }

@@ -33,6 +33,30 @@ class ColumnsTest {
   }
 
   @Property(tries = 200, seed = "1")
+  void storesRepeatedStringsOnce(@ForAll List<@StringLength(max = 20) String> texts) {
+    Columns columns = new Columns(SCHEMA, 0);
+    for (String text : texts) {
+      int firstRow = columns.addRows(100);
+      columns.setString(1, firstRow, text);
+      Arrays.fill(columns.getColumn(1), firstRow, firstRow + 100, columns.getLong(1, firstRow));
+    }
+    ByteWriter output = new ByteWriter(0);
+    columns.writeRowsWithRepetitions(output);
+
+    Columns decoded = new Columns(SCHEMA, 0);
+    decoded.readRows(new ByteReader(output.asSlice()), columns.getRowCount());
+
+    for (int rowIndex = 0; rowIndex < columns.getRowCount(); rowIndex++) {
+      assertThat(decoded.getString(1, rowIndex)).isEqualTo(texts.get(rowIndex / 100));
+    }
+    assertThat(output.getLength())
+        .isLessThan(20 + columns.getStringByteCount() + columns.getRowCount());
+    assertThat(
+            Columns.isPlainLayout(SCHEMA, new ByteReader(output.asSlice()), columns.getRowCount()))
+        .isFalse();
+  }
+
+  @Property(tries = 200, seed = "1")
   void roundTripsStrings(@ForAll List<@StringLength(max = 20) String> texts) {
     Columns columns = new Columns(SCHEMA, 0);
     for (String text : texts) {

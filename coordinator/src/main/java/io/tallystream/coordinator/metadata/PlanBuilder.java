@@ -73,7 +73,10 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   }
 
   private PlanRange.Builder planRange(CutRange cutRange) {
-    range = PlanRange.newBuilder().setBlocks(cutRange.getBlocks());
+    range =
+        PlanRange.newBuilder()
+            .setBlocks(cutRange.getBlocks())
+            .setOutputLimitBytes(cutRange.getOutputLimitBytes());
     rangeRecordCount = 0;
     blockIndex = cutRange.getBlocks().getStart();
     for (ByteString encodedRuns : cutRange.getBlockRunsList()) {

@@ -145,8 +145,14 @@ final class FunctionOperators {
   static final class FlatMap extends Operator implements RowEmitter {
     private static final int MAX_ROWS_PER_CALL = 65_536;
 
+    /** Further records are deferred once the output has this many rows or bytes of text. */
+    private static final int TARGET_ROWS = 65_536;
+
+    private static final int TARGET_STRING_BYTES = 4 << 20;
+
     private final BiConsumer<Row, RowEmitter> function;
     private int endRowOfCall;
+    private long endRowOfAllowance;
 
     FlatMap(
         String stepName,
@@ -162,6 +168,9 @@ final class FunctionOperators {
       if (output.getRowCount() == endRowOfCall) {
         throw new RecordRejectedException("too_many_rows: " + stepName);
       }
+      if (output.getRowCount() == endRowOfAllowance) {
+        throw new RecordRejectedException("output_limit: " + stepName);
+      }
       try {
         return outputRow.appendEmptyRow();
       } catch (RuntimeException failure) {
@@ -169,16 +178,27 @@ final class FunctionOperators {
       }
     }
 
+    private boolean isOutputFull() {
+      return output.getRowCount() >= TARGET_ROWS
+          || output.getColumns().getStringByteCount() >= TARGET_STRING_BYTES;
+    }
+
     @Override
     void processRows(int rowCount, int[] origins, OperatorContext context, Rejections rejections) {
       output.getColumns().clear();
       boolean limitsRecords = context.getPlanRules() != PlanRules.VERSION_1;
+      int rowAllowance = context.getRowAllowance();
       int firstRowOfRecord = 0;
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         int firstRowOfCall = output.getRowCount();
-        if (!limitsRecords || rowIndex == 0 || origins[rowIndex] != origins[rowIndex - 1]) {
+        boolean startsRecord = rowIndex == 0 || origins[rowIndex] != origins[rowIndex - 1];
+        if (startsRecord && isOutputFull() && context.deferOrigins(origins[rowIndex])) {
+          return;
+        }
+        if (!limitsRecords || startsRecord) {
           firstRowOfRecord = firstRowOfCall;
         }
+        endRowOfAllowance = (long) firstRowOfRecord + rowAllowance;
         endRowOfCall =
             Math.min(
                 firstRowOfCall + MAX_ROWS_PER_CALL,

@@ -4,7 +4,6 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Transform;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -24,7 +23,7 @@ public final class OperatorChain {
   private final RowBatch output;
   private final List<Step> steps = new ArrayList<>();
   private final Rejections probeRejections = new Rejections();
-  private final BitSet rejectedOrigins = new BitSet();
+
   private final boolean dropsRows;
   private int[] inputOrigins = new int[0];
 
@@ -104,7 +103,7 @@ public final class OperatorChain {
     }
     for (Step step : steps) {
       Operator operator = step.operator();
-      int rejectedCount = rejections.getReasons().size();
+      int rejectedCount = rejections.getCount();
       if (step.probe().isPresent()
           && operator.input.getRowCount() > 0
           && !CallMonitor.getCurrent().isScreening()) {
@@ -115,7 +114,7 @@ public final class OperatorChain {
         }
       }
       operator.run(context, rejections);
-      if (rejections.getReasons().size() != rejectedCount) {
+      if (rejections.getCount() != rejectedCount) {
         removeRejectedRows(operator.output, rejections);
       }
     }
@@ -128,16 +127,15 @@ public final class OperatorChain {
     probeRejections.clear();
     probe.input.copyFrom(source, 1);
     probe.run(context, probeRejections);
-    return probeRejections.getReasons().isEmpty()
+    return probeRejections.getCount() == 0
         ? RowDigest.computeDigest(probe.output.getColumns())
-        : probeRejections.getReasons().hashCode();
+        : probeRejections.computeDigest();
   }
 
-  private void removeRejectedRows(RowBatch batch, Rejections rejections) {
-    rejectedOrigins.clear();
-    rejections.getReasons().keySet().forEach(rejectedOrigins::set);
+  private static void removeRejectedRows(RowBatch batch, Rejections rejections) {
+
     int[] origins = batch.getOrigins();
-    batch.retainRows(rowIndex -> !rejectedOrigins.get(origins[rowIndex]));
+    batch.retainRows(rowIndex -> !rejections.isRejected(origins[rowIndex]));
   }
 
   /** Merges the origins of the input and the output, which both ascend. */
@@ -152,9 +150,7 @@ public final class OperatorChain {
       while (position < outputCount && outputOrigins[position] == origin) {
         position++;
       }
-      if (position == firstPosition
-          && origin != previous
-          && !rejections.getReasons().containsKey(origin)) {
+      if (position == firstPosition && origin != previous && !rejections.isRejected(origin)) {
         consumer.accept(origin);
       }
       previous = origin;

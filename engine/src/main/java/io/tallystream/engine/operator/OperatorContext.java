@@ -25,6 +25,21 @@ public interface OperatorContext {
     throw new IllegalStateException("the records of a sample have no range");
   }
 
+  /**
+   * Asks to leave {@code firstOrigin} and the later origins to another run of the chain, which
+   * bounds its buffers. Returns whether that is granted.
+   */
+  default boolean deferOrigins(int firstOrigin) {
+    return false;
+  }
+
+  /**
+   * Returns the rows that a flatMap may still emit for one record within the range's output limit.
+   */
+  default int getRowAllowance() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Returns this partition's part of a lookup table. Available after the shuffle. */
   default RowHashTable getLookupTable(String name) {
     throw new IllegalStateException(

@@ -79,7 +79,9 @@ public final class Executor {
     reduceRunner =
         new ReduceRunner(context, attempts, inbox, screener, stageTimer, this::scheduleAdvance);
     ledgerWriter = new LedgerWriter(context, attempts, worker.cluster());
-    rejectFetcher = new RejectFetcher(attempts);
+    rejectFetcher =
+        new RejectFetcher(
+            attempts, context.environment().getComputeExecutor(), this::scheduleAdvance);
     stateFetcher = new StateFetcher(context, attempts, this::scheduleAdvance);
     jobSampler = new JobSampler(context, worker, screener, this::sendUnaskedReport);
   }
@@ -140,10 +142,7 @@ public final class Executor {
         });
     messenger.setHandler(
         BodyCase.RECORD_LOOKUP_RESULT,
-        (sender, envelope) -> {
-          rejectFetcher.handleResult(envelope.getRecordLookupResult());
-          scheduleAdvance();
-        });
+        (sender, envelope) -> rejectFetcher.handleResult(envelope.getRecordLookupResult()));
     messenger.setHandler(
         BodyCase.COMMIT_RESPONSE,
         (sender, envelope) -> {
@@ -329,8 +328,8 @@ public final class Executor {
             .setReceivedRecordCount(steering.getReceivedRecordCount())
             .setAdmittedRecordCount(worker.inputLimiter().getAdmittedRecordCount())
             .setInputLimited(worker.inputLimiter().isLimited())
-            .setMaxHeapBytes(context.environment().getMaxHeapBytes())
-            .setPendingMapCount(mapRunner.getPendingCount());
+            .setMaxHeapBytes(context.environment().getMaxHeapBytes());
+    mapRunner.addToReport(report);
     loadReporter.addToReport(report);
     report.addAllAlarms(worker.admission().listAlarms(context.getMonotonicMillis()));
     report.setJobSamples(jobSampler.getStatus()).addAllScreenings(screener.listScreenings());

@@ -4,16 +4,15 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.BatchLaunch;
-import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.protocol.proto.Routes;
 import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.worker.storage.WorkerStorage;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +24,13 @@ final class MapRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(MapRunner.class);
   private static final int MAX_PENDING_COUNT = 16_384;
 
+  /** A task's messages, and the size of its sections. */
+  private record MapOutput(List<Outgoing> messages, long byteCount) {}
+
   private final ExecutorContext context;
   private final TaskScreener screener;
+  private final LookupServer lookupServer;
+  private final MapOutputMeter outputMeter = new MapOutputMeter();
   private final MapQueue<Runnable> queue = new MapQueue<>();
   private ShuffleRoutes routes = new ShuffleRoutes(Routes.getDefaultInstance());
   private long routesEpoch;
@@ -37,10 +41,11 @@ final class MapRunner {
   MapRunner(ExecutorContext context, TaskScreener screener) {
     this.screener = screener;
     this.context = context;
+    lookupServer = new LookupServer(context);
     context.messenger().addCreditListener(this::startTasks);
   }
 
-  int getPendingCount() {
+  private int getPendingCount() {
     return runningCount + queue.getTaskCount();
   }
 
@@ -79,36 +84,15 @@ final class MapRunner {
     }
   }
 
-  /** Sends the requester the records that its reducers rejected. */
   void answerLookup(RecordLookup lookup) {
-    if (runningCount >= MAX_PENDING_COUNT) {
-      return;
+    lookupServer.answerLookup(lookup);
+  }
+
+  void addToReport(WorkerReport.Builder report) {
+    report.setPendingMapCount(getPendingCount());
+    if (context.job().expandsRecords()) {
+      report.setMapExpansion(outputMeter.getExpansion());
     }
-    WorkerStorage.Reader reader = context.storage().createBlockReader(lookup.getBlocks());
-    submitTask(
-        lookup.getBatch(),
-        failure -> {},
-        () -> {
-          List<ByteSlice> blocks = reader.readAll();
-          RecordLookup.Builder answer = lookup.toBuilder().clearItems();
-          List<ByteSlice> groups =
-              context
-                  .job()
-                  .extractRecordGroups(
-                      blocks,
-                      lookup.getItemsList().stream()
-                          .map(RecordLookup.Item::getRecordIndexesList)
-                          .toList());
-          for (int index = 0; index < groups.size(); index++) {
-            answer.addItems(
-                lookup.getItems(index).toBuilder()
-                    .clearRecordIndexes()
-                    .setRecords(ByteStrings.wrapSlice(groups.get(index))));
-          }
-          return List.of(
-              new Outgoing(
-                  lookup.getRequester(), Envelope.newBuilder().setRecordLookupResult(answer)));
-        });
   }
 
   /**
@@ -147,40 +131,33 @@ final class MapRunner {
         .getMetric("mapped_records_total", "Records in the map tasks that started.")
         .add(range.getRecordCount());
     WorkerStorage.Reader reader = context.storage().createBlockReader(range.getBlocks());
-    submitTask(
-        launch.getHeader().getBatch(),
-        failure -> screener.recordFailure(guard.getCurrentTask(), failure),
-        () -> {
-          List<ByteSlice> blocks = reader.readAll();
-          return guard.callJob(
-              () ->
-                  targets.createMessages(
-                      launch,
-                      range.getRangeIndex(),
-                      context
-                          .job()
-                          .mapRange(launch.getHeader(), range, blocks, targets.getPartitions())));
-        });
-  }
-
-  private void submitTask(
-      long batch, Consumer<Throwable> onFailure, Callable<List<Outgoing>> task) {
+    long batch = launch.getHeader().getBatch();
     runningCount++;
     context
         .environment()
         .getComputeExecutor()
         .submitTask(
-            task,
-            messages -> {
+            () -> {
+              List<ByteSlice> blocks = reader.readAll();
+              return guard.callJob(() -> mapRange(launch, range, blocks, targets));
+            },
+            output -> {
               runningCount--;
-              messages.forEach(
-                  message ->
-                      context.messenger().sendMessage(message.recipient(), message.envelope()));
+              if (context.job().expandsRecords()
+                  && !range.getRejectsOnly()
+                  && targets.getPartitions().cardinality() == context.cluster().partitionCount()) {
+                outputMeter.recordTask(batch, range.getRecordCount(), output.byteCount());
+              }
+              output
+                  .messages()
+                  .forEach(
+                      message ->
+                          context.messenger().sendMessage(message.recipient(), message.envelope()));
               startTasks();
             },
             failure -> {
               runningCount--;
-              onFailure.accept(failure);
+              screener.recordFailure(guard.getCurrentTask(), failure);
               startTasks();
               context.jobErrors().recordFailure(failure);
               LOGGER.warn("Map task of batch={} failed: {}", batch, failure.toString());
@@ -190,5 +167,14 @@ final class MapRunner {
                       "Map tasks that could not read or process their blocks.")
                   .increment();
             });
+  }
+
+  private MapOutput mapRange(
+      BatchLaunch launch, PlanRange range, List<ByteSlice> blocks, ShuffleRoutes targets) {
+    ByteSlice[] sections =
+        context.job().mapRange(launch.getHeader(), range, blocks, targets.getPartitions());
+    return new MapOutput(
+        targets.createMessages(launch, range.getRangeIndex(), sections),
+        Arrays.stream(sections).mapToLong(ByteSlice::length).sum());
   }
 }

@@ -2,6 +2,10 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.RecordLookup;
+import io.tallystream.runtime.TaskExecutor;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,17 +21,24 @@ final class RejectFetcher {
   private record RangeKey(long batch, int rangeIndex) {}
 
   private final AttemptSet attempts;
+  private final TaskExecutor executor;
+  private final Runnable onOutput;
 
-  RejectFetcher(AttemptSet attempts) {
+  RejectFetcher(AttemptSet attempts, TaskExecutor executor, Runnable onOutput) {
+    this.executor = executor;
+    this.onOutput = onOutput;
     this.attempts = attempts;
   }
 
   /** Returns the lookups that are new or overdue, one per range, and restarts their timeouts. */
   List<RecordLookup> takeDueLookups(long nowMillis) {
     Map<RangeKey, RecordLookup.Builder> lookups = new LinkedHashMap<>();
+    LongSet nextBatches = new LongArraySet();
+    attempts.getAttempts().forEach(attempt -> nextBatches.add(attempt.getAppliedBatch() + 1));
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       for (UncommittedOutput pending : attempt.outputs) {
-        if (pending.getOutput() == null && pending.dueMillis <= nowMillis) {
+        if (!pending.getMissingRecords().isEmpty()
+            && isLookupDue(pending, nextBatches, nowMillis)) {
           pending.dueMillis =
               nowMillis + (TIMEOUT_MILLIS << Math.min(pending.lookupCount++, MAX_DOUBLING_COUNT));
           pending
@@ -45,7 +56,7 @@ final class RejectFetcher {
                               RecordLookup.Item.newBuilder()
                                   .setAttempt(attempt.spec.getAttempt())
                                   .setPartition(attempt.partition)
-                                  .addAllRecordIndexes(recordIndexes)));
+                                  .addAllRecordIndexes(IntArrayList.wrap(recordIndexes))));
         }
       }
     }
@@ -55,16 +66,42 @@ final class RejectFetcher {
   }
 
   void handleResult(RecordLookup result) {
+    List<UncommittedOutput> completed = new ArrayList<>();
     for (RecordLookup.Item item : result.getItemsList()) {
       PartitionAttempt attempt = attempts.findAttempt(item.getPartition(), item.getAttempt());
-      if (attempt != null) {
-        attempt.outputs.stream()
-            .filter(pending -> pending.batch == result.getBatch())
-            .forEach(
-                pending ->
-                    pending.addRecords(
-                        result.getRangeIndex(), ByteStrings.toSlice(item.getRecords())));
+      for (UncommittedOutput pending :
+          attempt == null ? List.<UncommittedOutput>of() : attempt.outputs) {
+        if (pending.batch == result.getBatch()
+            && pending.addRecords(result.getRangeIndex(), ByteStrings.toSlice(item.getRecords()))) {
+          completed.add(pending);
+        }
       }
     }
+    if (!completed.isEmpty()) {
+      executor.submitTask(
+          () -> completed.stream().map(UncommittedOutput::buildOutput).toList(),
+          outputs -> {
+            for (int index = 0; index < outputs.size(); index++) {
+              completed.get(index).setOutput(outputs.get(index));
+            }
+            onOutput.run();
+          });
+    }
+  }
+
+  /**
+   * Each lookup decodes its range, so the first one waits, for at most the timeout, until this
+   * worker's other partitions have reduced the batch too.
+   */
+  private boolean isLookupDue(UncommittedOutput pending, LongSet nextBatches, long nowMillis) {
+    if (pending.lookupCount == 0) {
+      if (!nextBatches.contains(pending.batch)) {
+        return true;
+      }
+      if (pending.dueMillis == Long.MIN_VALUE) {
+        pending.dueMillis = nowMillis + TIMEOUT_MILLIS;
+      }
+    }
+    return pending.dueMillis <= nowMillis;
   }
 }

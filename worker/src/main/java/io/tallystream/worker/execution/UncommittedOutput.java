@@ -4,7 +4,6 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.ReduceResult;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,7 +22,7 @@ final class UncommittedOutput {
   private final long planHash;
   private final long previousPlanHash;
   private final ReduceResult result;
-  private final SortedMap<Integer, List<Integer>> missingRecords;
+  private final SortedMap<Integer, int[]> missingRecords;
   private final Map<Integer, ByteSlice> recordsByRange = new TreeMap<>();
   private @Nullable PartitionOutput output;
 
@@ -33,7 +32,9 @@ final class UncommittedOutput {
     previousPlanHash = header.getPreviousPlanHash();
     this.result = result;
     missingRecords = new TreeMap<>(result.getRejectedRecordIndexes());
-    completeIfPossible();
+    if (missingRecords.isEmpty()) {
+      setOutput(buildOutput());
+    }
   }
 
   /** Returns the output, or null while rejected records are missing. */
@@ -42,25 +43,30 @@ final class UncommittedOutput {
   }
 
   /** Returns the record indexes that are still needed, by range index. */
-  SortedMap<Integer, List<Integer>> getMissingRecords() {
+  SortedMap<Integer, int[]> getMissingRecords() {
     return missingRecords;
   }
 
-  void addRecords(int rangeIndex, ByteSlice records) {
-    if (missingRecords.remove(rangeIndex) != null) {
-      recordsByRange.put(rangeIndex, records);
-      completeIfPossible();
+  /** Returns whether these were the last missing records, so that {@link #buildOutput} is due. */
+  boolean addRecords(int rangeIndex, ByteSlice records) {
+    if (missingRecords.remove(rangeIndex) == null) {
+      return false;
     }
+    recordsByRange.put(rangeIndex, records);
+    return missingRecords.isEmpty();
   }
 
-  private void completeIfPossible() {
-    if (missingRecords.isEmpty()) {
-      output =
-          result.completeOutput(recordsByRange).toBuilder()
-              .setPlanHash(planHash)
-              .setPreviousPlanHash(previousPlanHash)
-              .build();
-      dueMillis = Long.MIN_VALUE;
-    }
+  /** Any thread may call this once no record is missing. */
+  PartitionOutput buildOutput() {
+    return result.completeOutput(recordsByRange).toBuilder()
+        .setPlanHash(planHash)
+        .setPreviousPlanHash(previousPlanHash)
+        .build();
+  }
+
+  void setOutput(PartitionOutput completed) {
+    output = completed;
+    dueMillis = Long.MIN_VALUE;
+    recordsByRange.clear();
   }
 }

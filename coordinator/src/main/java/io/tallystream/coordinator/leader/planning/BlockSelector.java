@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.CutRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.ToLongFunction;
 
@@ -26,6 +27,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
    * @param capped whether a limit left a backlog for the next batch
    */
   record Selection(List<CutRange> ranges, boolean capped) {}
+
+  private record SelectedRange(CutRange.Builder builder, long recordCount) {}
 
   /** A segment's candidate blocks, of which the first {@code selectedCount} are in the batch. */
   private static final class Candidates {
@@ -54,7 +57,16 @@ record BlockSelector(ClusterState state, Metadata metadata) {
             .map(this::findCandidates)
             .filter(candidates -> !candidates.blocks.isEmpty())
             .toList();
-    long recordBudget = maxRecordCount;
+    Optional<MapOutputLimits> outputLimits =
+        MapOutputLimits.computeLimits(
+            state.workers.getWorkers().stream()
+                .filter(WorkerView::isLive)
+                .map(WorkerView::getReport)
+                .toList());
+    long recordBudget =
+        Math.min(
+            maxRecordCount,
+            outputLimits.map(MapOutputLimits::getMaxBatchRecords).orElse(Long.MAX_VALUE));
     long runBudget =
         Math.min(
             state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_RUNS),
@@ -82,9 +94,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
         rotation.add(candidates);
       }
     }
-    List<CutRange> ranges = new ArrayList<>();
-    segments.forEach(candidates -> addRanges(candidates, ranges));
-    return new Selection(ranges, !rotation.isEmpty() || state.runs.hasBacklog());
+    return new Selection(
+        createRanges(segments, outputLimits), !rotation.isEmpty() || state.runs.hasBacklog());
   }
 
   private Candidates findCandidates(SegmentView segment) {
@@ -105,8 +116,28 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     return candidates;
   }
 
-  private void addRanges(Candidates candidates, List<CutRange> ranges) {
-    long maxRecordCount = state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_RECORDS);
+  private List<CutRange> createRanges(
+      List<Candidates> segments, Optional<MapOutputLimits> outputLimits) {
+    long maxRecordCount =
+        Math.min(
+            state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_RECORDS),
+            outputLimits.map(MapOutputLimits::getMaxRangeRecords).orElse(Long.MAX_VALUE));
+    List<SelectedRange> ranges = new ArrayList<>();
+    segments.forEach(candidates -> addRanges(candidates, maxRecordCount, ranges));
+    long batchRecordCount = ranges.stream().mapToLong(SelectedRange::recordCount).sum();
+    for (SelectedRange range : ranges) {
+      outputLimits.ifPresent(
+          limits ->
+              range
+                  .builder()
+                  .setOutputLimitBytes(
+                      limits.computeRangeLimitBytes(
+                          range.recordCount(), batchRecordCount, ranges.size())));
+    }
+    return ranges.stream().map(range -> range.builder().build()).toList();
+  }
+
+  private void addRanges(Candidates candidates, long maxRecordCount, List<SelectedRange> ranges) {
     long maxByteCount = state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES);
     int position = 0;
     while (position < candidates.selectedCount) {
@@ -126,8 +157,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
           && recordCount < maxRecordCount
           && byteCount < maxByteCount
           && !candidates.rangeBoundaries.contains(end));
-      ranges.add(
-          range.setBlocks(new Interval(start, end).toBlockInterval(candidates.segment)).build());
+      range.setBlocks(new Interval(start, end).toBlockInterval(candidates.segment));
+      ranges.add(new SelectedRange(range, recordCount));
     }
   }
 }

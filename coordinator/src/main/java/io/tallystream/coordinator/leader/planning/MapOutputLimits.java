@@ -1,0 +1,75 @@
+package io.tallystream.coordinator.leader.planning;
+
+import io.tallystream.protocol.proto.MapExpansion;
+import io.tallystream.protocol.proto.WorkerReport;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Bounds the map output of a job with a flatMap by the workers' heaps. Batches and ranges are sized
+ * by the measured output per record, so that a range reaches its limit only if that grows fourfold
+ * at once. See journal/map-output-limit.md.
+ */
+record MapOutputLimits(long batchBytes, long rangeBytes, long bytesPerRecord) {
+  private static final int HEAP_BYTES_PER_BATCH_BYTE = 32;
+  private static final int HEAP_BYTES_PER_RANGE_BYTE = 16;
+
+  /** Keeps a section, at twice the limit, below the size of an array. */
+  private static final long MAX_RANGE_BYTES = 512 << 20;
+
+  /**
+   * A batch is sized for this share of its limit, since a range is sure of only half of its part.
+   */
+  private static final int HEADROOM_FACTOR = 8;
+
+  private static final long UNMEASURED_BYTES_PER_RECORD = 4096;
+
+  /** Older measurements are those of workers that no longer map. */
+  private static final long MEASUREMENT_WINDOW_BATCHES = 60;
+
+  /** Returns the limits that follow from the live workers' reports, if the job has a flatMap. */
+  static Optional<MapOutputLimits> computeLimits(List<WorkerReport> reports) {
+    List<MapExpansion> expansions =
+        reports.stream()
+            .filter(WorkerReport::hasMapExpansion)
+            .map(WorkerReport::getMapExpansion)
+            .toList();
+    if (expansions.isEmpty()) {
+      return Optional.empty();
+    }
+    long latestBatch = expansions.stream().mapToLong(MapExpansion::getBatch).max().orElseThrow();
+    long bytesPerRecord =
+        expansions.stream()
+            .filter(
+                expansion ->
+                    expansion.getBatch() > Math.max(0, latestBatch - MEASUREMENT_WINDOW_BATCHES))
+            .mapToLong(MapExpansion::getBytesPerRecord)
+            .max()
+            .orElse(UNMEASURED_BYTES_PER_RECORD);
+    long leastHeapBytes =
+        reports.stream().mapToLong(WorkerReport::getMaxHeapBytes).min().orElseThrow();
+    return Optional.of(
+        new MapOutputLimits(
+            reports.stream()
+                .mapToLong(report -> report.getMaxHeapBytes() / HEAP_BYTES_PER_BATCH_BYTE)
+                .sum(),
+            Math.min(MAX_RANGE_BYTES, leastHeapBytes / HEAP_BYTES_PER_RANGE_BYTE),
+            Math.max(1, bytesPerRecord)));
+  }
+
+  long getMaxBatchRecords() {
+    return Math.max(1, batchBytes / HEADROOM_FACTOR / bytesPerRecord);
+  }
+
+  long getMaxRangeRecords() {
+    return Math.max(1, 2 * rangeBytes / HEADROOM_FACTOR / bytesPerRecord);
+  }
+
+  /**
+   * Half of the batch's limit is divided evenly, so that a short range has room for a large record.
+   */
+  long computeRangeLimitBytes(long rangeRecordCount, long batchRecordCount, int rangeCount) {
+    double share = ((double) rangeRecordCount / (double) batchRecordCount + 1.0 / rangeCount) / 2;
+    return Math.max(1, Math.min(rangeBytes, (long) (share * (double) batchBytes)));
+  }
+}
