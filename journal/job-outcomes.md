@@ -21,7 +21,7 @@ One late record of ten words gave "billed -8, rejected 10": each rejecting parti
 | The first row's partition decides alone | A record whose first row is filtered and whose others are billed would count as filtered. |
 | A correction applies only to the rejecting partition | An edit that moves a row to another partition would lose it in silence. |
 
-Chosen: what the plan alone decides (late, table not loaded) is rejected whole before the shuffle. Reducers list their part of any other split record, and the ledger settles it once. With several shards only the first row's shard settles, so it never counts twice but can miss another shard's part. A replan that quarantines the record would make it atomic.
+Chosen: what the plan alone decides (late, table not loaded) is rejected whole before the shuffle. Reducers list their part of any other split record, and the ledger settles it once. At first only the first row's shard settled, which missed other shards' parts; see below.
 
 With one of two sites 11 s behind, 252,989 of 1,631,870 sliding-window rows were wrong, and no record was rejected. Rejecting such a record whole would make its open windows wrong too, so it counts in those and is listed.
 
@@ -33,7 +33,7 @@ After an upgrade from 1 h to 24 h, a key's count was 1 or 2, depending on whethe
 
 `finalizeWhen` had the same fault for a late record of a closed period. Remembering finalized keys would defeat its purpose, but a predicate that reads only key fields needs no memory:
 it is tested on each input row, and a match is rejected. A predicate on the state cannot be tested without the state, and "balance at most 0" matches an empty one, so such
-keys still restart. `clearState` also stays, because a function that calls it has asked for exactly that.
+keys at first still restarted, as after `clearState`; see below.
 
 ## Class loading and JVM-dependent functions
 
@@ -48,3 +48,30 @@ One JAR with a `ServiceLoader` provider billed 30 as version 0 and 10 as an upgr
 A section of 300,000 rows with 60 sliding windows retained 1.45 GB. Applied in slices of 16,384 window rows, it allocates under 64 MB (`ReduceTaskTest`). A map task's memory still grows with what `flatMap` emits.
 
 A run with 1.9 million late records took 72 s of CPU instead of 22, because a range was decoded once per rejecting partition and again after each 500 ms. Late records are now rejected in the map stage, a lookup decodes its range once, and retries back off. The cost of a fully rejected batch has not been measured since.
+
+## Totals after `clearState` and a predicate on state
+
+Both let the key leave, so 100 and a later 5 showed 5. The options were compared by what they get wrong:
+
+| option | why not |
+|---|---|
+| Keep the output and continue it, as expiry does | A session job of 0.1 that sums into an output field would add its sessions up, in silence. |
+| Reject every later record | An alert job that only overwrites its output was right under 0.1, and would stop working. |
+| Refuse new code that calls them | Installed jobs keep the fault. |
+
+Chosen: the key stays, and a record is rejected exactly when the two readings differ, because it reads an output field. A predicate on state is tested on the stored
+row before a batch first changes it. The price is the memory of those keys; `restartState` and `restartWhen` state the old behaviour.
+
+## Split records on several shards
+
+On three shards, `audit reconcile` counted 4 of 6 records as billed while the ledger was empty. Whether any part is rejected, or all are filtered, is not a sum over shards, so someone must see all parts.
+
+| option | why not |
+|---|---|
+| Shards ask each other while they record the batch | One shard's audit trail would wait for another's row history, which may be gone. |
+| Store the parts and settle them at each read | The counters are cumulative and outlive the batches. |
+
+Chosen: shards report the parts with their control totals, the leader settles them on a compute thread, and the publish intent logs the result, so a batch that is published again has the same.
+It is a few bytes per site and at most a bit per record. The parts themselves cross the network in every status while their batch is next; that cost has not been measured.
+
+Batches of 0.1 keep their wrong counts. Only the rejects show how often a record was subtracted, and 0.1 deleted them with the audit trail while the sums stayed.

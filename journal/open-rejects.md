@@ -63,3 +63,17 @@ A record that may already be billed is exported under its own id. A column such 
 
 With three batches in a pipe and a reader that took one and exited, 0.1 had saved the cursor after the third. An empty pipe proves little, because a reader buffers
 kilobytes. `FeedOutput` waits for an empty pipe, writes one byte, and waits again: a reader that takes it has used up its buffer.
+
+## Two holders that carried differently
+
+Ranges were not enough. If a copy has the old holder's batch 2, which carries batch 1, and the new holder carried batch 1 into its batch 3 instead, the new holder's later replacement of batch 2
+deletes rows that this copy has nowhere else. A replacement now lists a hash of each batch's carried pages, and a copy keeps a batch that differs. The scrubber compares the same checksums, because two such pages can have one length.
+
+## The SQL view
+
+`tally.rejects` expired with the manifests, and a rebuild restored only rejects that had not been carried. The sink cannot tell which are open. It now follows the ring: each chunk is stamped with the latest batch that
+carried any of its rows, and is deleted once the ring's start has passed that. The position is kept in memory, so a new holder reads all stored rejects once; a stored one could describe another holder's ring.
+
+## Sending the export back
+
+A conflict that was sent back under its own id was stored and counted again. Counting it as a duplicate of its reject would need an index of all open rejects. The reader instead leaves out a row whose id equals its `rejected_stream_id` and `rejected_sequence`.

@@ -43,3 +43,22 @@ The first cut of a new cluster could take the leader's clock alone, and a wrong 
 The leader ignores a block that only one unreachable domain reported, as never acknowledged. It still counted that domain's report as recent, although the block's other
 holder had been silent, and the watermark passed acknowledged records in 3 of 900 seeds. A worker that is not live now counts as silent, and no backlog is
 retired beyond the time up to which live workers have reported.
+
+## A backfill over days
+
+Three ordered streams of unequal speed over three days lost 113,288 of 180,000 records as `late`: the fastest was an hour of event time ahead within a second. The senders' speeds caused that run, but
+admission control and Kafka's fetches, which share out records and not event time, would do the same. The limit exists so that one sender cannot hold the watermark *for ever*, which is a matter of elapsed time.
+
+| Option | Why not |
+|---|---|
+| A larger default | Any value is too small for some backfill, and delays live windows behind one wrong clock. |
+| No limit while event times are old | One live record ends it. |
+| **The limit must be exceeded in event time and in expiry time** | Chosen. For live input the two agree. It keeps 65 samples of the latest event time in the metadata. |
+
+`tally send` had a fault of its own: it sends a chunk stream by stream, and a stream holds nothing before its first record. For a job with windows it now sends each stream's first record ahead.
+
+## A key that restarted during a stall
+
+One run restarted a key of a 15 s `restartAfter` job after a gap of at least 11 s. The expiry clock stops only once a record has waited three batch intervals and a second, so a gap of 11 to 15 s
+could count as 15. One clock cannot be exact, because it stamps a batch's keys with its latest record and expires them for its earliest. Each plan now also carries the time that may have run while a record waited, and the horizon is
+that much earlier. `OnlySendersMakeRecordsLate` checks every record's acknowledgement against it, and catches the planted bug `waiting-records-expire-state`. Whether this caused that run is not known.

@@ -77,3 +77,7 @@ read), a row with one value too few before an ignored column (every later value 
 A file that 0.1 sent must keep its ids, so `send` asks the leader once whether it has the whole file's hash. The same request gives the
 counts of new and duplicate records. It is asked before sending, and so misses records that are acknowledged but not yet in a plan;
 `send` therefore waits until its last run is planned, which adds up to one batch interval.
+
+**A file of 0.1 that grows** matched neither its old hash nor its first record, and was billed again: 122 instead of 111. Asking the leader about every prefix is one lookup per row, also in clusters that never saw 0.1.
+Recording the hashed streams once, at the upgrade, misses what an old `tally` sends afterwards. So the sequence index lists the sites of all streams whose two ids look like hashes, and new assigned ids have a short
+stream id that keeps them off that list. `send` hashes prefixes only if the list is not empty, and continues the stream of the longest match.

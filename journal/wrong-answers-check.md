@@ -22,17 +22,17 @@ The cases as first reported passed, except the block checksum. Variations of the
 |---|---|---|
 | Look for the block's end-to-end checksum | It had not been built. | Built. Damage in memory has unit tests only. |
 | Resolve a fork whose abandoned batches closed a period | The period was open again, with no message. | The command and the manual say so. |
-| `flatMap`, a join and a filter, on three shards | `audit record` said `billed` of a record in no total. | It says `billed_or_filtered`. **Open:** `audit reconcile` counts 4 of 6 such records as billed. |
+| `flatMap`, a join and a filter, on three shards | `audit record` said `billed` of a record in no total. | It says `billed_or_filtered`. `audit reconcile` counted 4 of 6 as billed, until the [leader settled them](job-outcomes.md#split-records-on-several-shards). |
 | A file of cycle days with an extra column | Refused, although 0.1 loaded it | In the changelog |
-| Change a listed subscriber's cycle day without a date | A late record is billed in a period that the subscriber never had. | **Open.** Such a row counts as a correction. |
-| Replace a table by as many other keys | Accepted without `--allow-shrink` | **Open** |
-| Three ordered streams of unequal speed over three days of event time | 113,288 of 180,000 records were `late`; over 10 minutes of event time, none. | **Open.** They are rejects, and `watermark_max_lag` avoids them. |
-| A file that 0.1 sent with `--assign-ids` grows | All of it is billed again: 122 instead of 111. | **Open**, and in the changelog |
-| 0.1 planned a late `flatMap` record | `audit reconcile` keeps its negative count after the upgrade. | **Open.** Totals are right. |
-| Send an export of conflicts back | Nothing is billed, but each is stored and counted again. | **Open.** The list shows each once. |
+| Change a listed subscriber's cycle day without a date | A late record is billed in a period that the subscriber never had. | Refused without `--retroactive` |
+| Replace a table by as many other keys | Accepted without `--allow-shrink` | Refused |
+| Three ordered streams of unequal speed over three days of event time | 113,288 of 180,000 records were `late`; over 10 minutes of event time, none. | [Fixed](plan-time.md#a-backfill-over-days) |
+| A file that 0.1 sent with `--assign-ids` grows | All of it is billed again: 122 instead of 111. | [Fixed](text-input.md#files-that-01-misread) |
+| 0.1 planned a late `flatMap` record | `audit reconcile` keeps its negative count after the upgrade. | Stays, and is in the changelog. Totals are right. |
+| Send an export of conflicts back | Nothing is billed, but each is stored and counted again. | Such rows are left out. |
 
 One run on an overloaded machine restarted a key of a 15 s `restartAfter` job during a ledger outage. It did not record the time between the key's two records, which was at least 11 s.
-Seven runs that did, with 9 to 18 s, kept the total.
+Seven runs that did, with 9 to 18 s, kept the total. [A possible cause](plan-time.md#a-key-that-restarted-during-a-stall) was fixed later.
 
 ## Replaced checks
 

@@ -47,7 +47,7 @@ class StreamTimesTest {
     for (int step = 0; step <= 240; step++) {
       long elapsedMillis = step * MINUTE_MILLIS / 2;
       long slowMillis = startMillis + step * HOUR_MILLIS;
-      addBatchAt(elapsedMillis, NOW_MILLIS, startMillis + step * 3 * HOUR_MILLIS / 2, slowMillis);
+      addBatchAt(elapsedMillis, NOW_MILLIS, startMillis + step * 3L * HOUR_MILLIS / 2, slowMillis);
       StreamTimes restored = new StreamTimes();
       restored.readSnapshot(streams.writeSnapshot());
       assertThat(restored.writeSnapshot()).isEqualTo(streams.writeSnapshot());
