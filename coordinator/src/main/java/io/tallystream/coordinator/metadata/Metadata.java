@@ -16,6 +16,7 @@ import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.LookupTableState;
+import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
@@ -157,6 +158,15 @@ public final class Metadata {
   public OptionalLong findOutputDigest(long batch, int shardIndex) {
     OutputDigests digests = digestsByBatch.get(batch);
     return digests == null ? OptionalLong.empty() : OptionalLong.of(digests.getDigests(shardIndex));
+  }
+
+  /** Returns the manifest of a batch, with the split outcomes that its intent names. */
+  public Manifest getPublishedManifest(long batch) {
+    Manifest manifest = getPlan(batch).getManifest();
+    OutputDigests digests = digestsByBatch.get(batch);
+    return digests == null || !digests.hasSplitOutcomes()
+        ? manifest
+        : manifest.toBuilder().setSplitOutcomes(digests.getSplitOutcomes()).build();
   }
 
   public long getIntentBatch() {
