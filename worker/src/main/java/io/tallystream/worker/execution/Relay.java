@@ -128,6 +128,7 @@ final class Relay {
           Slice.newBuilder()
               .setBatch(first.getBatch())
               .setPlanHash(first.getPlanHash())
+              .setStage(first.getStage())
               .setSections(sections[index]);
       context
           .messenger()

@@ -77,6 +77,9 @@ final class ShuffleInbox {
 
   /** Returns whether {@code slice} completed the input of a partition. */
   boolean addSlice(Slice slice, long nowMillis) {
+    if (slice.getStage() != 0) {
+      return false; // No attempt reduces a later stage.
+    }
     Batch batch = touchBatch(new PlanKey(slice.getBatch(), slice.getPlanHash()), nowMillis);
     int rangeCount = batch.header == null ? Integer.MAX_VALUE : batch.header.getRangeCount();
     boolean[] completed = {false};

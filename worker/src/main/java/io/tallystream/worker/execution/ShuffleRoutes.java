@@ -2,7 +2,6 @@ package io.tallystream.worker.execution;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RelaySlice;
@@ -65,17 +64,18 @@ final class ShuffleRoutes {
   List<Outgoing> createMessages(BatchLaunch launch, int rangeIndex, ByteSlice[] sections) {
     return launch.hasRelay()
         ? List.of(createRelaySlice(launch, rangeIndex, sections))
-        : createSlices(launch.getHeader(), rangeIndex, sections);
+        : createSlices(launch, rangeIndex, sections);
   }
 
   /** Each row of a direct shuffle has one destination. */
-  private List<Outgoing> createSlices(BatchHeader header, int rangeIndex, ByteSlice[] sections) {
+  private List<Outgoing> createSlices(BatchLaunch launch, int rangeIndex, ByteSlice[] sections) {
     List<Outgoing> messages = new ArrayList<>();
     for (Target target : rowTargets) {
       Slice.Builder slice =
           Slice.newBuilder()
-              .setBatch(header.getBatch())
-              .setPlanHash(header.getPlanHash())
+              .setBatch(launch.getHeader().getBatch())
+              .setPlanHash(launch.getHeader().getPlanHash())
+              .setStage(launch.getStage())
               .setSections(Sections.encodeSections(rangeIndex, target.partitions, sections));
       messages.add(new Outgoing(target.worker, Envelope.newBuilder().setSlice(slice)));
     }
@@ -88,6 +88,7 @@ final class ShuffleRoutes {
             .setEpoch(launch.getEpoch())
             .setBatch(launch.getHeader().getBatch())
             .setPlanHash(launch.getHeader().getPlanHash())
+            .setStage(launch.getStage())
             .setOrder(launch.getRelay())
             .setRangeCount(1);
     for (int index = 0; index < rowTargets.size(); index++) {

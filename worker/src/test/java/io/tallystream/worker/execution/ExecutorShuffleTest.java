@@ -81,6 +81,14 @@ class ExecutorShuffleTest {
   }
 
   @Test
+  void reducesNoOutputOfAnotherStage() {
+    cluster.launchMaps(2, cluster.createLaunch(createHeader(1, 2), 0, 100).setStage(1));
+    cluster.launchMaps(2, createRelayedLaunch(1, 100).setStage(1));
+    cluster.simulator.runFor(1_000);
+    assertThat(cluster.pollWorker(0).getReceived(0).getRanges().toByteArray()).isEmpty();
+  }
+
+  @Test
   void joinsOutputOfRowInRelay() {
     List<String> recipients = new ArrayList<>();
     cluster.messageFaults.addSendListener(
