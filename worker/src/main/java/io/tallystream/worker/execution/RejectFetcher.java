@@ -1,6 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.runtime.TaskExecutor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,7 +15,7 @@ import java.util.Map;
 /** Fetches the fields of records that a reducer rejected, which the shuffle does not carry. */
 final class RejectFetcher {
   /** Doubles with each retry, because a retry adds to the load that delayed the answer. */
-  private static final long TIMEOUT_MILLIS = 500;
+  private static final long TIMEOUT_MILLIS = Timeouts.RETRY_MILLIS;
 
   private static final int MAX_DOUBLING_COUNT = 3;
 

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.HealthIntervals;
 import io.tallystream.protocol.RecentPeak;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.HealthOrders;
 import io.tallystream.protocol.proto.HealthReport;
 import io.tallystream.protocol.proto.LoadTest;
@@ -25,10 +26,9 @@ public final class WorkerHealth {
   private static final String LOAD_TEST_FILE = "load-test.tmp";
   private static final int MAX_LOAD_TEST_BYTES = 32 << 20;
   private static final int LOAD_TEST_CHUNK_BYTES = 1 << 20;
-  private static final double RATE_AVERAGING_MILLIS = 10_000;
 
   /** Without a leader, nobody would notice that the healthy workers have become too few. */
-  private static final long ORDERS_TIMEOUT_MILLIS = 10_000;
+  private static final long ORDERS_TIMEOUT_MILLIS = Timeouts.LOSS_MILLIS;
 
   private final WorkerContext context;
   private final List<BlobStore> stores;
@@ -129,7 +129,7 @@ public final class WorkerHealth {
 
   private double updateRate(double bytesPerSecond, long tickBytes) {
     return bytesPerSecond
-        + (1_000.0 * tickBytes - bytesPerSecond * intervals.probeMillis()) / RATE_AVERAGING_MILLIS;
+        + (1_000.0 * tickBytes - bytesPerSecond * intervals.probeMillis()) / Timeouts.LOSS_MILLIS;
   }
 
   /** The test has no result of its own: it causes waits if the disk or a link is still slow. */

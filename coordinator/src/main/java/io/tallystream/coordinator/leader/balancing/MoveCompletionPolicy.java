@@ -10,6 +10,7 @@ import io.tallystream.coordinator.leader.state.Command.StartAttempt;
 import io.tallystream.coordinator.leader.state.Command.StartReason;
 import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,6 @@ import java.util.Optional;
 /** Starts the target's attempt of each move whose state is available, and ends failed moves. */
 public record MoveCompletionPolicy(ClusterState state, Metadata metadata, long nowMillis)
     implements Policy {
-  private static final long MOVE_TIMEOUT_MILLIS = 10_000;
 
   @Override
   public List<Command> planCommands() {
@@ -28,7 +28,7 @@ public record MoveCompletionPolicy(ClusterState state, Metadata metadata, long n
         || moves.entrySet().stream()
             .anyMatch(
                 entry ->
-                    nowMillis - entry.getValue().startMillis() < MOVE_TIMEOUT_MILLIS / 2
+                    nowMillis - entry.getValue().startMillis() < Timeouts.LOSS_MILLIS / 2
                         && !hasState(entry.getKey(), entry.getValue()))) {
       return List.of();
     }
@@ -44,7 +44,7 @@ public record MoveCompletionPolicy(ClusterState state, Metadata metadata, long n
           start.ifPresent(commands::add);
           if (start.isPresent()
               || !move.target().isEligible()
-              || nowMillis - move.startMillis() > MOVE_TIMEOUT_MILLIS) {
+              || nowMillis - move.startMillis() > Timeouts.LOSS_MILLIS) {
             commands.add(new EndMove(partition));
           }
         });

@@ -17,6 +17,7 @@ import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.BatchCut;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -35,7 +36,7 @@ import java.util.TreeMap;
 
 /** Connects the policies of plan time and the watermark to the leader's views. */
 public final class TimePlanner {
-  private static final long CLOCK_REQUEST_INTERVAL_MILLIS = 1_000;
+
   private static final String CONFIGURED_OPTION_PREFIX = "job_options.";
 
   private final LeaderContext context;
@@ -68,7 +69,7 @@ public final class TimePlanner {
         context.sendMessage(node.name(), Envelope.newBuilder().setClock(request));
       }
     }
-    context.schedule(CLOCK_REQUEST_INTERVAL_MILLIS, this::requestClocks);
+    context.schedule(Timeouts.REPORT_MILLIS, this::requestClocks);
   }
 
   public void handleClockAnswer(String sender, ClockMessage answer) {

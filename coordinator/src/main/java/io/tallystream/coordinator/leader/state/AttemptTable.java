@@ -3,6 +3,7 @@ package io.tallystream.coordinator.leader.state;
 import io.tallystream.coordinator.leader.state.Command.StartAttempt;
 import io.tallystream.coordinator.leader.state.Command.StartReason;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.runtime.Metrics;
@@ -14,8 +15,6 @@ import java.util.List;
 public final class AttemptTable {
   /** An attempt id is the epoch times this, plus a counter. */
   private static final long IDS_PER_EPOCH = 1_000_000_000;
-
-  private static final long MAX_FAILURE_BACKOFF_MILLIS = 5_000;
 
   private final Metadata metadata;
   private final Metrics metrics;
@@ -56,8 +55,7 @@ public final class AttemptTable {
 
   /** Returns whether {@code partition} failed repeatedly and too recently for another attempt. */
   public boolean isBackingOff(int partition, long nowMillis) {
-    long backoffMillis =
-        Math.min(MAX_FAILURE_BACKOFF_MILLIS, 250L * (failureCounts[partition] - 1));
+    long backoffMillis = Math.min(Timeouts.RESTART_MILLIS, 250L * (failureCounts[partition] - 1));
     return backoffMillis > 0 && nowMillis - failureMillis[partition] < backoffMillis;
   }
 
@@ -177,7 +175,7 @@ public final class AttemptTable {
           && !reportedIds.contains(attempt.spec.getAttempt())) {
         removeAttempt(attempt);
         boolean repeated =
-            nowMillis - failureMillis[attempt.partition] < 2 * MAX_FAILURE_BACKOFF_MILLIS;
+            nowMillis - failureMillis[attempt.partition] < 2 * Timeouts.RESTART_MILLIS;
         failureCounts[attempt.partition] = repeated ? failureCounts[attempt.partition] + 1 : 1;
         failureMillis[attempt.partition] = nowMillis;
       }
