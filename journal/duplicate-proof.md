@@ -80,3 +80,22 @@ The first version was exact in a storm, but not stable. Each row is one run of t
 A quarter of the first version's samples were in encoding the pending ranges for a snapshot. That delayed the coordinators past the leader timeout of 400 ms, each election dropped the queued verdicts,
 and the backlog made the next snapshot larger. In the burst, the leader matched far more records per round than the workers' messages could hold. The last run had decided 56 million resends
 when it ended, 33 s after the burst began, while new input was published throughout.
+
+## A rewind beside live input
+
+Cuts take no new blocks once a million ranges are pending, and admission control saw nothing wrong, because every planned batch was punctual. So a fast resender filled the logs, and
+live records queued behind it. A local cluster of three workers and 12 partitions got 6 million frames of 5 records, and then all of them again as fast as three clients could send. Another
+site sent one record at a time. One run each, on a busy machine; both were exact.
+
+| Version | Longest wait of a live record until it was visible | Until the last resend was acknowledged |
+|---|---|---|
+| No limit | 108 s | 31 s; the backlog lasted until 139 s |
+| The largest resenders get a credit per batch | 5.0 s | 125 s |
+
+Deferring those sites only while the pending ranges exceed a limit was not run: the clients sent up to a million frames a second, so each release would have admitted another half minute of comparing.
+A site therefore stays limited until resends have been few for a while. Its own live records share its credit. The first second or two of a rewind are not limited.
+
+## Lost workers
+
+Retained originals are not repaired. That would copy up to 40 GiB for each lost worker, to turn a reject into a duplicate only after two more are lost within the hour. With one worker lost, two copies remain, and
+`ReusedIdsTest` requires that no resend is unverified after a power loss and a wiped disk.

@@ -121,7 +121,7 @@ public final class Receiver {
       ValidFrame frame, GapRateLimiter.StreamCache cache, AppendListener listener) {
     Deferral deferral = checkAvailability();
     if (deferral == null) {
-      deferral = checkRejectBudget(frame);
+      deferral = checkRefusedSites(frame);
     }
     if (deferral == null) {
       deferral =
@@ -139,7 +139,7 @@ public final class Receiver {
   @Nullable Deferral submitFrames(List<ValidFrame> frames, AppendListener listener) {
     Deferral deferral = checkAvailability();
     for (int index = 0; deferral == null && index < frames.size(); index++) {
-      deferral = checkRejectBudget(frames.get(index));
+      deferral = checkRefusedSites(frames.get(index));
     }
     if (deferral == null) {
       deferral = countDeferral(openingLimiter.admitFrames(frames, context.getMonotonicMillis()));
@@ -151,7 +151,11 @@ public final class Receiver {
     return deferral;
   }
 
-  private @Nullable Deferral checkRejectBudget(ValidFrame frame) {
+  private @Nullable Deferral checkRefusedSites(ValidFrame frame) {
+if (context.refusedSites().lacksResendCredit(frame.siteId())) {
+  context.getMetric("ingest_resend_deferrals_total", "Input deferred until resends are compared.").increment();
+  return Deferral.createSiteLimit(1_000, "site_id=%d resends faster than the cluster compares".formatted(frame.siteId()));
+}
     if (!context.refusedSites().refusesStream(frame.siteId(), frame.streamId())) {
       return null;
     }
@@ -172,6 +176,7 @@ public final class Receiver {
   }
 
   private void addFrame(ValidFrame frame, AppendListener listener) {
+context.refusedSites().chargeFrame(frame.siteId(), frame.recordCount());
     if (!builder.canAddFrame(frame)) {
       commitBlock();
     }
