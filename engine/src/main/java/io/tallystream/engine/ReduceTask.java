@@ -17,6 +17,7 @@ import io.tallystream.engine.operator.RowDigest;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.SplitRecords;
+import io.tallystream.protocol.SplitRecords.PartOutcome;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.table.RowHashTable;
@@ -249,7 +250,7 @@ final class ReduceTask {
 
     private void countFiltered(int origin) {
       if (isSplit(origin)) {
-        appendSplitRecord(origin, false);
+        appendSplitRecord(origin, PartOutcome.FILTERED);
       } else if (hasSiteIds) {
         summary.countFiltered(siteIds[origin]);
       }
@@ -260,7 +261,7 @@ final class ReduceTask {
     }
 
     private int getPartCount(int origin) {
-      return (int) (splits[origin] / program.partitionCount);
+      return (int) splits[origin];
     }
 
     @Override
@@ -268,20 +269,17 @@ final class ReduceTask {
       return (long) rangeIndexes[origin] << 32 | recordIndexes[origin];
     }
 
-    private void appendSplitRecord(int origin, boolean rejected) {
+    private void appendSplitRecord(int origin, PartOutcome outcome) {
       SplitRecords.appendPart(
-          splitRecords,
-          getRecordKey(origin),
-          siteIds[origin],
-          (int) (splits[origin] % program.partitionCount),
-          getPartCount(origin),
-          rejected);
+          splitRecords, getRecordKey(origin), siteIds[origin], getPartCount(origin), outcome);
     }
 
     private void rejectRecord(int origin, String cause) {
       String reason = cause;
       if (isSplit(origin)) {
-        appendSplitRecord(origin, true);
+        appendSplitRecord(
+            origin,
+            PartialRejects.isPartial(cause) ? PartOutcome.PARTLY_COUNTED : PartOutcome.REJECTED);
         reason = PartialRejects.formatPartReason(getPartCount(origin), cause);
       } else {
         summary.countRejected(1);

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Section layout: row count (varint); if it is not 0, the shuffle fields, the record indexes
  * and, if the {@link Program} needs them, the site ids and the splits, each as a packed column; in
  * the home partition, the range's {@link BatchSummary} up to the end. A row's split is 0 if all
- * rows of its record have one partition, and otherwise the number of their partitions times the
- * job's partition count, plus the partition of the first row. If the program shuffles ranks, a byte
- * precedes the record indexes; if it is 1, the counts of {@link RecordRanks} replace them.
+ * rows of its record have one partition, and otherwise the number of their partitions. If the
+ * program shuffles ranks, a byte precedes the record indexes; if it is 1, the counts of {@link
+ * RecordRanks} replace them.
  *
  * <p>A flatMap has no bound on its rows, so they are encoded in pieces as they arrive. A section
  * with splits is a sequence of such pieces, each from the row count to the splits; in the home
@@ -195,7 +195,7 @@ final class SectionWriter {
         recordPartitions.addRow(partitions[index]);
       }
       long partCount = recordPartitions.getSize();
-      long split = partCount == 1 ? 0 : partCount * program.partitionCount + partitions[start];
+      long split = partCount == 1 ? 0 : partCount;
       Arrays.fill(splits, firstRow + start, firstRow + end, split);
       recordPartitions.clear();
     }

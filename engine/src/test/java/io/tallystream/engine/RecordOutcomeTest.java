@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
-import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.LookupTable;
@@ -142,7 +141,7 @@ class RecordOutcomeTest {
     BatchResult notCounted = tester.addRecord(100, NOW, 0).runBatch();
 
     String reason = "partial_record 1/3: lookup_key_absent: rates";
-    assertThat(PartialRejects.parsePartCount(reason)).isEqualTo(3);
+
     assertThat(partlyCounted.getRejectReasons()).containsExactly(reason);
     assertThat(partlyCounted.changedRows()).isNotEmpty();
     assertThat(notCounted.getRejectReasons()).containsExactly(reason, reason, reason);
@@ -168,10 +167,6 @@ class RecordOutcomeTest {
     assertThat(result.getRejectReasons())
         .containsExactly("partial_record: late for 2 of its windows, counted in the others");
     assertThat(result.processedCount()).isZero();
-    assertThat(
-            PartialRejects.parsePartCount(
-                PartialRejects.formatPartReason(2, result.getRejectReasons().get(0))))
-        .isZero();
   }
 
   @Test

@@ -7,8 +7,7 @@ import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
-import io.tallystream.protocol.RowCodec;
-import io.tallystream.protocol.SplitRecords;
+import io.tallystream.protocol.proto.SplitOutcomes;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -47,13 +46,16 @@ class AuditReportTest {
   @Test
   void doesNotCallARecordBilledWhosePartsTwoShardsFiltered() {
     LedgerFixture ledger = new LedgerFixture(1, 2, Map.of());
-    Columns parts = new Columns(SplitRecords.SCHEMA, 1);
-    SplitRecords.appendPart(parts, 0, 3, 0, 2, /* rejected= */ false);
-    for (int partition = 0; partition < 2; partition++) {
-      ledger.commitOutput(
-          ledger.job.getOutput(1, partition).toBuilder()
-              .setSplitRecords(RowCodec.encodeRows(parts))
-              .build());
+    for (int partition = 0; partition < LedgerFixture.PARTITION_COUNT; partition++) {
+      ledger.commitOutput(ledger.job.getOutput(1, partition));
+    }
+    SplitOutcomes.Builder filtered =
+        SplitOutcomes.newBuilder()
+            .addSites(SplitOutcomes.Site.newBuilder().setSiteId(3).setFilteredCount(1));
+    ledger.loggedBatch = 1;
+    for (int shard = 0; shard < 2; shard++) {
+      ledger.sendPublish(
+          shard, ledger.job.getManifest(1).toBuilder().setSplitOutcomes(filtered).build());
     }
     ledger.publishThrough(1);
     List<String> outcomes =

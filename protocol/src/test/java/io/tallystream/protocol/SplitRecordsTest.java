@@ -3,39 +3,49 @@ package io.tallystream.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.SplitRecords.PartOutcome;
 import io.tallystream.protocol.proto.EncodedRows;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
+import io.tallystream.protocol.proto.SplitOutcomes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SplitRecordsTest {
   private static final long SITE_ID = 7;
+  private static final long RECORD = 3L << 32 | 42;
 
-  @Test
-  void countsARecordOnceOverAllShards() {
-    Map<Integer, EncodedRows> firstShard = Map.of(0, encodePart(true));
-    Map<Integer, EncodedRows> secondShard = Map.of(1, encodePart(true));
+  @ParameterizedTest
+  @CsvSource({
+    "REJECTED, REJECTED, 1, 0, true", "REJECTED, FILTERED, 1, 0, true", "REJECTED, , 1, 0, false",
+    "REJECTED, PARTLY_COUNTED, 1, 0, false", "FILTERED, FILTERED, 0, 1, false",
+        "FILTERED, , 0, 0, false"
+  })
+  void settlesARecordOnceFromBothParts(
+      PartOutcome first,
+      @Nullable PartOutcome second,
+      long rejectedCount,
+      long filteredCount,
+      boolean uncountedReject) {
+    SplitOutcomes outcomes =
+        SplitRecords.settleRecords(List.of(encodePart(first), encodePart(second)));
 
-    assertThat(SplitRecords.settleRecords(firstShard))
-        .isEqualTo(Map.of(SITE_ID, new SplitRecords.Outcomes(1, 0)));
-    assertThat(SplitRecords.settleRecords(secondShard)).isEmpty();
-  }
-
-  @Test
-  void countsARecordAsRejectedIfAnyPartIsAndAsFilteredIfAllAre() {
-    assertThat(SplitRecords.settleRecords(Map.of(0, encodePart(false), 1, encodePart(true))))
-        .isEqualTo(Map.of(SITE_ID, new SplitRecords.Outcomes(1, 0)));
-    assertThat(SplitRecords.settleRecords(Map.of(0, encodePart(false), 1, encodePart(false))))
-        .isEqualTo(Map.of(SITE_ID, new SplitRecords.Outcomes(0, 1)));
     assertThat(
-            SplitRecords.settleRecords(
-                Map.of(0, encodePart(false), 1, EncodedRows.getDefaultInstance())))
-        .isEmpty();
+            outcomes.getSitesList().stream().mapToLong(SplitOutcomes.Site::getRejectedCount).sum())
+        .isEqualTo(rejectedCount);
+    assertThat(
+            outcomes.getSitesList().stream().mapToLong(SplitOutcomes.Site::getFilteredCount).sum())
+        .isEqualTo(filteredCount);
+    assertThat(SplitRecords.findUncountedRejects(encodePart(first), outcomes).get(0))
+        .isEqualTo(uncountedReject);
   }
 
-  /** Returns one of the two parts of a record whose first row went to partition 0. */
-  private static EncodedRows encodePart(boolean rejected) {
+  /** A part without an outcome was applied. */
+  private static EncodedRows encodePart(@Nullable PartOutcome outcome) {
     Columns parts = new Columns(SplitRecords.SCHEMA, 0);
-    SplitRecords.appendPart(parts, 42, SITE_ID, 0, 2, rejected);
+    if (outcome != null) {
+      SplitRecords.appendPart(parts, RECORD, SITE_ID, 2, outcome);
+    }
     return RowCodec.encodeRows(parts);
   }
 }

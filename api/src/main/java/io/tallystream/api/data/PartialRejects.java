@@ -5,8 +5,7 @@ package io.tallystream.api.data;
  * count its other parts twice.
  *
  * <p>A record whose rows went to N partitions is listed once for each that rejected them, with
- * {@code partial_record 1/N: REASON}. If one batch lists it N times with a {@link #parsePartCount}
- * of N, none of it was counted.
+ * {@code partial_record 1/N: REASON}.
  */
 public final class PartialRejects {
   /** Starts every such reason. */
@@ -24,22 +23,6 @@ public final class PartialRejects {
 
   public static boolean isPartial(String reason) {
     return isPart(reason) || reason.startsWith(WINDOWS_PREFIX);
-  }
-
-  /**
-   * Returns N for {@code partial_record 1/N}, and 0 for any other reason, such as that of a record
-   * that counts in some of its windows.
-   */
-  public static int parsePartCount(String reason) {
-    int end = reason.indexOf(':');
-    if (!isPart(reason) || end < 0 || reason.startsWith(WINDOWS_PREFIX, end + 2)) {
-      return 0;
-    }
-    try {
-      return Integer.parseInt(reason, PART_PREFIX.length(), end, 10);
-    } catch (NumberFormatException otherReason) {
-      return 0;
-    }
   }
 
   /** Returns the reason under which one of {@code partCount} partitions lists a record. */

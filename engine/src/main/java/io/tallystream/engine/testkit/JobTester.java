@@ -21,6 +21,7 @@ import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.SplitOutcomes;
 import io.tallystream.protocol.time.EventTimeLimits;
 import io.tallystream.protocol.time.StreamTimes;
 import java.time.Duration;
@@ -30,7 +31,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Runs a job on the production engine in the calling thread. Every batch is also recomputed from a
@@ -156,11 +156,11 @@ public final class JobTester {
     List<List<Object>> changedRows = new ArrayList<>();
     List<List<Object>> finalRows = new ArrayList<>();
     List<List<Object>> rejects = new ArrayList<>();
-    Map<Integer, EncodedRows> splitRecords = new TreeMap<>();
+    List<EncodedRows> splitRecords = new ArrayList<>();
     long processedCount = 0;
     long filteredCount = 0;
     for (PartitionOutput output : outputs) {
-      splitRecords.put(output.getPartition(), output.getSplitRecords());
+      splitRecords.add(output.getSplitRecords());
       processedCount += output.getTotals().getProcessed();
       filteredCount += output.getTotals().getFiltered();
       changedRows.addAll(RowValues.decodeRows(schemas.outputSchema(), output.getRows()));
@@ -170,9 +170,9 @@ public final class JobTester {
     for (List<List<Object>> rows : List.of(changedRows, finalRows)) {
       rows.forEach(row -> rowsByKey.put(row.subList(0, schemas.keyFieldCount()), row));
     }
-    for (SplitRecords.Outcomes outcomes : SplitRecords.settleRecords(splitRecords).values()) {
-      processedCount -= outcomes.rejectedCount() + outcomes.filteredCount();
-      filteredCount += outcomes.filteredCount();
+    for (SplitOutcomes.Site site : SplitRecords.settleRecords(splitRecords).getSitesList()) {
+      processedCount -= site.getRejectedCount() + site.getFilteredCount();
+      filteredCount += site.getFilteredCount();
     }
     return new BatchResult(changedRows, finalRows, rejects, processedCount, filteredCount);
   }

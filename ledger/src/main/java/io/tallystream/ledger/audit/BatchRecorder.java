@@ -26,10 +26,13 @@ import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.SplitOutcomes;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -58,6 +61,7 @@ final class BatchRecorder {
   private final long batch;
   private final long pageBytes;
   private final Map<Long, long[]> countsBySite = new TreeMap<>();
+  private final Map<Integer, EncodedRows> splitRecordsByPartition = new TreeMap<>();
 
   BatchRecorder(SinkSpec spec, Sink sink, AuditStore store, long batch, long pageBytes) {
     this.spec = spec;
@@ -84,14 +88,14 @@ final class BatchRecorder {
     List<ControlTotals> totals = new ArrayList<>();
     List<Integer> finalRowPartitions = new ArrayList<>();
     List<Integer> rejectPartitions = new ArrayList<>();
-    Map<Integer, EncodedRows> splitRecords = new TreeMap<>();
+
     for (CommitSummary commit : published.commits()) {
       int partition = commit.head().partition();
       CommitDetails details = ByteStrings.parseMessage(CommitDetails.parser(), commit.details());
       appendValues(
           partitions, partition, details.getEpoch(), details.getAttempt(), details.getRowCount());
       totals.add(details.getTotals());
-      splitRecords.put(partition, details.getSplitRecords());
+      splitRecordsByPartition.put(partition, details.getSplitRecords());
       if (details.getFinalRowCount() > 0) {
         finalRowPartitions.add(partition);
       }
@@ -103,8 +107,9 @@ final class BatchRecorder {
             details.getFilteredSiteIds(index), Counter.FILTERED, details.getFilteredCounts(index));
       }
     }
-    SplitRecords.settleRecords(splitRecords)
-        .forEach((siteId, outcomes) -> totals.add(countOutcomes(siteId, outcomes)));
+    if (spec.shardIndex() == 0) {
+      manifest.getSplitOutcomes().getSitesList().forEach(site -> totals.add(countOutcomes(site)));
+    }
 
     ConflictOriginals originals = ConflictOriginals.readManifest(manifest, spec.schemas());
     if (!copyRows(
@@ -116,7 +121,7 @@ final class BatchRecorder {
             rejectPartitions,
             Sink.Output.REJECTS,
             AuditItem.Kind.REJECTS,
-            entry -> recordRejects(entry, manifest.getHeader(), originals))) {
+            entry -> recordRejects(entry, manifest, originals))) {
       return Optional.empty();
     }
     RunList excluded = RunList.decodeRuns(manifest.getExcludedRuns());
@@ -127,14 +132,8 @@ final class BatchRecorder {
     countsBySite.forEach(
         (siteId, counts) ->
             appendValues(siteCounts, siteId, counts[0], counts[1], counts[2], counts[3]));
-    BatchSummary.Builder summary = BatchSummary.newBuilder();
-    if (spec.shardCount() > 1) {
-      summary
-          .addAllPartlyFilteredSiteIds(SplitRecords.listSites(splitRecords, /* rejected= */ false))
-          .addAllPartlyRejectedSiteIds(SplitRecords.listSites(splitRecords, /* rejected= */ true));
-    }
     return Optional.of(
-        summary
+        BatchSummary.newBuilder()
             .setMark(HistoryMarks.createMark(manifest.getHeader()))
             .setCutTimeMillis(manifest.getHeader().getCutTimeMillis())
             .setRecordCount(manifest.getRecordCount())
@@ -149,13 +148,13 @@ final class BatchRecorder {
   }
 
   /** Counts a site's settled split records, and returns the change to the control totals. */
-  private ControlTotals countOutcomes(long siteId, SplitRecords.Outcomes outcomes) {
-    addCount(siteId, Counter.REJECTED, outcomes.rejectedCount());
-    addCount(siteId, Counter.FILTERED, outcomes.filteredCount());
+  private ControlTotals countOutcomes(SplitOutcomes.Site site) {
+    addCount(site.getSiteId(), Counter.REJECTED, site.getRejectedCount());
+    addCount(site.getSiteId(), Counter.FILTERED, site.getFilteredCount());
     return ControlTotals.newBuilder()
-        .setProcessed(-outcomes.rejectedCount() - outcomes.filteredCount())
-        .setRejected(outcomes.rejectedCount())
-        .setFiltered(outcomes.filteredCount())
+        .setProcessed(-site.getRejectedCount() - site.getFilteredCount())
+        .setRejected(site.getRejectedCount())
+        .setFiltered(site.getFilteredCount())
         .build();
   }
 
@@ -187,7 +186,14 @@ final class BatchRecorder {
 
   /** Counts the rejects of {@code entry}, and adds what they need to outlive their batch. */
   private PartitionRows recordRejects(
-      PartitionRows.Builder entry, BatchHeader header, ConflictOriginals originals) {
+      PartitionRows.Builder entry, Manifest manifest, ConflictOriginals originals) {
+    BatchHeader header = manifest.getHeader();
+    BitSet uncountedParts =
+        SplitRecords.findUncountedRejects(
+            Objects.requireNonNull(splitRecordsByPartition.get(entry.getPartition())),
+            manifest.getSplitOutcomes());
+    RunList uncountedIds = new RunList();
+    int partIndex = 0;
     Columns rejects =
         EncodedRowsCodec.decodeRows(entry.getRows(), spec.schemas().getRejectSchema());
     for (int row = 0; row < rejects.getRowCount(); row++) {
@@ -195,7 +201,13 @@ final class BatchRecorder {
       if (!PartialRejects.isPart(reason)) {
         boolean reused = CorrectionIds.isReusedId(reason);
         addCount(rejects.getLong(0, row), reused ? Counter.CONFLICTS : Counter.REJECTED, 1);
+      } else if (uncountedParts.get(partIndex++)) {
+        uncountedIds.addRun(
+            rejects.getLong(0, row), rejects.getLong(1, row), rejects.getLong(2, row), 1, 0);
       }
+    }
+    if (uncountedIds.getRunCount() > 0) {
+      entry.setUncountedRuns(uncountedIds.encodeRuns());
     }
     return originals.attachRecords(
         entry

@@ -10,16 +10,15 @@ import io.tallystream.formats.FormulaEscape;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -60,9 +59,6 @@ public final class RejectExport {
   private final AuditState state;
   private final ShardQuery query;
 
-  /** An id is accepted in one batch only, and all of a batch's rejects are stored together. */
-  private final Map<RecordId, Set<Integer>> rejectingPartitionsById = new HashMap<>();
-
   RejectExport(JobSchemas schemas, AuditState state, ShardQuery query) {
     this.schemas = schemas;
     this.state = state;
@@ -98,8 +94,7 @@ public final class RejectExport {
           selected.add(new RejectRows(entry, rejectSchema, state));
         }
       }
-      rejectingPartitionsById.clear();
-      selected.forEach(this::countParts);
+
       selected.stream()
           .map(this::exportRows)
           .filter(rows -> rows.getRowCount() > 0)
@@ -109,19 +104,9 @@ public final class RejectExport {
     result.setNextPosition(batch);
   }
 
-  private void countParts(RejectRows rejects) {
-    for (int row = 0; row < rejects.rows.getRowCount(); row++) {
-      if (RejectFilters.matchesRow(query.getRejectFilter(), rejects.rows, row)
-          && PartialRejects.parsePartCount(rejects.getReason(row)) > 0) {
-        rejectingPartitionsById
-            .computeIfAbsent(RecordId.readRow(rejects.rows, row), id -> new HashSet<>())
-            .add(rejects.entry.getPartition());
-      }
-    }
-  }
-
   private Columns exportRows(RejectRows rejects) {
     ConflictOriginals originals = ConflictOriginals.readEntry(rejects.entry, schemas);
+    Set<RecordId> uncountedIds = readUncountedIds(rejects.entry);
     Columns exported = new Columns(exportSchema, 0);
     for (int row = 0; row < rejects.rows.getRowCount(); row++) {
       if (!RejectFilters.matchesRow(query.getRejectFilter(), rejects.rows, row)) {
@@ -138,7 +123,7 @@ public final class RejectExport {
       }
       RecordId id = RecordId.readRow(rejects.rows, row);
       String reason = rejects.getReason(row);
-      if (query.getCorrectReusedIds() || !mayBeCounted(id, reason)) {
+      if (query.getCorrectReusedIds() || !mayBeCounted(id, reason, uncountedIds)) {
         CorrectionIds.CorrectionId correctionId = rejects.deriveCorrectionId(row);
         exported.setLong(1, target, correctionId.streamId());
         exported.setLong(2, target, correctionId.sequence());
@@ -154,11 +139,21 @@ public final class RejectExport {
     return exported;
   }
 
-  private boolean mayBeCounted(RecordId id, String reason) {
-    if (!PartialRejects.isPartial(reason)) {
-      return CorrectionIds.isReusedId(reason);
+  private static boolean mayBeCounted(RecordId id, String reason, Set<RecordId> uncountedIds) {
+    return PartialRejects.isPartial(reason)
+        ? !uncountedIds.contains(id)
+        : CorrectionIds.isReusedId(reason);
+  }
+
+  private static Set<RecordId> readUncountedIds(PartitionRows entry) {
+    Set<RecordId> ids = new HashSet<>();
+    RunList runs =
+        entry.getUncountedRuns().isEmpty()
+            ? new RunList()
+            : RunList.decodeRuns(entry.getUncountedRuns());
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      ids.add(new RecordId(runs.getSiteId(run), runs.getStreamId(run), runs.getFirstSequence(run)));
     }
-    Set<Integer> partitions = rejectingPartitionsById.get(id);
-    return partitions == null || partitions.size() != PartialRejects.parsePartCount(reason);
+    return ids;
   }
 }

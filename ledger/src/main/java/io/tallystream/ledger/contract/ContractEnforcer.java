@@ -22,7 +22,6 @@ import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.CommitResponse;
@@ -31,7 +30,6 @@ import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.CommittedPlan;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
-import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionCommit;
@@ -40,12 +38,11 @@ import io.tallystream.protocol.proto.Publish;
 import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.proto.SplitOutcomes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -282,6 +279,12 @@ public final class ContractEnforcer {
     }
     if (!reseeding && canPublish(publishedBatch + 1)) {
       status.setNextTotals(sumNextTotals()).setNextDigest(computeNextDigest());
+      if (status.getFenced() && !copy) {
+        chains.stream()
+            .map(PartitionChain::getNextSplitRecords)
+            .filter(parts -> parts.getRowCount() > 0)
+            .forEach(status::addNextSplitRecords);
+      }
     }
     return new DurableShardState(
         status.build(),
@@ -435,17 +438,16 @@ public final class ContractEnforcer {
         manifest.getRecordCount(),
         manifest.getDuplicateCount(),
         totals.getConflicts(),
-        totals.getRejected() + (reseeding ? 0 : countRejectedSplitRecords()));
+        totals.getRejected() + countRejectedSplitRecords(manifest));
   }
 
-  private long countRejectedSplitRecords() {
-    Map<Integer, EncodedRows> parts = new TreeMap<>();
-    for (int partition : spec.listPartitions()) {
-      parts.put(partition, chains.get(spec.getLocalIndex(partition)).getNextSplitRecords());
-    }
-    return SplitRecords.settleRecords(parts).values().stream()
-        .mapToLong(SplitRecords.Outcomes::rejectedCount)
-        .sum();
+  /** The first shard counts the split records of all. */
+  private long countRejectedSplitRecords(Manifest manifest) {
+    return reseeding || spec.shardIndex() > 0
+        ? 0
+        : manifest.getSplitOutcomes().getSitesList().stream()
+            .mapToLong(SplitOutcomes.Site::getRejectedCount)
+            .sum();
   }
 
   private long computeNextDigest() {

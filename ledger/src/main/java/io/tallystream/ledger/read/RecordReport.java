@@ -102,7 +102,7 @@ final class RecordReport {
     if (rows.isEmpty() || CorrectionIds.isReusedId(rejects.getString(reasonField, rows.get(0)))) {
       if (isOutcomeKnown()) {
         // The ledger knows how many of a site's records the job filtered out, but not which ones.
-        boolean filtered = results.stream().anyMatch(this::mayHaveFiltered);
+        boolean filtered = results.stream().anyMatch(result -> hasSiteCount(result, "filtered"));
         addRow(
             results.get(0).getBatch(),
             results.get(0).getSummary().getCutTimeMillis(),
@@ -131,17 +131,7 @@ final class RecordReport {
   private boolean isOutcomeKnown() {
     return retained
         && (results.stream().noneMatch(ShardResult::getRejectsDeleted)
-            || results.stream().noneMatch(this::mayHaveRejected));
-  }
-
-  private boolean mayHaveFiltered(ShardResult result) {
-    return hasSiteCount(result, "filtered")
-        || result.getSummary().getPartlyFilteredSiteIdsList().contains(recordId.get(0));
-  }
-
-  private boolean mayHaveRejected(ShardResult result) {
-    return hasSiteCount(result, "rejected")
-        || result.getSummary().getPartlyRejectedSiteIdsList().contains(recordId.get(0));
+            || results.stream().noneMatch(result -> hasSiteCount(result, "rejected")));
   }
 
   private boolean hasSiteCount(ShardResult result, String fieldName) {

@@ -33,7 +33,8 @@ public final class HttpExchange implements HttpResponder {
   }
 
   /** Sends a GET request. {@code onResponse} does not run unless a complete response arrives. */
-  static void getResource(SimulatedNode node, String path, Consumer<HttpResponse> onResponse) {
+  public static void getResource(
+      SimulatedNode node, String path, Consumer<HttpResponse> onResponse) {
     sendRequest(node, "GET", path, "", onResponse);
   }
 

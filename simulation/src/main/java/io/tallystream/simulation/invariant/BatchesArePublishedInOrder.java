@@ -16,6 +16,10 @@ import java.util.Map;
  */
 final class BatchesArePublishedInOrder implements Invariant {
   private final BatchHistory history;
+
+  /** Every shard gets the same split outcomes, until a release drops them. */
+  private final Map<Long, Manifest> manifestsByBatch = new HashMap<>();
+
   private final Map<Integer, Long> publishedBatchByShard = new HashMap<>();
 
   BatchesArePublishedInOrder(BatchHistory history, ClusterSpec spec) {
@@ -52,7 +56,12 @@ final class BatchesArePublishedInOrder implements Invariant {
   private boolean isManifestOf(Manifest manifest, long batch) {
     return batch == 0
         ? manifest.getRecordCount() == 0
-        : manifest.equals(history.getPlan(batch).getManifest());
+        : manifest.toBuilder()
+                .clearSplitOutcomes()
+                .build()
+                .equals(history.getPlan(batch).getManifest())
+            && (batch <= history.getReleasedBatch()
+                || manifest.equals(manifestsByBatch.computeIfAbsent(batch, first -> manifest)));
   }
 
   @Override

@@ -26,11 +26,14 @@ import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.simulation.workload.SentRecord;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -51,6 +54,8 @@ public final class SharedChargesModel implements JobModel {
 
   /** Null until the first load. */
   private @Nullable Map<Object, Object> ratesByAccount;
+
+  private final Set<SentRecord.Id> countedIds = new HashSet<>();
 
   private long versionNumber;
   private long watermarkMillis;
@@ -129,6 +134,11 @@ public final class SharedChargesModel implements JobModel {
             .build());
   }
 
+  /** Returns the records that are in some total. */
+  public Set<SentRecord.Id> getCountedIds() {
+    return Collections.unmodifiableSet(countedIds);
+  }
+
   private void replaceRates(LookupChunk chunk) {
     Map<Object, Object> rates = new HashMap<>();
     for (LookupChunk.PartitionRows part : chunk.getPartitionsList()) {
@@ -168,7 +178,7 @@ public final class SharedChargesModel implements JobModel {
             .collect(Collectors.groupingBy(share -> findPartition(share.account())));
     String prefix = sharesByPartition.size() > 1 ? "partial_record 1/2: " : "";
     for (List<Share> shares : sharesByPartition.values()) {
-      applyShares(shares, usage, output)
+      applyShares(shares, record, output)
           .ifPresent(reason -> output.addReject(record, prefix + reason));
     }
   }
@@ -178,11 +188,11 @@ public final class SharedChargesModel implements JobModel {
    * record.
    */
   private Optional<String> applyShares(
-      List<Share> shares, SentRecord.Usage usage, ExpectedOutput output) {
+      List<Share> shares, SentRecord record, ExpectedOutput output) {
     if (shares.stream().anyMatch(share -> findRate(share).isEmpty())) {
       return Optional.of("lookup_key_absent: rates");
     }
-    List<Long> windowStarts = listOpenWindows(usage);
+    List<Long> windowStarts = listOpenWindows(record.getUsage());
     boolean charged = false;
     for (Share share : shares) {
       long rate = findRate(share).orElseThrow();
@@ -196,6 +206,9 @@ public final class SharedChargesModel implements JobModel {
       } else {
         addToSession(share.account(), share.units() * rate, output);
       }
+    }
+    if (charged && (!windowed || !windowStarts.isEmpty())) {
+      countedIds.add(record.getId());
     }
     long missedCount = WINDOW_MILLIS / SLIDE_MILLIS - windowStarts.size();
     if (!windowed || !charged || missedCount == 0) {

@@ -152,10 +152,13 @@ public final class Receiver {
   }
 
   private @Nullable Deferral checkRefusedSites(ValidFrame frame) {
-if (context.refusedSites().lacksResendCredit(frame.siteId())) {
-  context.getMetric("ingest_resend_deferrals_total", "Input deferred until resends are compared.").increment();
-  return Deferral.createSiteLimit(1_000, "site_id=%d resends faster than the cluster compares".formatted(frame.siteId()));
-}
+    if (context.refusedSites().lacksResendCredit(frame.siteId())) {
+      context
+          .getMetric("ingest_resend_deferrals_total", "Input deferred until resends are compared.")
+          .increment();
+      return Deferral.createSiteLimit(
+          1_000, "site_id=%d resends faster than the cluster compares".formatted(frame.siteId()));
+    }
     if (!context.refusedSites().refusesStream(frame.siteId(), frame.streamId())) {
       return null;
     }
@@ -176,7 +179,7 @@ if (context.refusedSites().lacksResendCredit(frame.siteId())) {
   }
 
   private void addFrame(ValidFrame frame, AppendListener listener) {
-context.refusedSites().chargeFrame(frame.siteId(), frame.recordCount());
+    context.refusedSites().chargeFrame(frame.siteId(), frame.recordCount());
     if (!builder.canAddFrame(frame)) {
       commitBlock();
     }

@@ -7,8 +7,10 @@ import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.leader.state.Timelines;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobSampleStatus;
 import io.tallystream.protocol.proto.Manifest;
@@ -18,6 +20,7 @@ import io.tallystream.protocol.proto.Publish;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,15 +114,19 @@ public final class Publisher {
         && sampleGate.admitBatch(
             metadata.getPlan(batch).getManifest(), listSampleStatuses(), waitMillis)) {
       loggingIntent = true;
-      context.appendEntry(
+      MetadataEntry.Builder intent =
           MetadataEntry.newBuilder()
               .setPublishIntent(batch)
-              .setOutputDigests(collectDigests(batch))
-              .setIntentPlanHash(metadata.getHeader(batch).getPlanHash()),
-          () -> {
-            loggingIntent = false;
-            onProgress.run();
-          });
+              .setIntentPlanHash(metadata.getHeader(batch).getPlanHash());
+      collectOutputs(
+          batch,
+          digests ->
+              context.appendEntry(
+                  intent.setOutputDigests(digests),
+                  () -> {
+                    loggingIntent = false;
+                    onProgress.run();
+                  }));
     }
   }
 
@@ -130,13 +137,28 @@ public final class Publisher {
         .toList();
   }
 
-  private OutputDigests.Builder collectDigests(long batch) {
+  /** Describes the commits that the shards report now. Settling split records takes a thread. */
+  private void collectOutputs(long batch, Consumer<OutputDigests.Builder> onCollected) {
     OutputDigests.Builder digests = OutputDigests.newBuilder().setBatch(batch);
     state
         .shards
         .getShards()
         .forEach(shard -> digests.addDigests(shard.getStatus().getNextDigest()));
-    return digests;
+    List<EncodedRows> parts =
+        state.shards.getShards().stream()
+            .flatMap(shard -> shard.getStatus().getNextSplitRecordsList().stream())
+            .toList();
+    if (parts.isEmpty()) {
+      onCollected.accept(digests);
+      return;
+    }
+    context
+        .environment
+        .getComputeExecutor()
+        .submitTask(
+            () -> SplitRecords.settleRecords(parts),
+            outcomes ->
+                context.schedule(0, () -> onCollected.accept(digests.setSplitOutcomes(outcomes))));
   }
 
   public void sendPublish(ShardView shard, long batch, List<ControlTotals> totals) {
@@ -146,7 +168,7 @@ public final class Publisher {
               .setShardIndex(shard.index)
               .setEpoch(shard.getEpoch(context.epoch))
               .setGeneration(shard.getStatus().getGeneration())
-              .setManifest(batch == 0 ? EMPTY_MANIFEST : metadata.getPlan(batch).getManifest())
+              .setManifest(batch == 0 ? EMPTY_MANIFEST : metadata.getPublishedManifest(batch))
               .addAllShardTotals(totals);
       metadata.findOutputDigest(batch, shard.index).ifPresent(publish::setOutputDigest);
       context.sendMessage(shard.name, Envelope.newBuilder().setPublish(publish));

@@ -181,8 +181,9 @@ public final class WorkerPoller {
     StorageOrders.Builder storage = context.outbox.takeStorageCommands(worker.name);
     if (worker.isLive()) {
       addDeletions(worker, storage);
-      refusedSites.updateResendLimit(context.metadata, state.workers.getWorkers().size(), context.getMonotonicMillis());
-refusedSites.addToPoll(worker.getReport(), poll);
+      refusedSites.updateResendLimit(
+          context.metadata, state.workers.getWorkers().size(), context.getMonotonicMillis());
+      refusedSites.addToPoll(worker.getReport(), poll);
       if (worker.getReport().getMembershipVersion()
           != context.metadata.getMembership().getVersion()) {
         poll.setMembership(context.metadata.getMembership());

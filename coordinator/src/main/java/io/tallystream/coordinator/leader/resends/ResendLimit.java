@@ -1,18 +1,20 @@
 package io.tallystream.coordinator.leader.resends;
 
+import io.tallystream.coordinator.metadata.FrameRangeSet;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.ResendCost;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.RefusedSites;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import io.tallystream.protocol.proto.RefusedSites;
-import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.ResendCost;
-import io.tallystream.protocol.FrameRange;
-import io.tallystream.coordinator.metadata.FrameRangeSet;
 import java.util.Arrays;
+
 /**
  * Limits the sites that resend faster than the cluster compares. Otherwise a rewound source would
- * fill the workers' logs, and all other input would queue behind it. See journal/duplicate-proof.md.
+ * fill the workers' logs, and all other input would queue behind it. See
+ * journal/duplicate-proof.md.
  */
 public final class ResendLimit {
   /** A few seconds of comparing, and far below the pending ranges that stop new blocks. */
@@ -29,7 +31,12 @@ public final class ResendLimit {
   private long lastBatch;
 
   /** Sets the fields of {@code sites} that concern resends, as of the planned {@code batch}. */
-  public void applyLimit(FrameRangeSet pending, long batch, int workerCount, long nowMillis, RefusedSites.Builder sites) {
+  public void applyLimit(
+      FrameRangeSet pending,
+      long batch,
+      int workerCount,
+      long nowMillis,
+      RefusedSites.Builder sites) {
     long cost = ResendCost.computeCost(pending.getRangeCount(), pending.getRecordCount());
     if (cost > ORDINARY_COST) {
       lastBusyMillis = nowMillis;
@@ -42,8 +49,13 @@ public final class ResendLimit {
     if (siteIds.isEmpty()) {
       sites.clearResendingSiteIds().clearResendCredit().clearCreditBatch();
     } else if (batch != lastBatch) {
-      sites.clearResendingSiteIds().addAllResendingSiteIds(siteIds).setCreditBatch(batch)
-          .setResendCredit(Math.max(0, MAX_PENDING_COST - cost) / Math.max(1, Math.min(workerCount, MAX_CREDIT_SHARES)));
+      sites
+          .clearResendingSiteIds()
+          .addAllResendingSiteIds(siteIds)
+          .setCreditBatch(batch)
+          .setResendCredit(
+              Math.max(0, MAX_PENDING_COST - cost)
+                  / Math.max(1, Math.min(workerCount, MAX_CREDIT_SHARES)));
     }
     lastBatch = batch;
   }
@@ -55,7 +67,8 @@ public final class ResendLimit {
     }
     long[] largestFirst = costsBySite.keySet().toLongArray();
     Arrays.sort(largestFirst);
-    LongArrays.mergeSort(largestFirst, (left, right) -> Long.compare(costsBySite.get(right), costsBySite.get(left)));
+    LongArrays.mergeSort(
+        largestFirst, (left, right) -> Long.compare(costsBySite.get(right), costsBySite.get(left)));
     long remainingCost = cost;
     for (int index = 0; remainingCost > ORDINARY_COST; index++) {
       siteIds.add(largestFirst[index]);

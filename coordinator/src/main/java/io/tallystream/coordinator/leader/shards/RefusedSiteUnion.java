@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.leader.shards;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.coordinator.leader.resends.ResendLimit;
 import io.tallystream.api.data.KeyHash;
+import io.tallystream.coordinator.leader.resends.ResendLimit;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.RefusedSites;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.WorkerPoll;
@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The sites that any shard refuses for its reject budget, and those of the {@link ResendLimit}. Workers keep the last set that they were
- * sent, so nothing is sent until every shard has reported.
+ * The sites that any shard refuses for its reject budget, and those of the {@link ResendLimit}.
+ * Workers keep the last set that they were sent, so nothing is sent until every shard has reported.
  */
 public final class RefusedSiteUnion {
   private final int shardCount;
@@ -23,7 +23,7 @@ public final class RefusedSiteUnion {
   /** 0 if {@link #union} is empty, as on a worker that has just started. */
   private long hash;
 
-private final ResendLimit resendLimit = new ResendLimit();
+  private final ResendLimit resendLimit = new ResendLimit();
 
   RefusedSiteUnion(int shardCount) {
     this.shardCount = shardCount;
@@ -32,8 +32,15 @@ private final ResendLimit resendLimit = new ResendLimit();
   void applyStatus(int shardIndex, ShardStatus status) {
     RefusedSites sites = status.getRefusedSites();
     if (status.hasRefusedSites() && !sites.equals(sitesByShard.put(shardIndex, sites))) {
-      updateUnion(union.toBuilder().clearSiteIds().addAllSiteIds(
-          sitesByShard.values().stream().flatMap(shardSites -> shardSites.getSiteIdsList().stream()).distinct().sorted().toList()));
+      updateUnion(
+          union.toBuilder()
+              .clearSiteIds()
+              .addAllSiteIds(
+                  sitesByShard.values().stream()
+                      .flatMap(shardSites -> shardSites.getSiteIdsList().stream())
+                      .distinct()
+                      .sorted()
+                      .toList()));
     }
   }
 
@@ -44,14 +51,25 @@ private final ResendLimit resendLimit = new ResendLimit();
     }
   }
 
-/** Renews the credit of the resending sites once per batch. */
-public void updateResendLimit(Metadata metadata, int workerCount, long nowMillis) {
- RefusedSites.Builder sites = union.toBuilder();
- resendLimit.applyLimit(metadata.getExcludedRecords().getPending(), metadata.getPlannedBatch(), workerCount, nowMillis, sites);
- if (sites.getCreditBatch() != union.getCreditBatch()) { updateUnion(sites); }
-}
+  /** Renews the credit of the resending sites once per batch. */
+  public void updateResendLimit(Metadata metadata, int workerCount, long nowMillis) {
+    RefusedSites.Builder sites = union.toBuilder();
+    resendLimit.applyLimit(
+        metadata.getExcludedRecords().getPending(),
+        metadata.getPlannedBatch(),
+        workerCount,
+        nowMillis,
+        sites);
+    if (sites.getCreditBatch() != union.getCreditBatch()) {
+      updateUnion(sites);
+    }
+  }
 
-private void updateUnion(RefusedSites.Builder sites) { union = sites.build();
- hash = union.getSerializedSize() == 0 ? 0 : KeyHash.combineBytes(0, ByteSlice.wrap(union.toByteArray()));
-}
+  private void updateUnion(RefusedSites.Builder sites) {
+    union = sites.build();
+    hash =
+        union.getSerializedSize() == 0
+            ? 0
+            : KeyHash.combineBytes(0, ByteSlice.wrap(union.toByteArray()));
+  }
 }

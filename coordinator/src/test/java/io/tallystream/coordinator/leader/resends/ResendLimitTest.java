@@ -1,12 +1,14 @@
 package io.tallystream.coordinator.leader.resends;
 
-import io.tallystream.protocol.proto.RefusedSites;
-import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.SegmentId;
-import io.tallystream.protocol.FrameRange;
-import io.tallystream.coordinator.metadata.FrameRangeSet;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.coordinator.metadata.FrameRangeSet;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.RefusedSites;
+import org.junit.jupiter.api.Test;
+
 class ResendLimitTest {
   private final ResendLimit limit = new ResendLimit();
   private final RefusedSites.Builder sites = RefusedSites.newBuilder();
@@ -43,7 +45,9 @@ class ResendLimitTest {
 
   private void addFrames(long siteId, int frameCount, int recordCount) {
     for (long index = 0; index < frameCount; index++) {
-      pending.addRange(new FrameRange(new SegmentId(siteId, 1), index, 0, recordCount, siteId, 1, index * recordCount));
+      pending.addRange(
+          new FrameRange(
+              new SegmentId(siteId, 1), index, 0, recordCount, siteId, 1, index * recordCount));
     }
   }
 }
