@@ -60,6 +60,11 @@ public interface Messenger {
     return false;
   }
 
+  /** Returns whether the host of {@code nodeName} has all that was sent on {@code priority}'s connection. */
+  default boolean isDelivered(String nodeName, Priority priority) {
+    return false;
+  }
+
   /**
    * Returns a running total of the received chunks and the credited bytes, on the connection that
    * carries {@code priority} to and from {@code nodeName}.

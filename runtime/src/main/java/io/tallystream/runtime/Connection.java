@@ -11,6 +11,11 @@ public interface Connection {
   /** Returns the bytes that were queued and not yet accepted by the operating system. */
   long getQueuedBytes();
 
+  /** Returns whether the peer's host is known to have acknowledged every message. */
+  default boolean isDelivered() {
+    return false;
+  }
+
   /** Returns whether the peer's host has accepted the connection. TLS may still be starting. */
   boolean isEstablished();
 

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 
 /**
  * Measures how long messages to each peer wait, with a probe that is queued behind them and that
- * the peer returns. Idle links are not probed, and a pause of either process does not count.
+ * the peer returns. Idle links are not probed, nor are links between workers that have delivered everything. A pause of either process does not count.
  *
  * <p>A worker measures all its links, a ledger node those to the coordinators, and a coordinator
  * only answers.
@@ -240,17 +240,26 @@ public final class LinkMonitor {
   /** A broken link to a deposed leader or ledger node is idle, and is measured until it works. */
   private boolean isObsolete(String peer, Link link, long nowMillis) {
     return nowMillis - link.usedMillis > IDLE_TIMEOUT_MILLIS
-        && (link.waitingSinceMillis == NOT_WAITING
-            || !(coordinators.contains(peer) || ledgerNodes.contains(peer)));
+        && (link.waitingSinceMillis == NOT_WAITING || isWorker(peer));
   }
 
   /** An unanswered probe is repeated, since it may have been lost with its connection. */
   private void probeIfDue(String peer, Priority priority, Link link, long nowMillis) {
     boolean waiting = link.waitingSinceMillis != NOT_WAITING;
-    if ((waiting || link.usedSinceProbe)
-        && nowMillis - link.probedMillis >= intervals.getSlowWaitMillis() / 2) {
+    if (!(waiting || link.usedSinceProbe)
+        || nowMillis - link.probedMillis < intervals.getSlowWaitMillis() / 2) {
+      return;
+    }
+    // Another worker measures the opposite direction itself.
+    if (!waiting && isWorker(peer) && messenger.isDelivered(peer, priority)) {
+      link.usedSinceProbe = false;
+    } else {
       sendProbe(peer, priority, link, waiting ? MIN_PADDING_BYTES : 0);
     }
+  }
+
+  private boolean isWorker(String peer) {
+    return !coordinators.contains(peer) && !ledgerNodes.contains(peer);
   }
 
   private void sendProbe(String peer, Priority priority, Link link, int paddingBytes) {

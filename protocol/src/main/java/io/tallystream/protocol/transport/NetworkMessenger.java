@@ -170,6 +170,12 @@ public final class NetworkMessenger implements Messenger {
   }
 
   @Override
+  public boolean isDelivered(String nodeName, Priority priority) {
+    PeerLink link = links.get(new LinkKey(nodeName, priority.isBackground()));
+    return link != null && link.isDelivered();
+  }
+
+  @Override
   public long getTransferredBytes(String nodeName, Priority priority) {
     PeerLink link = links.get(new LinkKey(nodeName, priority.isBackground()));
     return link == null ? 0 : link.getTransferredBytes();

@@ -46,6 +46,10 @@ final class PeerLink {
     return remote;
   }
 
+  boolean isDelivered() {
+    return current != null && writer.isEmpty() && current.isDelivered();
+  }
+
   long getTransferredBytes() {
     return transferredBytes;
   }

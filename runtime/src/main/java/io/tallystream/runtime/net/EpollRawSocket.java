@@ -23,6 +23,16 @@ import org.jspecify.annotations.Nullable;
  * cache (journal/site-socket-polling.md).
  */
 final class EpollRawSocket implements RawSocket, EpollIoHandle {
+  // From linux/tcp.h: the option, and the offsets of tcpi_unacked and tcpi_notsent_bytes.
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_INFO = 11;
+  private static final int UNACKED_OFFSET = 24;
+  private static final int NOTSENT_BYTES_OFFSET = 144;
+
+  private static final ThreadLocal<ByteBuffer> TCP_INFO_BUFFER =
+      ThreadLocal.withInitial(
+          () -> ByteBuffer.allocateDirect(NOTSENT_BYTES_OFFSET + Integer.BYTES));
+
   private final Socket socket;
   private @Nullable Listener listener;
   private @Nullable IoRegistration registration;
@@ -114,6 +124,18 @@ final class EpollRawSocket implements RawSocket, EpollIoHandle {
   public void writeBytes(ByteBuffer source) throws IOException {
     int count = socket.sendAddress(Buffer.memoryAddress(source), source.position(), source.limit());
     source.position(source.position() + count);
+  }
+
+  @Override
+  public boolean isDelivered() {
+    // A kernel that lacks the field leaves this value.
+    ByteBuffer info = TCP_INFO_BUFFER.get().clear().putInt(NOTSENT_BYTES_OFFSET, -1);
+    try {
+      socket.getRawOpt(IPPROTO_TCP, TCP_INFO, info);
+    } catch (IOException failure) {
+      return false;
+    }
+    return info.getInt(UNACKED_OFFSET) == 0 && info.getInt(NOTSENT_BYTES_OFFSET) == 0;
   }
 
   @Override

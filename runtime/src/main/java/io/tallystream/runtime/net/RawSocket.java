@@ -48,5 +48,10 @@ interface RawSocket {
   /** Writes as much of the direct buffer {@code source} as the kernel accepts. */
   void writeBytes(ByteBuffer source) throws IOException;
 
+  /** Returns whether the kernel is known to hold no unsent or unacknowledged data. */
+  default boolean isDelivered() {
+    return false;
+  }
+
   void close() throws IOException;
 }

@@ -109,6 +109,11 @@ final class SecretHandshake implements Connection, ConnectionHandler {
   }
 
   @Override
+  public boolean isDelivered() {
+    return proved && getSocket().isDelivered();
+  }
+
+  @Override
   public boolean isEstablished() {
     return getSocket().isEstablished();
   }

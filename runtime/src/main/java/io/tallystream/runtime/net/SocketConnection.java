@@ -114,6 +114,11 @@ final class SocketConnection implements Connection, RawSocket.Listener {
   }
 
   @Override
+  public boolean isDelivered() {
+    return socket != null && !closed && !connecting && getQueuedBytes() == 0 && socket.isDelivered();
+  }
+
+  @Override
   public boolean isEstablished() {
     return remoteAddress != null && !connecting;
   }

@@ -142,6 +142,47 @@ abstract class NetworkContract {
   }
 
   @Test
+  void reportsDeliveryOnlyOnceThePeersHostHasEverything() {
+    assumeTrue(Epoll.isAvailable());
+    RecordingHandler serverHandler = new RecordingHandler();
+    AtomicReference<Connection> accepted = new AtomicReference<>();
+    listen(
+        endpoint,
+        Audience.NODES,
+        connection -> {
+          accepted.set(connection);
+          return serverHandler;
+        });
+    Connection connection = sendMessages(Audience.NODES, List.of(new byte[1]), clientHandler);
+    await().until(() -> !serverHandler.messages.isEmpty());
+    setReadEnabled(accepted.get(), false);
+
+    // The peer's receive buffer fills while the sender's kernel still accepts every message.
+    int sentCount = 1;
+    for (boolean delivered = true; delivered; sentCount++) {
+      client.callOnEventLoop(
+          () -> {
+            connection.sendMessage(ByteSlice.wrap(new byte[64 << 10]));
+            return true;
+          });
+      await().until(() -> client.callOnEventLoop(connection::getQueuedBytes) == 0);
+      delivered = client.callOnEventLoop(connection::isDelivered);
+      assertThat(sentCount).isLessThan(200);
+    }
+
+    setReadEnabled(accepted.get(), true);
+    await().until(() -> client.callOnEventLoop(connection::isDelivered));
+  }
+
+  private void setReadEnabled(Connection connection, boolean enabled) {
+    server.callOnEventLoop(
+        () -> {
+          connection.setReadEnabled(enabled);
+          return true;
+        });
+  }
+
+  @Test
   void reportsRefusedConnectionOnce() {
     sendMessages(Audience.NODES, List.of(new byte[1]), clientHandler);
 

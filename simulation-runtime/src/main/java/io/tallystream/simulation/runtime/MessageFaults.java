@@ -156,6 +156,11 @@ public final class MessageFaults {
     }
 
     @Override
+    public boolean isDelivered(String peerName, Priority priority) {
+      return delegate.isDelivered(peerName, priority);
+    }
+
+    @Override
     public long getTransferredBytes(String peerName, Priority priority) {
       return delegate.getTransferredBytes(peerName, priority);
     }

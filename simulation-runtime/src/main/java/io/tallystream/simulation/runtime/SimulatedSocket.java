@@ -66,6 +66,11 @@ final class SimulatedSocket implements Connection {
   }
 
   @Override
+  public boolean isDelivered() {
+    return peer != null && !closed && outbound.isEmpty();
+  }
+
+  @Override
   public boolean isEstablished() {
     return peer != null;
   }
