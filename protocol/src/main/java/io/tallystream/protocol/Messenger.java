@@ -2,6 +2,7 @@ package io.tallystream.protocol;
 
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.transport.LinkState;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import java.util.function.Consumer;
@@ -55,22 +56,9 @@ public interface Messenger {
     return true;
   }
 
-  /** Returns whether messages wait for a peer that has stopped reading, as a paused one does. */
-  default boolean isSilent(String nodeName, Priority priority) {
-    return false;
-  }
-
-  /** Returns whether the host of {@code nodeName} has all that was sent on {@code priority}'s connection. */
-  default boolean isDelivered(String nodeName, Priority priority) {
-    return false;
-  }
-
-  /**
-   * Returns a running total of the received chunks and the credited bytes, on the connection that
-   * carries {@code priority} to and from {@code nodeName}.
-   */
-  default long getTransferredBytes(String nodeName, Priority priority) {
-    return 0;
+  /** Returns the link that carries {@code priority} to and from {@code nodeName}. */
+  default LinkState getLinkState(String nodeName, Priority priority) {
+    return LinkState.UNUSED;
   }
 
   /** Returns the node's requests, whose responses no handler receives unless they come late. */

@@ -14,6 +14,7 @@ import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.transport.Requests.Responder;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
@@ -24,9 +25,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands a shard's write requests in groups to the {@link ContractEnforcer}'s thread, and sends the
@@ -50,9 +54,10 @@ public final class WriteQueue {
 
   private record CopyRequest(long epoch, CopyWrite write, Runnable onFinished) {}
 
-  private record Request(String sender, Envelope envelope, long byteCount) {}
+  private record Request(
+      String sender, Envelope envelope, long byteCount, @Nullable Responder responder) {}
 
-  private record Reply(String recipient, CommitResponse response) {}
+  private record Reply(Request request, CommitResponse response) {}
 
   private record GroupResult(List<Reply> replies, DurableShardState view) {}
 
@@ -107,6 +112,9 @@ public final class WriteQueue {
 
   /** Answers a commit or seed request with RETRY, and ignores any other. */
   public static void refuseRequest(Messenger messenger, String sender, Envelope envelope) {
+    if (!isDataRequest(envelope)) {
+      return;
+    }
     CommitResponse.Builder response = CommitResponse.newBuilder();
     for (PartitionCommit commit : envelope.getCommitRequest().getCommitsList()) {
       response.addResults(ContractEnforcer.createResult(commit, CommitStatus.COMMIT_STATUS_RETRY));
@@ -116,7 +124,11 @@ public final class WriteQueue {
           ContractEnforcer.createResult(
               envelope.getSeedRequest(), CommitStatus.COMMIT_STATUS_RETRY));
     }
-    sendResponse(messenger, new Reply(sender, response.build()));
+    messenger
+        .getRequests()
+        .acceptRequest(sender, envelope)
+        .ifPresent(
+            responder -> responder.sendResponse(Envelope.newBuilder().setCommitResponse(response)));
   }
 
   public DurableShardState getView() {
@@ -134,7 +146,7 @@ public final class WriteQueue {
     if (envelope.hasFence()) {
       lastFenceMillis = eventLoop.getMonotonicMillis();
     }
-    boolean data = envelope.hasCommitRequest() || envelope.hasSeedRequest();
+    boolean data = isDataRequest(envelope);
     if (data ? queuedBytes >= maxQueuedBytes : controlRequests.size() >= MAX_CONTROL_REQUESTS) {
       refusedRequests.increment();
       refuseRequest(messenger, sender, envelope);
@@ -142,12 +154,12 @@ public final class WriteQueue {
         refusedSenders.add(sender);
       }
     } else if (data) {
-      dataRequests.add(
-          new Request(
-              sender, envelope, (long) envelope.getSerializedSize() + REQUEST_OVERHEAD_BYTES));
-      queuedBytes += dataRequests.getLast().byteCount();
+      messenger
+          .getRequests()
+          .acceptRequest(sender, envelope)
+          .ifPresent(responder -> addDataRequest(sender, envelope, responder));
     } else {
-      controlRequests.add(new Request(sender, envelope, 0));
+      controlRequests.add(new Request(sender, envelope, 0, null));
     }
     startGroup();
   }
@@ -156,6 +168,24 @@ public final class WriteQueue {
   public void submitCopyWrite(long epoch, CopyWrite write, Runnable onFinished) {
     copyRequests.add(new CopyRequest(epoch, write, onFinished));
     startGroup();
+  }
+
+  private static boolean isDataRequest(Envelope envelope) {
+    return envelope.hasCommitRequest() || envelope.hasSeedRequest();
+  }
+
+  private void addDataRequest(String sender, Envelope envelope, Responder responder) {
+    long byteCount = (long) envelope.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+    dataRequests.add(new Request(sender, envelope, byteCount, responder));
+    queuedBytes += byteCount;
+  }
+
+  /** Tells the senders of {@code group} and of the queued requests that the storage has closed. */
+  private void failRequests(List<Request> group) {
+    Stream.concat(group.stream(), dataRequests.stream())
+        .map(Request::responder)
+        .filter(Objects::nonNull)
+        .forEach(Responder::sendFailure);
   }
 
   private void startCopyWrite(CopyRequest request) {
@@ -170,7 +200,8 @@ public final class WriteQueue {
             result -> {
               finishGroup(List.of(), result);
               request.onFinished().run();
-            });
+            },
+            () -> failRequests(List.of()));
   }
 
   /** Control requests overtake queued commits, and are not delayed by the commits' sync. */
@@ -191,7 +222,12 @@ public final class WriteQueue {
       }
     }
     writing = true;
-    writer.tasks().submitTask(() -> writeGroup(group), result -> finishGroup(group, result));
+    writer
+        .tasks()
+        .submitTask(
+            () -> writeGroup(group),
+            result -> finishGroup(group, result),
+            () -> failRequests(group));
   }
 
   private boolean isDataGroupDue() {
@@ -218,11 +254,9 @@ public final class WriteQueue {
         case PUBLISH -> enforcer.handlePublish(envelope.getPublish());
         case DISCARD -> enforcer.handleDiscard(envelope.getDiscard());
         case COMMIT_REQUEST ->
-            replies.add(
-                new Reply(request.sender(), enforcer.handleCommits(envelope.getCommitRequest())));
+            replies.add(new Reply(request, enforcer.handleCommits(envelope.getCommitRequest())));
         case SEED_REQUEST ->
-            replies.add(
-                new Reply(request.sender(), enforcer.handleSeed(envelope.getSeedRequest())));
+            replies.add(new Reply(request, enforcer.handleSeed(envelope.getSeedRequest())));
         default ->
             throw new IllegalArgumentException(
                 "unexpected request=" + envelope.getBodyCase().getNumber());
@@ -256,7 +290,7 @@ public final class WriteQueue {
       statusRecipients.add(view.leader());
     }
     statusRecipients.forEach(this::sendStatus);
-    result.replies().forEach(reply -> sendResponse(messenger, reply));
+    result.replies().forEach(WriteQueue::sendResponse);
     announceCapacity();
     writing = false;
     startGroup();
@@ -287,10 +321,8 @@ public final class WriteQueue {
     messenger.sendMessage(recipient, Envelope.newBuilder().setShardStatus(status));
   }
 
-  private static void sendResponse(Messenger messenger, Reply reply) {
-    if (reply.response().getResultsCount() > 0) {
-      messenger.sendMessage(
-          reply.recipient(), Envelope.newBuilder().setCommitResponse(reply.response()));
-    }
+  private static void sendResponse(Reply reply) {
+    Objects.requireNonNull(reply.request().responder())
+        .sendResponse(Envelope.newBuilder().setCommitResponse(reply.response()));
   }
 }

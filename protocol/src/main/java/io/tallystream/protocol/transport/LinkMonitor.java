@@ -23,7 +23,8 @@ import java.util.TreeMap;
 
 /**
  * Measures how long messages to each peer wait, with a probe that is queued behind them and that
- * the peer returns. Idle links are not probed, nor are links between workers that have delivered everything. A pause of either process does not count.
+ * the peer returns. Idle links are not probed, nor are links between workers that have delivered
+ * everything. A pause of either process does not count.
  *
  * <p>A worker measures all its links, a ledger node those to the coordinators, and a coordinator
  * only answers.
@@ -52,6 +53,9 @@ public final class LinkMonitor {
     long waitingSinceMillis = NOT_WAITING;
     long transferredBytes;
     boolean moving;
+
+    /** The connection that the last probe took. */
+    int connectionNumber;
 
     /** The last tick at which this link was moving data while the node was busy. */
     long busyMillis;
@@ -225,7 +229,8 @@ public final class LinkMonitor {
     long tickBytes = 0;
     for (Map.Entry<String, Link> entry : links.entrySet()) {
       Link link = entry.getValue();
-      long totalBytes = messenger.getTransferredBytes(entry.getKey(), Priority.PUBLICATION);
+      long totalBytes =
+          messenger.getLinkState(entry.getKey(), Priority.PUBLICATION).getTransferredBytes();
       link.moving = totalBytes > link.transferredBytes;
       tickBytes += link.moving ? totalBytes - link.transferredBytes : 0;
       link.transferredBytes = totalBytes;
@@ -251,10 +256,15 @@ public final class LinkMonitor {
       return;
     }
     // Another worker measures the opposite direction itself.
-    if (!waiting && isWorker(peer) && messenger.isDelivered(peer, priority)) {
+    if (!waiting && isWorker(peer) && messenger.getLinkState(peer, priority).isDelivered()) {
       link.usedSinceProbe = false;
     } else {
-      sendProbe(peer, priority, link, waiting ? MIN_PADDING_BYTES : 0);
+      // Padding every repetition would itself fill a slow link.
+      boolean reconnected =
+          waiting
+              && link.connectionNumber
+                  != messenger.getLinkState(peer, priority).getConnectionNumber();
+      sendProbe(peer, priority, link, reconnected ? MIN_PADDING_BYTES : 0);
     }
   }
 
@@ -263,6 +273,7 @@ public final class LinkMonitor {
   }
 
   private void sendProbe(String peer, Priority priority, Link link, int paddingBytes) {
+    link.connectionNumber = messenger.getLinkState(peer, priority).getConnectionNumber();
     link.usedSinceProbe = false;
     link.probedMillis = getActiveMillis();
     link.waitingSinceMillis = Math.min(link.waitingSinceMillis, link.probedMillis);

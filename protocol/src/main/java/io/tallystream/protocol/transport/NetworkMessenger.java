@@ -164,21 +164,9 @@ public final class NetworkMessenger implements Messenger {
   }
 
   @Override
-  public boolean isSilent(String nodeName, Priority priority) {
+  public LinkState getLinkState(String nodeName, Priority priority) {
     PeerLink link = links.get(new LinkKey(nodeName, priority.isBackground()));
-    return link != null && link.getWriter().isPeerSilent();
-  }
-
-  @Override
-  public boolean isDelivered(String nodeName, Priority priority) {
-    PeerLink link = links.get(new LinkKey(nodeName, priority.isBackground()));
-    return link != null && link.isDelivered();
-  }
-
-  @Override
-  public long getTransferredBytes(String nodeName, Priority priority) {
-    PeerLink link = links.get(new LinkKey(nodeName, priority.isBackground()));
-    return link == null ? 0 : link.getTransferredBytes();
+    return link == null ? LinkState.UNUSED : link;
   }
 
   @Override

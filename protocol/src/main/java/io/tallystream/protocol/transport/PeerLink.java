@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * opened it: a peer connects only when it has none, so an older one is dead or redundant.
  */
 @SuppressWarnings("ReferenceEquality") // Connections have no other identity.
-final class PeerLink {
+final class PeerLink implements LinkState {
   private static final long MIN_RECONNECT_DELAY_MILLIS = 10;
   private static final long MAX_RECONNECT_DELAY_MILLIS = 250;
 
@@ -29,6 +29,7 @@ final class PeerLink {
   private long nextAttemptMillis = Long.MIN_VALUE;
   private boolean attemptScheduled;
   private long transferredBytes;
+  private int connectionNumber;
 
   /** {@code remote} tells whether the peer is in another failure domain. */
   PeerLink(FlowControl flow, boolean remote, Function<PeerLink, @Nullable Connection> connector) {
@@ -46,11 +47,23 @@ final class PeerLink {
     return remote;
   }
 
-  boolean isDelivered() {
+  @Override
+  public boolean isSilent() {
+    return writer.isPeerSilent();
+  }
+
+  @Override
+  public int getConnectionNumber() {
+    return connectionNumber;
+  }
+
+  @Override
+  public boolean isDelivered() {
     return current != null && writer.isEmpty() && current.isDelivered();
   }
 
-  long getTransferredBytes() {
+  @Override
+  public long getTransferredBytes() {
     return transferredBytes;
   }
 
@@ -132,6 +145,7 @@ final class PeerLink {
   }
 
   private void switchTo(@Nullable Connection connection) {
+    connectionNumber += current == null ? 0 : 1;
     current = connection;
     if (connection == null) {
       writer.discardEnvelopes();

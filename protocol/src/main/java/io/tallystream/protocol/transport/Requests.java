@@ -198,7 +198,8 @@ public final class Requests {
     }
 
     void sendEnvelope() {
-      transferredBytes = messenger.getTransferredBytes(target.nodeName(), target.priority());
+      transferredBytes =
+          messenger.getLinkState(target.nodeName(), target.priority()).getTransferredBytes();
       messenger.sendMessage(target.nodeName(), target.priority(), envelope);
       scheduleProbe();
     }
@@ -234,7 +235,8 @@ public final class Requests {
 
     private void sendProbe(long delayMillis) {
       long previousBytes = transferredBytes;
-      transferredBytes = messenger.getTransferredBytes(target.nodeName(), target.priority());
+      transferredBytes =
+          messenger.getLinkState(target.nodeName(), target.priority()).getTransferredBytes();
       // An answer shows that the request is not waiting for the link.
       if (probeAnswered || transferredBytes == previousBytes) {
         waitedMillis += delayMillis;

@@ -138,7 +138,7 @@ class RequestsTest {
   }
 
   /** Keeps its messages until the test delivers them, and accepts every request. */
-  private final class Node implements Messenger {
+  private final class Node implements Messenger, LinkState {
     final String name;
     Handler probeHandler = (sender, envelope) -> {};
     final Requests requests = new Requests(eventLoop, new Random(1), new Metrics(), this);
@@ -178,7 +178,12 @@ class RequestsTest {
     }
 
     @Override
-    public long getTransferredBytes(String nodeName, Priority priority) {
+    public LinkState getLinkState(String nodeName, Priority priority) {
+      return this;
+    }
+
+    @Override
+    public long getTransferredBytes() {
       return transferredBytes;
     }
 

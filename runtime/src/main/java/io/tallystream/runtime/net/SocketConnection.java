@@ -115,7 +115,11 @@ final class SocketConnection implements Connection, RawSocket.Listener {
 
   @Override
   public boolean isDelivered() {
-    return socket != null && !closed && !connecting && getQueuedBytes() == 0 && socket.isDelivered();
+    return socket != null
+        && !closed
+        && !connecting
+        && getQueuedBytes() == 0
+        && socket.isDelivered();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tallystream.simulation.runtime;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.transport.LinkState;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayList;
@@ -151,18 +152,8 @@ public final class MessageFaults {
     }
 
     @Override
-    public boolean isSilent(String peerName, Priority priority) {
-      return delegate.isSilent(peerName, priority);
-    }
-
-    @Override
-    public boolean isDelivered(String peerName, Priority priority) {
-      return delegate.isDelivered(peerName, priority);
-    }
-
-    @Override
-    public long getTransferredBytes(String peerName, Priority priority) {
-      return delegate.getTransferredBytes(peerName, priority);
+    public LinkState getLinkState(String peerName, Priority priority) {
+      return delegate.getLinkState(peerName, priority);
     }
 
     @Override

@@ -78,7 +78,7 @@ public final class Executor {
     loadReporter = new LoadReporter(context, worker);
     reduceRunner =
         new ReduceRunner(context, attempts, inbox, screener, stageTimer, this::scheduleAdvance);
-    ledgerWriter = new LedgerWriter(context, attempts, worker.cluster());
+    ledgerWriter = new LedgerWriter(context, attempts, this::scheduleAdvance);
     rejectFetcher =
         new RejectFetcher(
             attempts, context.environment().getComputeExecutor(), this::scheduleAdvance);
@@ -145,14 +145,10 @@ public final class Executor {
         (sender, envelope) -> rejectFetcher.handleResult(envelope.getRecordLookupResult()));
     messenger.setHandler(
         BodyCase.COMMIT_RESPONSE,
-        (sender, envelope) -> {
-          ledgerWriter.handleResponse(sender, envelope.getCommitResponse());
-          scheduleAdvance();
-        });
+        (sender, envelope) -> ledgerWriter.handleResponse(sender, envelope.getCommitResponse()));
     messenger.setHandler(
         BodyCase.JOB_SAMPLE,
         (sender, envelope) -> jobSampler.handleSample(sender, envelope.getJobSample()));
-    messenger.addDisconnectListener(ledgerWriter::handleDisconnect);
   }
 
   private void handlePoll(String sender, WorkerPoll poll) {

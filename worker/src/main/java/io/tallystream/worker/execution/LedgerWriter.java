@@ -3,6 +3,7 @@ package io.tallystream.worker.execution;
 import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.CommitResponse;
@@ -12,6 +13,7 @@ import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,29 +22,30 @@ import java.util.Map;
 
 /** Sends outputs and seeds to the ledger until it confirms them. */
 final class LedgerWriter {
-  private static final long RESPONSE_TIMEOUT_MILLIS = 1_000;
-  private static final long RETRY_DELAY_MILLIS = 100;
-  private static final long SEED_TIMEOUT_MILLIS = 3_000;
-  private static final int MAX_BACKOFF_EXPONENT = 2;
+  /** The due time of a write whose request awaits its response. */
+  private static final long IN_FLIGHT = Long.MAX_VALUE;
+
   private static final long MAX_REQUEST_BYTES = 4 << 20;
 
   private record RequestKey(int shardIndex, String node, long viewNumber, long generation) {}
 
   private record Write(
-      PartitionAttempt attempt, UncommittedOutput pending, PartitionOutput output) {}
+      PartitionAttempt attempt, UncommittedOutput pending, PartitionOutput output, int sendCount) {}
 
   private static final class Request {
     final CommitRequest.Builder builder = CommitRequest.newBuilder();
+    final List<Write> writes = new ArrayList<>();
     long byteCount;
   }
 
   private final ExecutorContext context;
   private final AttemptSet attempts;
+  private final Runnable onAnswer;
   private final int shardCount;
 
   /**
-   * Well below the queue bound at which the messenger would drop commits. It shrinks with the
-   * worker count, or the resends of all workers would fill the memory of a slow shard.
+   * The unconfirmed bytes. It shrinks with the worker count, or the commits of all workers would
+   * fill the memory of a slow shard.
    */
   private final long windowBytes;
 
@@ -51,7 +54,11 @@ final class LedgerWriter {
   /** Confirmed outputs of later batches are kept for a failover of their shard. */
   private long copiedBatch = Long.MAX_VALUE;
 
-  LedgerWriter(ExecutorContext context, AttemptSet attempts, ClusterSpec cluster) {
+  /** {@code onAnswer} runs when {@link #sendWrites} or the attempts may have more to do. */
+  LedgerWriter(ExecutorContext context, AttemptSet attempts, Runnable onAnswer) {
+    ClusterSpec cluster = context.cluster();
+    this.onAnswer = onAnswer;
+    context.messenger().addCreditListener(onAnswer);
     this.context = context;
     this.attempts = attempts;
     shardCount = cluster.getNodes(Role.LEDGER).size();
@@ -64,7 +71,7 @@ final class LedgerWriter {
   void setEpoch(long newEpoch) {
     if (epoch != newEpoch) {
       epoch = newEpoch;
-      attempts.getAttempts().forEach(attempt -> resendAfter(attempt, 0));
+      attempts.getAttempts().forEach(PartitionAttempt::resendWrites);
     }
   }
 
@@ -75,15 +82,9 @@ final class LedgerWriter {
     }
   }
 
-  void handleDisconnect(String peer) {
-    attempts.getAttempts().stream()
-        .filter(attempt -> getHolderName(attempt).equals(peer))
-        .forEach(attempt -> resendAfter(attempt, 2 * RETRY_DELAY_MILLIS));
-  }
-
   /**
-   * Sends whatever is new or overdue, oldest batch first, while the unanswered bytes stay within
-   * the window.
+   * Sends whatever is new or was refused, oldest batch first, while the window and the link have
+   * room.
    */
   void sendWrites() {
     long nowMillis = context.getMonotonicMillis();
@@ -96,10 +97,10 @@ final class LedgerWriter {
         if (output == null) {
           break;
         }
-        if (pending.dueMillis <= nowMillis) {
-          dueWrites.add(new Write(attempt, pending, output));
-        } else {
+        if (pending.dueMillis > nowMillis) {
           unansweredBytes += output.getSerializedSize();
+        } else if (context.messenger().hasCredit(getHolderName(attempt), Priority.PUBLICATION)) {
+          dueWrites.add(new Write(attempt, pending, output, pending.sendCount + 1));
         }
       }
     }
@@ -107,16 +108,14 @@ final class LedgerWriter {
     Map<RequestKey, Request> requests = new LinkedHashMap<>();
     for (int index = 0; index < dueWrites.size() && unansweredBytes < windowBytes; index++) {
       unansweredBytes += dueWrites.get(index).output().getSerializedSize();
-      addWrite(dueWrites.get(index), requests, nowMillis);
+      addWrite(dueWrites.get(index), requests);
     }
     requests.forEach(this::sendRequest);
   }
 
-  private void addWrite(Write write, Map<RequestKey, Request> requests, long nowMillis) {
-    UncommittedOutput pending = write.pending();
-    pending.dueMillis =
-        nowMillis
-            + (RESPONSE_TIMEOUT_MILLIS << Math.min(pending.sendCount++, MAX_BACKOFF_EXPONENT));
+  private void addWrite(Write write, Map<RequestKey, Request> requests) {
+    write.pending().dueMillis = IN_FLIGHT;
+    write.pending().sendCount = write.sendCount();
     AttemptSpec target = write.attempt().getTarget();
     RequestKey key =
         new RequestKey(
@@ -129,6 +128,7 @@ final class LedgerWriter {
         PartitionCommit.newBuilder()
             .setAttempt(write.attempt().spec.getAttempt())
             .setOutput(write.output()));
+    request.writes.add(write);
     request.byteCount += write.output().getSerializedSize();
     if (request.byteCount >= MAX_REQUEST_BYTES) {
       requests.remove(key);
@@ -153,20 +153,23 @@ final class LedgerWriter {
         case COMMIT_STATUS_CHECKSUM_CONFLICT ->
             attempts.failAttempt(
                 attempt, "the ledger holds different output for batch=" + result.getBatch());
-        case COMMIT_STATUS_STALE_EPOCH -> resendAfter(attempt, RESPONSE_TIMEOUT_MILLIS);
+        case COMMIT_STATUS_STALE_EPOCH -> resendAfter(attempt, result, Timeouts.RETRY_MILLIS);
         case COMMIT_STATUS_RETRY, UNRECOGNIZED -> {
           attempt.commitRefused = true;
-          resendAfter(attempt, RETRY_DELAY_MILLIS);
+          resendAfter(attempt, result, Timeouts.POLL_MILLIS);
         }
       }
     }
+    onAnswer.run();
   }
 
   private void resendRefusedWrites(String shard) {
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       if (attempt.commitRefused && getHolderName(attempt).equals(shard)) {
         attempt.commitRefused = false;
-        resendAfter(attempt, 0);
+        attempt.outputs.stream()
+            .filter(pending -> pending.getOutput() != null && pending.dueMillis != IN_FLIGHT)
+            .forEach(pending -> pending.dueMillis = Long.MIN_VALUE);
       }
     }
   }
@@ -180,44 +183,78 @@ final class LedgerWriter {
     }
   }
 
-  private void resendAfter(PartitionAttempt attempt, long delayMillis) {
+  private void resendAfter(PartitionAttempt attempt, CommitResult result, long delayMillis) {
     long dueMillis = context.getMonotonicMillis() + delayMillis;
-    attempt.seedDueMillis = Math.min(attempt.seedDueMillis, dueMillis + RESPONSE_TIMEOUT_MILLIS);
-    for (UncommittedOutput pending : attempt.outputs) {
-      pending.dueMillis = Math.min(pending.dueMillis, dueMillis);
+    if (result.getSeed()) {
+      attempt.seedCall.cancelRequest();
+      attempt.seedDueMillis = dueMillis;
     }
-  }
-
-  private void sendSeed(PartitionAttempt attempt, long nowMillis) {
-    if (!attempt.getSeedChunks().isEmpty() && attempt.seedDueMillis <= nowMillis) {
-      attempt.seedDueMillis = nowMillis + SEED_TIMEOUT_MILLIS;
-      for (SeedRequest chunk : attempt.getSeedChunks()) {
-        context
-            .messenger()
-            .sendMessage(
-                getHolderName(attempt),
-                Priority.SPARE_COPY,
-                Envelope.newBuilder()
-                    .setSeedRequest(
-                        chunk.toBuilder()
-                            .setEpoch(epoch + attempt.getTarget().getViewNumber())
-                            .setGeneration(attempt.getTarget().getGeneration()))
-                    .build());
+    for (UncommittedOutput pending : attempt.outputs) {
+      if (pending.batch == result.getBatch()) {
+        pending.dueMillis = Math.min(pending.dueMillis, dueMillis);
       }
     }
   }
 
+  private void sendSeed(PartitionAttempt attempt, long nowMillis) {
+    if (!attempt.getSeedChunks().isEmpty()
+        && attempt.seedDueMillis <= nowMillis
+        && context.messenger().hasCredit(getHolderName(attempt), Priority.SPARE_COPY)) {
+      attempt.seedDueMillis = IN_FLIGHT;
+      sendSeedChunk(attempt, 0);
+    }
+  }
+
+  /** Each response asks for the next chunk, until one has a result. */
+  private void sendSeedChunk(PartitionAttempt attempt, int chunkIndex) {
+    if (attempt.getPhase() != PartitionAttempt.Phase.SEEDING
+        || chunkIndex == attempt.getSeedChunks().size()) {
+      // A shard that restarts forgets the earlier chunks.
+      attempt.seedDueMillis = Long.MIN_VALUE;
+      return;
+    }
+    String shard = getHolderName(attempt);
+    SeedRequest.Builder chunk =
+        attempt.getSeedChunks().get(chunkIndex).toBuilder()
+            .setEpoch(epoch + attempt.getTarget().getViewNumber())
+            .setGeneration(attempt.getTarget().getGeneration());
+    attempt.seedCall =
+        context
+            .messenger()
+            .getRequests()
+            .sendRequest(
+                new Requests.Target(shard, Priority.SPARE_COPY, Requests.Deadline.LONG),
+                Envelope.newBuilder().setSeedRequest(chunk),
+                response -> {
+                  if (response.getCommitResponse().getResultsCount() == 0) {
+                    sendSeedChunk(attempt, chunkIndex + 1);
+                  } else {
+                    handleResponse(shard, response.getCommitResponse());
+                  }
+                },
+                () -> attempt.seedDueMillis = Long.MIN_VALUE);
+  }
+
   private void sendRequest(RequestKey key, Request request) {
+    request.builder.setEpoch(epoch + key.viewNumber()).setGeneration(key.generation());
     context
         .messenger()
-        .sendMessage(
-            key.node(),
-            Envelope.newBuilder()
-                .setCommitRequest(
-                    request
-                        .builder
-                        .setEpoch(epoch + key.viewNumber())
-                        .setGeneration(key.generation())));
+        .getRequests()
+        .sendRequest(
+            new Requests.Target(key.node(), Priority.PUBLICATION, Requests.Deadline.LONG),
+            Envelope.newBuilder().setCommitRequest(request.builder),
+            response -> handleResponse(key.node(), response.getCommitResponse()),
+            () -> handleFailure(request));
+  }
+
+  /** Makes the writes of {@code request} due, except those that a later request carries. */
+  private void handleFailure(Request request) {
+    for (Write write : request.writes) {
+      if (write.pending().sendCount == write.sendCount()) {
+        write.pending().dueMillis = Long.MIN_VALUE;
+      }
+    }
+    onAnswer.run();
   }
 
   private static String getHolderName(PartitionAttempt attempt) {

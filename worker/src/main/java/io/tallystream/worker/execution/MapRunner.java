@@ -117,7 +117,7 @@ final class MapRunner {
   private boolean hasCredit(String recipient) {
     return degradedWorkers.contains(recipient)
         || context.messenger().hasCredit(recipient, Priority.PUBLICATION)
-        || context.messenger().isSilent(recipient, Priority.PUBLICATION);
+        || context.messenger().getLinkState(recipient, Priority.PUBLICATION).isSilent();
   }
 
   private void runMap(BatchLaunch launch, PlanRange range, ShuffleRoutes targets) {

@@ -6,6 +6,7 @@ import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.SeedRequest;
+import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -68,7 +69,10 @@ final class PartitionAttempt {
   int minOmittedRowCount = Integer.MAX_VALUE;
 
   /** When the seed is next sent. */
-  long seedDueMillis;
+  long seedDueMillis = Long.MIN_VALUE;
+
+  /** The request that carries a chunk of the seed. */
+  Requests.Call seedCall = () -> {};
 
   /** Confirmed outputs that the shard's hot copy may lack, in batch order. */
   private final Deque<UncommittedOutput> keptOutputs = new ArrayDeque<>();
@@ -215,11 +219,16 @@ final class PartitionAttempt {
       outputs.addFirst(keptOutputs.removeLast());
       committedBatch = outputs.getFirst().batch - 1;
     }
+    resendWrites();
+  }
+
+  /** Makes the seed and every unconfirmed output due. */
+  void resendWrites() {
+    seedCall.cancelRequest();
     seedDueMillis = Long.MIN_VALUE;
     for (UncommittedOutput pending : outputs) {
       if (pending.getOutput() != null) {
         pending.dueMillis = Long.MIN_VALUE;
-        pending.sendCount = 0;
       }
     }
   }
