@@ -48,6 +48,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [A PostgreSQL ledger names its own copy of the data](postgresql-confirmation.md) | One row, valid only for the server start and the transaction that wrote it, exposes restarts, failovers and restores; checksums that SQL can verify double the time of a lookup. |
 | [How the PostgreSQL ledger stores totals](postgresql-layout.md) | A commit is one table row of arrays, merged into per-partition snapshots in the background, because no layout with a table row per key keeps up with 2 million changed keys a second. |
 | [The independent promise check](promise-check.md) | A black-box checker, written from the requirements and the documents without the product's own checker, found no lost or double-counted record, six smaller defects that are now fixed, and one missed time limit on an overloaded machine. |
+| [What one seed in 3,000 found in the new protocols](rare-seeds.md) | No wrong total; but a drain that never ended under load, replans limited to one a second, false alarms, and five errors of the checks. |
 | [Fault runs on real processes](real-process-faults.md) | No run lost or double-counted a record; what the runs found were feedback loops under overload, which the simulator cannot see because work costs it no CPU. |
 | [One write-ahead log that can tell damage from a torn tail](record-log.md) | Every store shares a log whose file names carry a salt and whose headers carry the synced offset; it overwrites recycled files through the page cache, because direct I/O gained nothing. |
 | [Recovery stays pure lineage; retained slices and a standby are settings](recovery.md) | Lineage replay holds the 2 s targets at the worst phase of a batch on 32 cores, but not always on 8; the two faster designs cost memory or CPU in every batch, so they are off. |

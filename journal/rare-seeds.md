@@ -1,0 +1,44 @@
+# What one seed in 3,000 found in the new protocols
+
+No wrong total; but a drain that never ended under load, replans limited to one a second, false alarms, and five errors of the checks.
+
+## The problem
+
+After clocks, replans, health and ledger failover were added, a few seeds in every thousand were thought to fail, and two checks had been relaxed to get past some of them.
+At `5eb8b31`, 9 of 32,700 new seeds failed. Seeds refer to the sources of the time.
+
+## Bugs of the product
+
+| Seed | Symptom | Cause | Fix, and its test |
+|---|---|---|---|
+| 10004276 | A removal did not end in 120 s. | It waited until no block in the cluster had lacked a third copy for 2 s. Under load, one always did. | It waits for the draining worker's data, and for data that is not durable. `RepairTest` |
+| 11406827 | 176 replans took 165 s. | The interval between repeated screening requests also delayed the first one of a new plan. | The first request is immediate. |
+| 10003415 | `slow_link` for a worker that kept losing power. | Its peers' waits were capped by the time since its start, which kept growing after its death. | The cap ends at its last report. `PartialFaultsTest` |
+| 11603039 | The same, after two starts within 10 s. | The second start got no time for its peers to reconnect. | Every start does. |
+| 13400904 | `slow_disk` after the waits had ended. | A repair kept the disk busy for 8 s, and the wait for the load test made it 10. | Time without findings counts only after a failed test. `SuspicionTest` |
+| 7102564 | A request of 270 kB with `max_log_bytes=8202` timed out for ever. | Its later blocks exceeded the replicas' margin, and each retry began with the first block. | A replica accepts the last blocks of a writer whose own log is full. `HttpIngestTest` |
+| none | A stall in which a batch was never launched again had been seen once. | By reading, not by a seed: an attempt behind a release lost its launches, and could then catch up on input that it had. | Its launches start again. `MapPolicyTest` |
+
+For the large request, a margin of one largest request would have needed no protocol field, but with a small `max_log_bytes` no replica would ever refuse.
+Status 413 would have refused requests that 0.1 accepted when the logs had room.
+
+## Errors of the checks
+
+| Seed | The check assumed | Now |
+|---|---|---|
+| 88776 | Every time after 2001 is billed. The only coordinator had started 50 days behind, and the records were rejected as [documented](../docs/time.md#plan-time). It looked like lost rows. | The model applies the plan's limit, and another check bounds that limit by true time. |
+| 10401272 | Input pauses once every record is planned. Resends with one copy were still being repaired and cut, and they hold the watermark. | The pause has no batch. |
+| 11403414 | A pause without batches has no backlog. That was the first fix, and wrong: one block awaited repair for 2.4 s. | No disk holds an unplanned block at its end. |
+| 12501598 | Every published batch has a plan. Batch 0 ends a reseed from before the first release. | Batch 0 must be empty. |
+| 11403210 | A removed worker has run before. | It is not rebooted. |
+
+## The relaxed checks
+
+- The liveness timeout had grown by 3 s for each replan. With the allowance removed, 1 of 19,600 seeds failed, and showed the limit of one replan a second above. The allowance had hidden it.
+- The check that the watermark waits for acknowledged records was off for the rest of a run once two removed workers ran. Now only the records of a block that two removed workers held are exempt.
+
+## Rules that random seeds do not test
+
+Removing the check of a fence's epoch, or a coordinator's abstention on an old disk, passed 1,000 seeds each: with file sinks, a second rule hides the harm.
+The first needed a new invariant, one holder per epoch, which is what PostgreSQL relies on. Six other planted bugs name a scripted test instead; three of those tests are new.
+Removing the reader's comparison of view numbers also passed 1,000 seeds. No order of events was found in which it matters without a shared sink, so it has no planted bug.
