@@ -21,6 +21,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobJar;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.transport.LinkMonitor;
+import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.Optional;
@@ -105,8 +106,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
     messenger.addDisconnectListener(
         peer -> coordinator.getLeader().ifPresent(leader -> leader.handleDisconnect(peer)));
     messenger.setHandler(
-        Envelope.BodyCase.JAR_REQUEST,
-        (sender, envelope) -> coordinator.sendJar(sender, envelope.getJarRequest()));
+        Envelope.BodyCase.JAR_REQUEST, (sender, envelope) -> coordinator.sendJar(sender, envelope));
     messenger.setHandler(
         Envelope.BodyCase.NODE_ALARM,
         (sender, envelope) ->
@@ -316,12 +316,15 @@ public final class Coordinator implements MetadataLog.StateMachine {
                                 .setHistoryMark(new HistoryView(metadata).getMark()))));
   }
 
-  private void sendJar(String worker, JobJar request) {
-    if (isLeading()) {
-      JobJar.Builder answer = JobJar.newBuilder().setJarHash(request.getJarHash());
-      metadata.getJobRegistry().findJar(request.getJarHash()).ifPresent(answer::setContent);
-      messenger.sendMessage(worker, Envelope.newBuilder().setJarResponse(answer));
+  private void sendJar(String worker, Envelope request) {
+    Optional<Requests.Responder> responder = messenger.getRequests().acceptRequest(worker, request);
+    if (!isLeading()) {
+      responder.ifPresent(Requests.Responder::sendFailure);
+      return;
     }
+    JobJar.Builder answer = request.getJarRequest().toBuilder().clearContent();
+    metadata.getJobRegistry().findJar(answer.getJarHash()).ifPresent(answer::setContent);
+    responder.ifPresent(value -> value.sendResponse(Envelope.newBuilder().setJarResponse(answer)));
   }
 
   private Optional<Leader> getLeader() {

@@ -8,8 +8,10 @@ import io.tallystream.protocol.transport.Requests;
 import java.util.function.Consumer;
 
 /**
- * Best-effort messaging between named nodes, on the main event loop. A message may be lost,
- * delayed, reordered or repeated, so every protocol on top retries and is idempotent.
+ * Messaging between named nodes, on the main event loop. A live connection drops nothing, so a
+ * producer of large messages waits for {@link #hasCredit}. When connections fail, a message may be
+ * lost, delayed, reordered or repeated: a protocol either repeats its state or uses {@link
+ * Requests}, and is idempotent.
  */
 public interface Messenger {
   /** The largest serialized envelope, which must fit in one array. */
@@ -37,9 +39,9 @@ public interface Messenger {
   }
 
   /**
-   * Queues {@code envelope}; drops it if the peer is unreachable or its queue is full, or if it
-   * exceeds {@link #MAX_ENVELOPE_BYTES}. A node may send to itself. Large {@code bytes} fields are
-   * not copied, so their arrays must not change.
+   * Queues {@code envelope}, which is lost only with its connection, or if the peer is unknown, or
+   * if it exceeds {@link #MAX_ENVELOPE_BYTES}. A node may send to itself. Large {@code bytes}
+   * fields are not copied, so their arrays must not change.
    */
   void sendMessage(String nodeName, Priority priority, Envelope envelope);
 

@@ -12,7 +12,7 @@ public final class MessengerSettings {
           64 << 20,
           1 << 10,
           1L << 32,
-          "Unsent bytes for one peer and connection, above which messages other than shuffle and commits are dropped. Map tasks wait from a quarter of it.");
+          "Memory for the messages to one peer. Map tasks and commits wait while a quarter of it is unread, which leaves room for running tasks.");
 
   /** 0 gives the lowest latency and costs more CPU per frame; journal/site-socket-polling.md. */
   public static final Setting SITE_POLL_INTERVAL_MILLIS =

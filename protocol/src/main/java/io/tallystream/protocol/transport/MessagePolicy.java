@@ -17,6 +17,7 @@ final class MessagePolicy {
           WORKER_REPORT,
           SLICE,
           RELAY_SLICE,
+          RELAY_CREDIT,
           RECORD_LOOKUP_RESULT,
           COMMIT_REQUEST,
           STATE_REQUEST,

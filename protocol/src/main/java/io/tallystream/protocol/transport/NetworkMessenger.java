@@ -35,8 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class NetworkMessenger implements Messenger {
   private static final Logger LOG = LoggerFactory.getLogger(NetworkMessenger.class);
 
-  private static final int BATCH_DATA_QUEUE_FACTOR = 8;
-
   private record LinkKey(String peerName, boolean background) {
     // The generated methods go through method handles, which only the C2 compiler inlines.
     @Override
@@ -89,8 +87,7 @@ public final class NetworkMessenger implements Messenger {
     sentMessages = getMetric("sent_messages", "Messages queued for other nodes");
     sentBytes = getMetric("sent_bytes", "Bytes queued for other nodes");
     remoteBytes = getMetric("remote_bytes", "Bytes queued for nodes in other failure domains");
-    droppedMessages =
-        getMetric("dropped_messages", "Messages for a full queue or unknown peer, or too large");
+    droppedMessages = getMetric("dropped_messages", "Messages for an unknown peer, or too large");
     chunkedMessages = getMetric("chunked_messages", "Messages sent in chunks");
     disconnects = getMetric("disconnects", "Node connections that closed or failed to open");
     refusedConnections =
@@ -131,7 +128,7 @@ public final class NetworkMessenger implements Messenger {
     }
     // The serialized size is negative after an overflow.
     long byteCount = Integer.toUnsignedLong(envelope.getSerializedSize());
-    if (link == null || link.getWriter().getQueuedBytes() > getQueueBound(envelope)) {
+    if (link == null) {
       droppedMessages.increment();
     } else if (byteCount > MAX_ENVELOPE_BYTES) {
       droppedMessages.increment();
@@ -140,6 +137,7 @@ public final class NetworkMessenger implements Messenger {
               "Cannot send %s to %s: size=%d must be at most %d bytes"
                   .formatted(envelope.getBodyCase(), nodeName, byteCount, MAX_ENVELOPE_BYTES));
     } else {
+      closeIfOverfull(nodeName, link);
       sentMessages.increment();
       sentBytes.add(byteCount);
       remoteBytes.add(link.isRemote() ? byteCount : 0);
@@ -148,13 +146,20 @@ public final class NetworkMessenger implements Messenger {
     sendListener.handleSend(nodeName, priority, envelope);
   }
 
-  /** The producers of a batch's data limit themselves, so their bound only protects the heap. */
-  private long getQueueBound(Envelope envelope) {
-    return switch (envelope.getBodyCase()) {
-      case BATCH_LAUNCH, SLICE, RELAY_SLICE, COMMIT_REQUEST ->
-          BATCH_DATA_QUEUE_FACTOR * maxQueuedBytes;
-      default -> maxQueuedBytes;
-    };
+  /**
+   * Producers wait for credit unless the peer is silent, so this only protects the heap. Closing
+   * the connection, unlike dropping a message, tells both ends of the loss.
+   */
+  private void closeIfOverfull(String nodeName, PeerLink link) {
+    long queuedBytes = link.getWriter().getQueuedBytes();
+    if (queuedBytes > maxQueuedBytes
+        && queuedBytes > environment.getMaxHeapBytes() / (link.isSilent() ? 8 : 2)) {
+      sizeWarning.logWarning(
+          () ->
+              "%s closes a connection with %s, which has not read %d bytes"
+                  .formatted(localName, nodeName, queuedBytes));
+      link.closeCurrentConnection();
+    }
   }
 
   @Override

@@ -110,6 +110,11 @@ final class PeerLink implements LinkState {
     return true;
   }
 
+  /** The queue is discarded when the connection reports that it has closed. */
+  void closeCurrentConnection() {
+    closeIfPresent(current);
+  }
+
   void closeConnections() {
     closeIfPresent(inbound);
     closeIfPresent(outbound);

@@ -87,7 +87,7 @@ class NetworkMessengerTest {
   }
 
   @Test
-  void dropsMessagesBeyondQueueLimit() {
+  void dropsNoMessageBeyondQueueLimit() {
     Map<String, Long> settings = Map.of("peer_queue_bytes", 1024L);
     SimulatedHost first =
         startNode("first", new ClusterSpec("cluster", 1, 1000, false, SPEC.nodes(), settings));
@@ -96,7 +96,38 @@ class NetworkMessengerTest {
 
     sendNumbers(first, "second", new long[10_000]);
 
-    assertThat(events.size()).isBetween(1, 1_000);
+    assertThat(events).hasSize(10_000).containsOnly("first>second:0");
+  }
+
+  @Test
+  void keepsQueueForPausedPeerUntilItFillsAnEighthOfTheHeap() {
+    Map<String, Long> settings = Map.of("peer_queue_bytes", 1L << 20);
+    SimulatedHost first =
+        startNode("first", new ClusterSpec("cluster", 1, 1000, false, SPEC.nodes(), settings));
+    SimulatedHost second = startNode("second", SPEC);
+    first.setMaxHeapBytes(80 << 20);
+    messengers.get("second").setHandler(BodyCase.SLICE, (sender, envelope) -> events.add("slice"));
+    Runnable sendSlice =
+        () ->
+            messengers
+                .get("first")
+                .sendMessage("second", Envelope.newBuilder().setSlice(createSlice(4 << 20)));
+    sendNumbers(first, "second", 1);
+
+    second.setPaused(true);
+    runOn(first, sendSlice);
+    runOn(first, sendSlice);
+    simulator.runFor(10_000);
+    second.setPaused(false);
+    simulator.runFor(1_000);
+    assertThat(events).containsExactly("first>second:1", "slice", "slice");
+
+    events.clear();
+    second.setPaused(true);
+    for (int count = 0; count < 4; count++) {
+      runOn(first, sendSlice);
+    }
+    assertThat(events).containsExactly("first lost second");
   }
 
   @Test

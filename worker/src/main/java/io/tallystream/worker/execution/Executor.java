@@ -117,7 +117,7 @@ public final class Executor {
   }
 
   private void registerHandlers(Messenger messenger) {
-    Relay relay = new Relay(context);
+    Relay relay = new Relay(context, mapRunner.getCredits());
     messenger.setHandler(
         BodyCase.WORKER_POLL, (sender, envelope) -> handlePoll(sender, envelope.getWorkerPoll()));
     JarFetcher jarFetcher = new JarFetcher(context, this::handleLaunch);
@@ -125,10 +125,8 @@ public final class Executor {
         BodyCase.BATCH_LAUNCH,
         (sender, envelope) -> jarFetcher.handleLaunch(sender, envelope.getBatchLaunch()));
     messenger.setHandler(
-        BodyCase.JAR_RESPONSE,
-        (sender, envelope) -> jarFetcher.handleJar(envelope.getJarResponse()));
-    messenger.setHandler(
-        BodyCase.RELAY_SLICE, (sender, envelope) -> relay.addSlice(envelope.getRelaySlice()));
+        BodyCase.RELAY_SLICE,
+        (sender, envelope) -> relay.addSlice(sender, envelope.getRelaySlice()));
     messenger.setHandler(
         BodyCase.RECORD_LOOKUP,
         (sender, envelope) -> mapRunner.answerLookup(envelope.getRecordLookup()));

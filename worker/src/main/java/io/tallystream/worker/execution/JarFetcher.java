@@ -1,10 +1,11 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobJar;
+import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -20,7 +21,7 @@ final class JarFetcher {
   private final Consumer<BatchLaunch> onReady;
   private final Deque<BatchLaunch> waitingLaunches = new ArrayDeque<>();
   private String leader = "";
-  private long nextRequestMillis = Long.MIN_VALUE;
+  private boolean requesting;
 
   JarFetcher(ExecutorContext context, Consumer<BatchLaunch> onReady) {
     this.context = context;
@@ -38,7 +39,7 @@ final class JarFetcher {
   }
 
   /** An answer without content means that no retained plan needs the JAR any more. */
-  void handleJar(JobJar jar) {
+  private void handleJar(JobJar jar) {
     if (jar.getContent().isEmpty()) {
       waitingLaunches.removeIf(launch -> getJarHash(launch).equals(jar.getJarHash()));
     } else {
@@ -47,7 +48,7 @@ final class JarFetcher {
           .getMetric("job_jars_fetched_total", "Job JAR files fetched from a leader.")
           .increment();
     }
-    nextRequestMillis = Long.MIN_VALUE;
+    requesting = false;
     releaseLaunches();
   }
 
@@ -56,11 +57,18 @@ final class JarFetcher {
         && context.job().hasJar(getJarHash(waitingLaunches.getFirst()))) {
       onReady.accept(waitingLaunches.removeFirst());
     }
-    if (!waitingLaunches.isEmpty() && context.getMonotonicMillis() >= nextRequestMillis) {
-      nextRequestMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
+    if (!waitingLaunches.isEmpty() && !requesting) {
+      requesting = true;
       JobJar.Builder request =
           JobJar.newBuilder().setJarHash(getJarHash(waitingLaunches.getFirst()));
-      context.messenger().sendMessage(leader, Envelope.newBuilder().setJarRequest(request));
+      context
+          .messenger()
+          .getRequests()
+          .sendRequest(
+              new Requests.Target(leader, Priority.PUBLICATION, Requests.Deadline.SHORT),
+              Envelope.newBuilder().setJarRequest(request),
+              response -> handleJar(response.getJarResponse()),
+              () -> requesting = false);
     }
   }
 

@@ -9,7 +9,6 @@ import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.protocol.proto.Routes;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
-import io.tallystream.protocol.transport.Priority;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.Arrays;
 import java.util.List;
@@ -29,20 +28,26 @@ final class MapRunner {
 
   private final ExecutorContext context;
   private final TaskScreener screener;
+  private final ShuffleCredits credits;
   private final LookupServer lookupServer;
   private final MapOutputMeter outputMeter = new MapOutputMeter();
   private final MapQueue<Runnable> queue = new MapQueue<>();
   private ShuffleRoutes routes = new ShuffleRoutes(Routes.getDefaultInstance());
   private long routesEpoch;
   private long routesVersion;
-  private List<String> degradedWorkers = List.of();
   private int runningCount;
 
   MapRunner(ExecutorContext context, TaskScreener screener) {
     this.screener = screener;
     this.context = context;
     lookupServer = new LookupServer(context);
-    context.messenger().addCreditListener(this::startTasks);
+    credits =
+        new ShuffleCredits(
+            context.environment().getEventLoop(), context.messenger(), this::startTasks);
+  }
+
+  ShuffleCredits getCredits() {
+    return credits;
   }
 
   private int getPendingCount() {
@@ -50,9 +55,8 @@ final class MapRunner {
   }
 
   void handlePoll(WorkerPoll poll) {
-    degradedWorkers = poll.getHealth().getDegradedWorkersList();
     cancelTasks(poll.getLeastAppliedBatch());
-    startTasks();
+    credits.setDegradedWorkers(poll.getHealth().getDegradedWorkersList());
   }
 
   /** Drops the tasks of the batches up to {@code lastBatch} that have not started. */
@@ -102,7 +106,7 @@ final class MapRunner {
   private void startTasks() {
     while (queue.getTaskCount() > 0
         && runningCount < 2 * context.environment().getComputeExecutor().getParallelism()) {
-      Runnable task = queue.takeTask(this::hasCredit);
+      Runnable task = queue.takeTask(credits::canMapFor);
       if (task == null) {
         context
             .getMetric("map_backpressure_waits_total", "Times that map tasks waited for credit.")
@@ -111,13 +115,6 @@ final class MapRunner {
       }
       task.run();
     }
-  }
-
-  /** A degraded or silent worker must not hold up the output for the others. */
-  private boolean hasCredit(String recipient) {
-    return degradedWorkers.contains(recipient)
-        || context.messenger().hasCredit(recipient, Priority.PUBLICATION)
-        || context.messenger().getLinkState(recipient, Priority.PUBLICATION).isSilent();
   }
 
   private void runMap(BatchLaunch launch, PlanRange range, ShuffleRoutes targets) {

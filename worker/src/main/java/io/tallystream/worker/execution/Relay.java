@@ -41,19 +41,21 @@ final class Relay {
   }
 
   private final ExecutorContext context;
+  private final ShuffleCredits credits;
   private final EventLoop eventLoop;
   private final Map<Key, Group> groups = new HashMap<>();
 
-  /** A larger group is forwarded in parts, since the network limits the size of a message. */
+  /** A larger group is forwarded in parts, which bounds its memory. */
   private final long maxGroupBytes;
 
-  Relay(ExecutorContext context) {
+  Relay(ExecutorContext context, ShuffleCredits credits) {
+    this.credits = credits;
     this.context = context;
     eventLoop = context.environment().getEventLoop();
     maxGroupBytes = context.cluster().getSetting(MessengerSettings.MAX_QUEUED_BYTES) / 2;
   }
 
-  void addSlice(RelaySlice slice) {
+  void addSlice(String sender, RelaySlice slice) {
     if (slice.getPartsCount() == 0) {
       return;
     }
@@ -79,6 +81,7 @@ final class Relay {
               source ? SOURCE_TIMEOUT_MILLIS : DESTINATION_TIMEOUT_MILLIS,
               () -> forwardIncompleteGroup(key, group));
     }
+    credits.checkSender(source, sender);
   }
 
   private void forwardIncompleteGroup(Key key, Group group) {
@@ -110,6 +113,7 @@ final class Relay {
               .clearParts()
               .addParts(part.toBuilder().clearRelay().setSections(joinSections(slices, index)));
       context.messenger().sendMessage(part.getRelay(), Envelope.newBuilder().setRelaySlice(slice));
+      credits.recordForward(true, part.getRelay());
     }
   }
 
@@ -133,6 +137,7 @@ final class Relay {
       context
           .messenger()
           .sendMessage(destinations.get(index).getWorker(), Envelope.newBuilder().setSlice(slice));
+      credits.recordForward(false, destinations.get(index).getWorker());
     }
   }
 
