@@ -35,7 +35,10 @@ public final class ClassArchiveTraining {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path directory = Path.of(arguments[0]);
     ClusterTemplate template =
-        new ClusterTemplate().setPartitionCount(3).setBatchInterval(Duration.ofMillis(50));
+        new ClusterTemplate()
+            .setLedgerShardCount(2)
+            .setPartitionCount(3)
+            .setBatchInterval(Duration.ofMillis(50));
     template.setBasePort(Ports.findFreeRange(template.getPortCount()));
     LocalCluster cluster = LocalCluster.createCluster(directory, template, LaunchOptions.DEFAULT);
     ClusterConfig config = cluster.getConfig();

@@ -58,7 +58,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
   void publishesWithoutLeaderAndLedgerNode(long seed) {
     startProtectedCluster(seed, 3);
     ActiveFault outage = faults.cutPower(List.of(getLeader(), getLedgerNode(1), getWorker(0)));
-    assertThat(measureMaxStall(30)).isLessThan(MAX_STALL_MILLIS + 500);
+    assertThat(measureMaxStall(30)).isLessThan(MAX_STALL_MILLIS);
     outage.endFault();
     finishWithCompleteChanges();
   }

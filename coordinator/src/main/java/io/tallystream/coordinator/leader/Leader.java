@@ -265,7 +265,9 @@ public final class Leader {
 
   public void handleShardStatus(String sender, ShardStatus status) {
     status.getAlarmsList().forEach(context.alarms::raiseAlarm);
-    shardRegistry.handleStatus(sender, status);
+    if (shardRegistry.handleStatus(sender, status)) {
+      scheduleReconcile();
+    }
     advancePublication();
     planner.planBatchIfDue(this::reconcile);
   }

@@ -146,7 +146,19 @@ public final class HealthTracker {
     updateCommands();
   }
 
+  /** A worker's load test also stands for the disk and the link of a ledger node on its host. */
+  private boolean hasDegradedWorkerOnHost(String ledgerNode) {
+    NodeSpec node = context.cluster.findNode(ledgerNode).orElseThrow();
+    return state.workers.getWorkers().stream()
+        .anyMatch(
+            worker ->
+                worker.isDegraded()
+                    && worker.domain.equals(node.domain())
+                    && worker.node.host().equals(node.host()));
+  }
+
   private void recordShardStatus(ShardView shard) {
+    shard.setBesideDegradedWorker(hasDegradedWorkerOnHost(shard.name));
     Node node = getNode(shard.name);
     node.recordContact(shard.getStatusMillis());
     shard.setDegraded(node.suspicion.isDegraded());
@@ -246,7 +258,10 @@ public final class HealthTracker {
     }
   }
 
-  /** The test takes slowMillis on a disk or link that just sustains the median worker's rate. */
+  /**
+   * The test takes slowMillis on a link that just sustains the median worker's rate, and on a disk
+   * that sustains twice that, since a ledger node may share it.
+   */
   private LoadTest createLoadTest(WorkerView worker, Degradation degradation) {
     List<WorkerView> others = new ArrayList<>(state.workers.listEligible());
     others.remove(worker);
@@ -267,7 +282,7 @@ public final class HealthTracker {
         .setId(context.environment.getRandom().nextLong())
         .addAllPeers(peers)
         .setLinkBytes(sentRate * slowMillis / 2_000)
-        .setDiskBytes(degradation.getDisk() ? Math.max(1, writtenRate * slowMillis / 1_000) : 0)
+        .setDiskBytes(degradation.getDisk() ? Math.max(1, 2 * writtenRate * slowMillis / 1_000) : 0)
         .build();
   }
 

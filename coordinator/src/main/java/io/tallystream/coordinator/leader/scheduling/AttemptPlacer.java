@@ -124,7 +124,7 @@ public final class AttemptPlacer {
         AttemptSpec.newBuilder()
             .setPartition(partition)
             .setCommitAfterBatch(
-                Math.min(Math.max(0, committedBatch - 1), state.shards.getCopiedBatch()))
+                Math.min(Math.max(0, committedBatch - 1), state.shards.getCopiedBatch(partition)))
             .setSeed(committedBatch < 0);
     if (source.getBatch() > 0) {
       spec.setCheckpoint(source.checkpoint());

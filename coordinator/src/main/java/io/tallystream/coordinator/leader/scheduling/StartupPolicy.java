@@ -25,7 +25,13 @@ public record StartupPolicy(ClusterState state, Metadata metadata, long nowMilli
         state.attempts.hasAdoptedAny()
             ? state.workers.getTimeoutMillis()
             : getColdStartTimeoutMillis();
-    return state.workers.countUnreachable() == 0 || nowMillis - state.startMillis > timeoutMillis
+    boolean allKnown =
+        state.workers.getWorkers().stream()
+            .allMatch(
+                worker ->
+                    worker.isLive()
+                        || (state.attempts.hasAdoptedAny() && state.workers.hasTimedOut(worker)));
+    return allKnown || nowMillis - state.startMillis > timeoutMillis
         ? List.of(new EnablePlacement())
         : List.of();
   }

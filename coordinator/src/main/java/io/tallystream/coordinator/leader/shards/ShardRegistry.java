@@ -7,6 +7,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardReplicas;
 import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -36,6 +37,7 @@ public final class ShardRegistry {
 
   private final LeaderContext context;
   private final ForkDetector forks;
+  private final WorkerRegistry workers;
   private final ShardTable shards;
   private final List<ShardReplicas> replicaSets;
   private final List<String> nodeNames;
@@ -49,6 +51,7 @@ public final class ShardRegistry {
   public ShardRegistry(LeaderContext context, ClusterState state, ForkDetector forks) {
     this.context = context;
     this.forks = forks;
+    workers = state.workers;
     shards = state.shards;
     replicaSets = shards.getReplicaSets();
     nodeNames = context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
@@ -60,18 +63,30 @@ public final class ShardRegistry {
   }
 
   public void fenceIfDue() {
-
     long roundMillis =
         nodeNames.size() == 1 ? SINGLE_NODE_ROUND_MILLIS : ShardReplicas.ROUND_MILLIS;
-    if (context.getMonotonicMillis() - lastFenceMillis < roundMillis) {
-      return;
+    if (context.getMonotonicMillis() - lastFenceMillis >= roundMillis) {
+      lastFenceMillis = context.getMonotonicMillis();
+      runRound();
     }
-    lastFenceMillis = context.getMonotonicMillis();
+    replaceHolders();
+  }
+
+  private void replaceHolders() {
+    if (!forks.isHalted()) {
+      for (ShardReplicas replicas : replicaSets) {
+        replicas
+            .findSuccessor(context.metadata.getIntentBatch(), workers::isDomainUnreachable)
+            .ifPresent(this::logHolder);
+      }
+    }
+  }
+
+  private void runRound() {
     boolean first = shards.getRequestNumber() == 0;
+    shards.startRound();
     for (ShardReplicas replicas : replicaSets) {
-      replicas.startRound(context.metadata.getLatestReleasedCheckpointBatch());
       if (!forks.isHalted()) {
-        replicas.findSuccessor(context.metadata.getIntentBatch()).ifPresent(this::logHolder);
         replicas.removeSurplusCopies().forEach(copy -> sendFence(copy, Fence.Role.DROPPED_COPY));
       }
       replicas.getViews().forEach(this::sendFence);
@@ -122,15 +137,22 @@ public final class ShardRegistry {
         });
   }
 
-  public void handleStatus(String name, ShardStatus status) {
+  /** Returns whether {@code status} shows that a holder or copy has just been fenced. */
+  public boolean handleStatus(String name, ShardStatus status) {
     int index = status.getShardIndex();
     if (index < 0 || index >= nodeNames.size() || !nodeNames.contains(name)) {
-      return;
+      return false;
     }
     ShardReplicas replicas = replicaSets.get(index);
     if (!status.hasHeartbeat()) {
-      handleStatus(replicas.getView(name), status);
-      return;
+      ShardView view = replicas.getView(name);
+      boolean wasFenced = view.isFenced();
+      handleStatus(view, status);
+      if (wasFenced || !view.isFenced()) {
+        return false;
+      }
+      replaceHolders();
+      return true;
     }
     ShardView shard = replicas.findView(name).orElseGet(() -> new ShardView(name, index));
     if (status.getHeartbeat().getSharesSink()) {
@@ -140,6 +162,7 @@ public final class ShardRegistry {
         && status.getRequestNumber() > shard.getAnsweredRequestNumber()) {
       forks.forgetCopy(describeReplica(shard));
     }
+    return false;
   }
 
   private void handleStatus(ShardView shard, ShardStatus status) {

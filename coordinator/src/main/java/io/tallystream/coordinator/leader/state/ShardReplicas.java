@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class ShardReplicas {
   private static final int LOST_COPY_ROUNDS = 50;
 
   /** A copy that lags the holder by this long no longer delays releases. */
-  private static final int MAX_LAG_ROUNDS = 100;
+  static final int MAX_LAG_ROUNDS = 100;
 
   /**
    * A shared sink that is slow is slow for every node, so only this long a wait moves the shard.
@@ -123,7 +124,7 @@ public final class ShardReplicas {
    *
    * @param latestReleasedBatch the batch up to which lineage cannot restore a shard's commits
    */
-  public void startRound(long latestReleasedBatch) {
+  void startRound(long latestReleasedBatch) {
     releasedBatch = latestReleasedBatch;
     int increment = streamCopies().anyMatch(ShardReplicas::isAnswering) ? 1 : 0;
     missedStatusCount = holder.statusSilentRounds == 0 ? 0 : missedStatusCount + increment;
@@ -136,10 +137,19 @@ public final class ShardReplicas {
       if (!view.status.getReseeding()
           && view.status.getPublishedBatch() >= Math.min(view.awaitedBatch, holderBatch)) {
         view.awaitedBatch = holderBatch;
+        view.checkedLagBatches = holderBatch - view.status.getPublishedBatch();
+        if (view.checkedLagBatches <= 1) {
+          view.caughtUp = true;
+          view.fallingBehind = false;
+        }
         view.lagRounds = 0;
       }
       view.seeded |= view.status.getReseeding();
-      view.currentRounds = isCurrent(view) ? view.currentRounds + 1 : 0;
+      view.caughtUp &= isAnswering(view);
+      view.currentRounds =
+          isCurrent(view) && (view.sharesSink || (view.caughtUp && !view.slow))
+              ? view.currentRounds + 1
+              : 0;
     }
     unprotectedRounds = hasCurrentCopy() ? 0 : unprotectedRounds + 1;
     selectCopy();
@@ -165,8 +175,12 @@ public final class ShardReplicas {
     return surplus;
   }
 
-  /** Returns the node that should replace the holder now, if any. */
-  public Optional<ShardView> findSuccessor(long intentBatch) {
+  /**
+   * Returns the node that should replace the holder now, if any.
+   *
+   * @param unreachableDomain tells whether all workers of a failure domain have timed out
+   */
+  public Optional<ShardView> findSuccessor(long intentBatch, Predicate<String> unreachableDomain) {
     Optional<ShardView> best =
         streamCopies()
             .filter(view -> isAnswering(view) && (view.fenced || view.sharesSink))
@@ -176,8 +190,9 @@ public final class ShardReplicas {
                     .thenComparingLong(view -> view.status.getPublishedBatch()));
     boolean failed =
         best.filter(view -> view.sharesSink).isPresent()
-            ? missedHeartbeatCount >= failoverRounds || missedStatusCount >= SHARED_SINK_ROUNDS
-            : missedStatusCount >= failoverRounds
+            ? (holder.silentRounds > 0 && isTimeout(missedHeartbeatCount, unreachableDomain))
+                || missedStatusCount >= SHARED_SINK_ROUNDS
+            : (holder.statusSilentRounds > 0 && isTimeout(missedStatusCount, unreachableDomain))
                 || best.filter(this::witnessedSilence).isPresent()
                 || (holder.fenced && !isHot(holder));
     if (failed) {
@@ -187,7 +202,9 @@ public final class ShardReplicas {
       return best.filter(view -> isCurrent(view) && !view.degraded);
     }
     return findView(nodes.get(0).name())
-        .filter(first -> first != holder && isFailbackDue(first, intentBatch));
+        .filter(first -> first != holder)
+        .filter(first -> isHandoverDue(first, intentBatch))
+        .or(() -> best.filter(copy -> holder.slow && isHandoverDue(copy, intentBatch)));
   }
 
   /** Returns the copies that answer, if the holder does not. */
@@ -208,38 +225,58 @@ public final class ShardReplicas {
 
   /** Returns the last batch of the hot copy, which no release may pass; without one, no limit. */
   long getCopiedBatch() {
+    // Until it has answered, a node may be the hot copy of an earlier leader.
+    return findCopiedBatch(view -> view.status.getStatusNumber() == 0 || isHot(view));
+  }
+
+  /** Like {@link #getCopiedBatch}, but ignores a node that has not answered this leader. */
+  long getReportedCopyBatch() {
+    return findCopiedBatch(view -> view.status.getStatusNumber() > 0 && isHot(view));
+  }
+
+  private long findCopiedBatch(Predicate<ShardView> filter) {
     return streamCopies()
         .filter(view -> !view.sharesSink && !isLost(view) && view.lagRounds < MAX_LAG_ROUNDS)
-        // Until it has answered, a node may be the hot copy of an earlier leader.
-        .filter(view -> view.status.getStatusNumber() == 0 || isHot(view))
+        .filter(filter)
         .mapToLong(view -> view.status.getPublishedBatch())
         .max()
         .orElse(Long.MAX_VALUE);
   }
 
   /**
-   * Selects the first node that answers, and those before it, which are preferred if they return.
+   * Selects the first node that answers and keeps up, and those before it, which are preferred if
+   * they recover.
    */
   private void selectCopy() {
     getViews().forEach(view -> view.selected = false);
     preferredCopy = null;
-    String holderDomain =
-        nodes.stream()
-            .filter(node -> node.name().equals(holder.name))
-            .findAny()
-            .orElseThrow()
-            .domain();
+    String holderDomain = getHolderDomain();
     boolean singleDomain = nodes.stream().allMatch(node -> node.domain().equals(holderDomain));
     for (NodeSpec node : nodes) {
       if (singleDomain ? !node.name().equals(holder.name) : !node.domain().equals(holderDomain)) {
         ShardView view = getView(node.name());
         view.selected = true;
-        if (!isLost(view)) {
+        if (!isLost(view) && !view.fallingBehind) {
           preferredCopy = view;
           return;
         }
       }
     }
+  }
+
+  private String getHolderDomain() {
+    return nodes.stream()
+        .filter(node -> node.name().equals(holder.name))
+        .findAny()
+        .orElseThrow()
+        .domain();
+  }
+
+  /** A closed connection, or the loss of the workers beside it, confirms a short silence. */
+  private boolean isTimeout(int missedCount, Predicate<String> unreachableDomain) {
+    return missedCount >= failoverRounds
+        || (missedCount >= ANSWERING_ROUNDS
+            && (holder.disconnected || unreachableDomain.test(getHolderDomain())));
   }
 
   /** Spares a new leader the whole timeout when the holder was lost with the previous leader. */
@@ -249,22 +286,24 @@ public final class ShardReplicas {
         && copy.status.getHolderSilenceMillis() >= failoverRounds * ROUND_MILLIS;
   }
 
-  private boolean isFailbackDue(ShardView first, long intentBatch) {
+  /** Returns whether {@code copy} may replace a holder that has not failed. */
+  private boolean isHandoverDue(ShardView copy, long intentBatch) {
     // A seeded copy lacks the rows of earlier batches, which readers of the changes may still need.
     int shift =
-        first.seeded
+        copy.seeded
             ? MAX_FAILBACK_BACKOFF_SHIFT
             : Math.min(Math.max(0, failoverCount - 1), MAX_FAILBACK_BACKOFF_SHIFT);
-    return first == preferredCopy
-        && !first.degraded
-        && first.currentRounds >= FAILBACK_ROUNDS << shift
-        && isAnswering(first)
+    return copy == preferredCopy
+        && !copy.degraded
+        && !copy.besideDegradedWorker
+        && copy.currentRounds >= FAILBACK_ROUNDS << shift
+        && isAnswering(copy)
         && holder.fenced
         && !holder.status.getScanning()
-        && (first.sharesSink ? holder : first).status.getPublishedBatch() >= intentBatch;
+        && (copy.sharesSink ? holder : copy).status.getPublishedBatch() >= intentBatch;
   }
 
-  private boolean isCurrent(ShardView view) {
+  boolean isCurrent(ShardView view) {
     return !isLost(view)
         && (view.sharesSink || (view.fenced && isHot(view) && view.lagRounds < MAX_LAG_ROUNDS));
   }
@@ -273,7 +312,7 @@ public final class ShardReplicas {
     return !view.status.getReseeding() && view.status.getPublishedBatch() >= releasedBatch;
   }
 
-  private Stream<ShardView> streamCopies() {
+  Stream<ShardView> streamCopies() {
     return getViews().stream().filter(view -> view != holder);
   }
 

@@ -57,6 +57,18 @@ public final class ShardTable {
     return replicaSets.stream().mapToLong(ShardReplicas::getCopiedBatch).min().orElseThrow();
   }
 
+  /** Like {@link #getCopiedBatch()}, for a copy of {@code partition} that is known to exist. */
+  public long getCopiedBatch(int partition) {
+    return replicaSets.get(getShard(partition).index).getReportedCopyBatch();
+  }
+
+  /** Starts a round of fences. */
+  public void startRound() {
+    replicaSets.forEach(
+        replicas -> replicas.startRound(metadata.getLatestReleasedCheckpointBatch()));
+    SlowReplicas.markSlowReplicas(replicaSets);
+  }
+
   public ShardView getShard(int partition) {
     return shards.get(ClusterSpec.getShardIndex(partition, shards.size()));
   }
@@ -116,7 +128,11 @@ public final class ShardTable {
   public void handleDisconnect(String name) {
     shards.stream()
         .filter(shard -> shard.name.equals(name))
-        .forEach(shard -> shard.statusMillis = Long.MIN_VALUE / 2);
+        .forEach(
+            shard -> {
+              shard.statusMillis = Long.MIN_VALUE / 2;
+              shard.disconnected = true;
+            });
   }
 
   private ShardHolder getLoggedHolder(int shardIndex) {

@@ -47,8 +47,13 @@ public final class ShardView {
 
   int statusSilentRounds;
 
+  /** Whether the connection to the holder closed since its last answer, which suggests a crash. */
+  boolean disconnected;
+
   /** Whether most workers wait for the node's link. */
   boolean degraded;
+
+  boolean besideDegradedWorker;
 
   /** Whether the node is to keep a copy. */
   boolean selected;
@@ -61,7 +66,22 @@ public final class ShardView {
 
   int lagRounds;
 
-  /** For how many rounds the copy has been able to take over. */
+  /** Whether the copy has been close to its holder since it was last silent. */
+  boolean caughtUp;
+
+  /** The recent fraction of rounds in which a copy trailed its holder, or a holder most others. */
+  double trailingFraction;
+
+  /** The batches that the copy lacked when its progress was last checked. */
+  long checkedLagBatches = Long.MAX_VALUE;
+
+  /** Whether it trails far more often than the replicas in its role on other nodes. */
+  boolean slow;
+
+  /** Whether the copy fails to catch up, so that another node keeps one too. */
+  boolean fallingBehind;
+
+  /** For how many rounds the copy has been able to take over, without being slow. */
   int currentRounds;
 
   public ShardView(String name, int index) {
@@ -147,6 +167,10 @@ public final class ShardView {
     fenced = newFenced;
   }
 
+  public void setBesideDegradedWorker(boolean beside) {
+    besideDegradedWorker = beside;
+  }
+
   public void setDegraded(boolean newDegraded) {
     degraded = newDegraded;
   }
@@ -173,6 +197,7 @@ public final class ShardView {
 
   private void recordAnswer(ShardStatus answer) {
     silentRounds = 0;
+    disconnected = false;
     uptimeMillis = answer.getUptimeMillis();
   }
 }

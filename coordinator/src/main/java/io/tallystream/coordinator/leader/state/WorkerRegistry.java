@@ -97,6 +97,18 @@ public final class WorkerRegistry {
     return (int) getWorkers().stream().filter(worker -> !worker.live).count();
   }
 
+  /** Returns whether {@code worker} is unreachable, and not merely yet to answer a new leader. */
+  public boolean hasTimedOut(WorkerView worker) {
+    return worker.disconnected || (!worker.live && worker.silenceMillis >= timeoutMillis);
+  }
+
+  /** Returns whether {@code domain} has workers, all of which have timed out. */
+  public boolean isDomainUnreachable(String domain) {
+    List<WorkerView> members =
+        getWorkers().stream().filter(worker -> worker.domain.equals(domain)).toList();
+    return !members.isEmpty() && members.stream().allMatch(this::hasTimedOut);
+  }
+
   /**
    * Sets why the worker's load is moved away, or null. A change counts like one of liveness, since
    * the same work has to move.
@@ -248,8 +260,7 @@ public final class WorkerRegistry {
 
   /** Counts an answer that is still awaited too, since all workers may become slow at once. */
   private double getRecentDelayMillis(WorkerView worker) {
-    boolean lost = worker.disconnected || (!worker.live && worker.silenceMillis > timeoutMillis);
-    long awaitedMillis = lost ? 0 : worker.silenceMillis;
+    long awaitedMillis = hasTimedOut(worker) ? 0 : worker.silenceMillis;
     return Math.max(worker.peakDelayMillis, (double) Math.min(getMaxDelayMillis(), awaitedMillis));
   }
 

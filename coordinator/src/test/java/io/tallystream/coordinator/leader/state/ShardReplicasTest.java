@@ -21,6 +21,18 @@ class ShardReplicasTest {
           List.of(createNode(HOLDER, "a"), createNode("ledger-1", "a"), createNode(COPY, "b")),
           ShardHolder.newBuilder().setNode(HOLDER).build(),
           600);
+  private String unreachableDomain = "";
+
+  @Test
+  void movesSoonerWhenTheWorkersOfTheHoldersDomainAreUnreachable() {
+    recordStatus(HOLDER, 20);
+    unreachableDomain = "b";
+    assertThat(countRoundsUntilFailover(() -> recordStatus(COPY, 20))).isEqualTo(7);
+
+    recordStatus(HOLDER, 20);
+    unreachableDomain = "a";
+    assertThat(countRoundsUntilFailover(() -> recordStatus(COPY, 20))).isEqualTo(3);
+  }
 
   @Test
   void placesTheCopyInAnotherDomain() {
@@ -72,7 +84,7 @@ class ShardReplicasTest {
     for (int roundCount = 1; roundCount < 1_000; roundCount++) {
       answers.run();
       replicas.startRound(RELEASED_BATCH);
-      Optional<ShardView> successor = replicas.findSuccessor(20);
+      Optional<ShardView> successor = replicas.findSuccessor(20, unreachableDomain::equals);
       if (successor.isPresent()) {
         assertThat(successor.get().name).isEqualTo(COPY);
         return roundCount;
