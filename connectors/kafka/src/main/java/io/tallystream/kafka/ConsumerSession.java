@@ -3,6 +3,7 @@ package io.tallystream.kafka;
 import io.tallystream.client.ClientStatus;
 import io.tallystream.client.Frame;
 import io.tallystream.client.TallyClient;
+import io.tallystream.kafka.PartitionCursor.Continuity;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -219,11 +220,21 @@ final class ConsumerSession implements AutoCloseable {
     PartitionState state = getState(partition);
     PartitionCursor cursor = state.getCursor();
     List<ConsumerRecord<byte[], byte[]>> records = messages.records(partition);
-    if (!records.isEmpty() && cursor.hasDiverged(records.get(0).leaderEpoch())) {
+    Continuity continuity =
+        records.isEmpty()
+            ? Continuity.CONTINUES
+            : cursor.checkFirstMessage(records.get(0).offset(), records.get(0).leaderEpoch());
+    if (continuity == Continuity.REREAD_PREVIOUS) {
+      consumer.seek(partition, cursor.getOffset() - 1);
+      return 0;
+    } else if (continuity == Continuity.DIVERGED) {
       long logStart =
           Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
       rewindAfterTruncation(partition, new OffsetAndMetadata(logStart));
       return 0;
+    }
+    if (!records.isEmpty() && records.get(0).offset() < cursor.getOffset()) {
+      records = records.subList(1, records.size());
     }
     int count = 0;
     while (count < records.size()

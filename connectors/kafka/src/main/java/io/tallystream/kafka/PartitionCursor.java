@@ -13,6 +13,14 @@ import org.apache.kafka.common.Uuid;
  * must never change: a message that is read again would be billed again.
  */
 final class PartitionCursor {
+  /** What a fetched message shows of the log before the position. */
+  enum Continuity {
+    CONTINUES,
+    /** The leader has changed, and only the message before the position can tell. */
+    REREAD_PREVIOUS,
+    DIVERGED
+  }
+
   private static final long NO_STREAM = -1;
   private static final long STREAM_IDS_PER_PARTITION = 10_000_000_000L;
 
@@ -24,6 +32,9 @@ final class PartitionCursor {
   private long streamId = NO_STREAM;
 
   private long nextSequence;
+
+  /** The latest position whose previous message was fetched again. */
+  private long rereadOffset;
 
   /** Starts at offset 0. */
   PartitionCursor(Uuid topicId, int partition) {
@@ -79,11 +90,22 @@ final class PartitionCursor {
   }
 
   /**
-   * Returns whether the next message proves that the log before it was replaced. The Kafka client
-   * compares only end offsets, and misses a new leader that never had the last message's epoch.
+   * Checks the first message of a fetch. The Kafka client compares only end offsets, and misses a
+   * new leader that never had the last message's epoch.
    */
-  boolean hasDiverged(Optional<Integer> nextLeaderEpoch) {
-    return nextLeaderEpoch.orElse(Integer.MAX_VALUE) < position.leaderEpoch().orElse(0);
+  Continuity checkFirstMessage(long offset, Optional<Integer> leaderEpoch) {
+    if (leaderEpoch.isEmpty() || position.leaderEpoch().isEmpty()) {
+      return Continuity.CONTINUES;
+    }
+    int order = leaderEpoch.get().compareTo(position.leaderEpoch().get());
+    if (order < 0 || (order > 0 && offset < position.offset())) {
+      return Continuity.DIVERGED;
+    }
+    if (order > 0 && position.offset() > 0 && rereadOffset != position.offset()) {
+      rereadOffset = position.offset();
+      return Continuity.REREAD_PREVIOUS;
+    }
+    return Continuity.CONTINUES;
   }
 
   long getOffset() {

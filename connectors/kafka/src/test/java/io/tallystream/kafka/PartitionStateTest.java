@@ -2,6 +2,7 @@ package io.tallystream.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.kafka.PartitionCursor.Continuity;
 import io.tallystream.protocol.HistoryStatus;
 import java.util.List;
 import java.util.Optional;
@@ -52,11 +53,19 @@ class PartitionStateTest {
   @Test
   void recognizesALogThatNeverHadTheLastEpoch() {
     PartitionCursor cursor = createState(0, HistoryCheckpoints.EMPTY).getCursor();
-    assertThat(cursor.hasDiverged(Optional.of(0))).isFalse();
+    assertThat(cursor.checkFirstMessage(0, Optional.of(0))).isEqualTo(Continuity.CONTINUES);
     cursor.advanceTo(new OffsetAndMetadata(10, Optional.of(2), ""));
+    assertThat(List.of(1, 2, 4, 4))
+        .map(epoch -> cursor.checkFirstMessage(10, Optional.of(epoch)))
+        .containsExactly(
+            Continuity.DIVERGED,
+            Continuity.CONTINUES,
+            Continuity.REREAD_PREVIOUS,
+            Continuity.CONTINUES);
     assertThat(List.of(1, 2, 3))
-        .map(epoch -> cursor.hasDiverged(Optional.of(epoch)))
-        .containsExactly(true, false, false);
+        .as("the epoch of the previous message")
+        .map(epoch -> cursor.checkFirstMessage(9, Optional.of(epoch)))
+        .containsExactly(Continuity.DIVERGED, Continuity.CONTINUES, Continuity.DIVERGED);
   }
 
   private static OffsetAndMetadata commitOffset(
