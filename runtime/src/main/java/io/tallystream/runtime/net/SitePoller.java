@@ -1,5 +1,8 @@
 package io.tallystream.runtime.net;
 
+import java.util.Objects;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import io.netty.channel.IoHandler;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses how the main loop learns that a site's socket is readable. The first connections wake it,
  * which gives the lowest latency and costs nothing while idle. All further ones go into a second
  * epoll set, which the same thread polls at an interval: with thousands of sites, that saves a
- * wake-up per frame (journal/site-socket-polling.md).
+ * wake-up per frame. While that set is idle, it wakes the loop too (journal/site-socket-polling.md).
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Neither scheduling nor shutdown has a result.
 final class SitePoller {
@@ -27,10 +30,15 @@ final class SitePoller {
   /** The longest time until the next poll while the rest of a message is due. */
   private static final long FOLLOW_UP_MILLIS = 10;
 
+  /** After this many polls in a row without an event, the next event wakes the main loop. */
+  private static final int MAX_EMPTY_POLLS = 2;
+
   private final SingleThreadIoEventLoop mainLoop;
   private final Set<RawSocket> wakingSockets = new HashSet<>();
   private final Set<RawSocket> polledSockets = new HashSet<>();
   private @Nullable ManualIoEventLoop polledLoop;
+  private @Nullable EpollWakeup wakeup;
+  private int emptyPollCount;
   private int maxWakingCount = MAX_WAKING_CONNECTIONS;
   private long intervalMillis;
   private boolean moreInputExpected;
@@ -55,13 +63,26 @@ final class SitePoller {
     if (polledLoop == null) {
       ManualIoEventLoop created =
           new ManualIoEventLoop(
-              Thread.currentThread(), Sockets.createIoHandlerFactory(MAX_EVENTS_PER_POLL));
+              Thread.currentThread(), this::createHandler);
       mainLoop.addShutdownHook(() -> shutDownLoop(created));
       polledLoop = created;
     }
     polledSockets.add(socket);
     schedulePoll(polledLoop, intervalMillis);
     return polledLoop;
+  }
+
+  private IoHandler createHandler(ThreadAwareExecutor executor) {
+    IoHandler handler = Sockets.createIoHandlerFactory(MAX_EVENTS_PER_POLL).newHandler(executor);
+    wakeup =
+        EpollWakeup.createIfSupported(
+            handler, mainLoop, () -> schedulePoll(Objects.requireNonNull(polledLoop), 0));
+    return handler;
+  }
+
+  /** Returns whether a poll is scheduled. */
+  boolean isPolling() {
+    return scheduledPoll != null;
   }
 
   void removeSocket(RawSocket socket) {
@@ -76,7 +97,7 @@ final class SitePoller {
 
   /** Reads the sockets that are ready and, if that drains them, postpones the next regular poll. */
   void pollNow(long postponementMillis) {
-    if (polledLoop == null || scheduledPoll == null) {
+    if (polledLoop == null || !isPolling()) {
       return;
     }
     boolean moreReady = true;
@@ -85,10 +106,11 @@ final class SitePoller {
       boolean incomplete = moreInputExpected;
       moreInputExpected = false;
       int eventCount = polledLoop.runNow();
+      emptyPollCount = eventCount > 0 ? 0 : emptyPollCount;
       moreReady = eventCount >= MAX_EVENTS_PER_POLL;
       moreInputExpected |= incomplete && eventCount == 0;
     }
-    scheduledPoll.cancel(false);
+    Objects.requireNonNull(scheduledPoll).cancel(false);
     scheduledPoll = null;
     schedulePoll(polledLoop, moreReady ? 0 : computeDelayMillis(postponementMillis));
   }
@@ -100,6 +122,9 @@ final class SitePoller {
   }
 
   private void schedulePoll(ManualIoEventLoop loop, long delayMillis) {
+    if (wakeup != null) {
+      wakeup.disableWakeup();
+    }
     if (scheduledPoll == null && !mainLoop.isShuttingDown()) {
       scheduledPoll =
           mainLoop.schedule(() -> pollSockets(loop), delayMillis, TimeUnit.MILLISECONDS);
@@ -110,8 +135,11 @@ final class SitePoller {
     scheduledPoll = null;
     moreInputExpected = false;
     long startNanos = System.nanoTime();
-    boolean moreReady = loop.runNow() >= MAX_EVENTS_PER_POLL;
-    if (!polledSockets.isEmpty()) {
+    int eventCount = loop.runNow();
+    boolean moreReady = eventCount >= MAX_EVENTS_PER_POLL;
+    emptyPollCount = eventCount > 0 ? 0 : Math.min(MAX_EMPTY_POLLS, emptyPollCount + 1);
+    boolean idle = emptyPollCount == MAX_EMPTY_POLLS && wakeup != null && wakeup.enableWakeup();
+    if (!idle && !polledSockets.isEmpty()) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       schedulePoll(loop, moreReady ? 0 : Math.max(0, computeDelayMillis(0) - elapsedMillis));
     }
