@@ -1,12 +1,12 @@
 package io.tallystream.runtime.net;
 
-import java.util.Objects;
-import io.netty.util.concurrent.ThreadAwareExecutor;
-import io.netty.channel.IoHandler;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandler;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Chooses how the main loop learns that a site's socket is readable. The first connections wake it,
  * which gives the lowest latency and costs nothing while idle. All further ones go into a second
  * epoll set, which the same thread polls at an interval: with thousands of sites, that saves a
- * wake-up per frame. While that set is idle, it wakes the loop too (journal/site-socket-polling.md).
+ * wake-up per frame. While that set is idle, it wakes the loop too
+ * (journal/site-socket-polling.md).
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Neither scheduling nor shutdown has a result.
 final class SitePoller {
@@ -62,8 +63,7 @@ final class SitePoller {
     }
     if (polledLoop == null) {
       ManualIoEventLoop created =
-          new ManualIoEventLoop(
-              Thread.currentThread(), this::createHandler);
+          new ManualIoEventLoop(Thread.currentThread(), this::createHandler);
       mainLoop.addShutdownHook(() -> shutDownLoop(created));
       polledLoop = created;
     }

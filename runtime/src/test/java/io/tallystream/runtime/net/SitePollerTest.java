@@ -29,7 +29,8 @@ class SitePollerTest {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       loop.submit(
               () -> {
-                socket.register(poller.assignLoop(socket), failed -> readCounts.add(readAll(socket)));
+                socket.register(
+                    poller.assignLoop(socket), failed -> readCounts.add(readAll(socket)));
                 socket.startConnect(server.getLocalSocketAddress(), null);
                 socket.setInterests(/* readable= */ true, /* writable= */ false);
                 return true;

@@ -147,6 +147,11 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
                         && attempt.getProgress().getAwaitingInput())
             .map(attempt -> attempt.worker)
             .distinct()
+            // No full reports follow a publication, so the latest may predate the output's arrival.
+            .filter(
+                worker ->
+                    batch > state.publication.getPublishedBatch()
+                        || launch.getSilenceMillis(worker.getReportMillis()) >= timeoutMillis)
             .toList();
     if (waiting.isEmpty() || !overdue) {
       return;

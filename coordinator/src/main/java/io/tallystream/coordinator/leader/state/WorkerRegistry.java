@@ -186,6 +186,7 @@ public final class WorkerRegistry {
     recordAnswer(worker, report.getPollNumber(), nowMillis);
     WorkerReport previous = worker.report;
     worker.report = report;
+    worker.reportMillis = nowMillis;
     worker.peakUtilization =
         Math.max(worker.peakUtilization, worker.findUtilizationSince(previous).orElse(0));
     worker.disconnected = false;

@@ -24,6 +24,7 @@ public final class WorkerView implements Comparable<WorkerView> {
   /** The latest accepted report; its report number is 0 before the first. */
   WorkerReport report = WorkerReport.getDefaultInstance();
 
+  long reportMillis;
   boolean live;
   boolean draining;
 
@@ -79,6 +80,11 @@ public final class WorkerView implements Comparable<WorkerView> {
 
   public WorkerReport getReport() {
     return report;
+  }
+
+  /** Returns when the latest full report arrived. */
+  public long getReportMillis() {
+    return reportMillis;
   }
 
   public long getLivenessChangeMillis() {

@@ -56,6 +56,17 @@ class MapPolicyTest {
             cluster -> launchMaps(cluster, false).advanceTime(400),
             "map batch 3 on [w1] for [p0 on w3, p1 on w4]: TIMEOUT"),
         table.createRow(
+            "published since the last reports",
+            cluster -> launchMaps(cluster, false).publishBatches(3).advanceTime(500)),
+        table.createRow(
+            "published, and a later report still waits",
+            cluster ->
+                launchMaps(cluster, false)
+                    .publishBatches(3)
+                    .advanceTime(500)
+                    .report(3, report -> {}),
+            "map batch 3 on [w1] for [p0 on w3, p1 on w4]: TIMEOUT"),
+        table.createRow(
             "timeout doubles after a retry",
             cluster ->
                 launchMaps(launchMaps(cluster, false).advanceTime(400), false).advanceTime(799)),
