@@ -15,6 +15,7 @@ At `5eb8b31`, 9 of 32,700 new seeds failed. Seeds refer to the sources of the ti
 | 11406827 | 176 replans took 165 s. | The interval between repeated screening requests also delayed the first one of a new plan. | The first request is immediate. |
 | 10003415 | `slow_link` for a worker that kept losing power. | Its peers' waits were capped by the time since its start, which kept growing after its death. | The cap ends at its last report. `PartialFaultsTest` |
 | 11603039 | The same, after two starts within 10 s. | The second start got no time for its peers to reconnect. | Every start does. |
+| 15601545 | `slow_link` for a coordinator that had been paused. | The leader took the reports of its own silence for a broken link. | It ignores them after a pause. `PartialFaultsTest` |
 | 13400904 | `slow_disk` after the waits had ended. | A repair kept the disk busy for 8 s, and the wait for the load test made it 10. | Time without findings counts only after a failed test. `SuspicionTest` |
 | 7102564 | A request of 270 kB with `max_log_bytes=8202` timed out for ever. | Its later blocks exceeded the replicas' margin, and each retry began with the first block. | A replica accepts the last blocks of a writer whose own log is full. `HttpIngestTest` |
 | none | A stall in which a batch was never launched again had been seen once. | By reading, not by a seed: an attempt behind a release lost its launches, and could then catch up on input that it had. | Its launches start again. `MapPolicyTest` |

@@ -240,6 +240,21 @@ class PartialFaultsTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void blamesNoLinkForPausesOfTheOnlyCoordinator(long seed) {
+    shape.setCoordinatorCount(1);
+    startCluster(seed);
+    SimulatedNode leader = getLeader();
+    for (int round = 0; round < 5; round++) {
+      ActiveFault pause = faults.pauseNode(leader);
+      simulator.runFor(2_000);
+      pause.endFault();
+      simulator.runFor(3_500);
+    }
+    assertThat(getStatus().alarms()).noneMatch(alarm -> alarm.contains("The link between"));
+    run.finishRun();
+  }
+
+  @SeededTest
   void blamesNoLinkForWorkerThatKeepsLosingPower(long seed) {
     startCluster(seed);
     for (int round = 0; round < 12; round++) {

@@ -125,6 +125,13 @@ public final class HealthTracker {
     if (nowMillis - lastRunMillis < Timeouts.POLL_MILLIS) {
       return;
     }
+    if (nowMillis - lastRunMillis > slowMillis / 2) {
+      // This process was paused, so the reports that it does not answer are not about its links.
+      context
+          .cluster
+          .getNodes(Role.COORDINATOR)
+          .forEach(node -> getNode(node.name()).resumedMillis = nowMillis);
+    }
     lastRunMillis = nowMillis;
     List<String> ledgerNodes =
         context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
