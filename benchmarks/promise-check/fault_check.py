@@ -261,6 +261,7 @@ def create_cluster(directory: Path, options: argparse.Namespace) -> Cluster:
         *("--workers", options.workers, "--ledger-shards", options.ledger_shards),
         *("--partitions", options.partitions, "--batch-interval", options.batch_interval),
         *("--set", f"checkpoint_interval_millis={options.checkpoint_interval_millis}"),
+        "--for-tests",
         *(f"--set={setting}" for setting in options.set),
     )
 

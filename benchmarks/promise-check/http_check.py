@@ -233,6 +233,6 @@ def check_http(directory: Path, options: argparse.Namespace) -> list[str]:
             *check_implausible_times(cluster),
             *check_unavailable_nodes(cluster),
         ]
-    settings = ("--set", "ledger_history_bytes=10000", "--set", "ledger_file_bytes=4096")
+    settings = ("--for-tests", "--set=ledger_history_bytes=10000", "--set=ledger_file_bytes=4096")
     with Cluster(directory / "retention", *start_options, "--partitions", 4, *settings) as cluster:
         return violations + list(check_retention(cluster))

@@ -158,8 +158,8 @@ class ArchitectureTest {
         }
       }
     }
-    assertThat(KnownSettings.ALL).containsExactlyInAnyOrderElementsOf(declaredSettings);
-    assertThat(KnownSettings.ALL).extracting(Setting::name).doesNotHaveDuplicates();
+    assertThat(KnownSettings.DECLARED).containsExactlyInAnyOrderElementsOf(declaredSettings);
+    assertThat(KnownSettings.DECLARED).extracting(Setting::name).doesNotHaveDuplicates();
   }
 
   private static String[] toPackages(String modules) {

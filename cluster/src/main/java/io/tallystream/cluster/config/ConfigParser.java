@@ -18,8 +18,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
 
 /** Turns a HOCON file into a {@link ClusterConfig}, refusing unknown keys. */
 final class ConfigParser {
@@ -85,7 +87,7 @@ final class ConfigParser {
             root.getDuration("batch_interval", TimeUnit.MILLISECONDS),
             root.getBoolean("single_copy"),
             parseNodes(root.getConfigList("nodes")),
-            parseSettings(root.getConfig("settings")));
+            parseSettings(file, root));
     SpecValidator.validateSpec(spec);
     return new ClusterConfig(
         file,
@@ -130,12 +132,25 @@ final class ConfigParser {
   }
 
   /** A setting's name may contain dots, which HOCON reads as nesting unless they are quoted. */
-  private static Map<String, Long> parseSettings(Config object) {
+  private static Map<String, Long> parseSettings(Path file, Config root) {
+    Config object = root.getConfig("settings");
+    boolean forTests =
+        root.getString("cluster_id").startsWith(ClusterConfig.TEST_CLUSTER_ID_PREFIX);
     Map<String, Long> settings = new TreeMap<>();
     for (Map.Entry<String, ConfigValue> entry : object.entrySet()) {
       String name = String.join(".", ConfigUtil.splitPath(entry.getKey()));
       long value = getInteger(object, entry.getKey(), Long.MAX_VALUE);
-      if (!KnownSettings.REMOVED_NAMES.contains(name)) {
+      Optional<String> ignoreReason = KnownSettings.findIgnoreReason(name, forTests);
+      if (ignoreReason.isPresent()) {
+        // Without a static logger, other files do not pay for loading it.
+        LoggerFactory.getLogger(ConfigParser.class)
+            .warn(
+                "{}: setting {}={} is ignored, because it {}. Delete it from the file.",
+                file,
+                name,
+                value,
+                ignoreReason.get());
+      } else {
         KnownSettings.checkSetting(name, value);
         settings.put(name, value);
       }

@@ -70,6 +70,24 @@ class ClusterConfigTest {
   }
 
   @Test
+  void readsFileWithEverySettingOfFirstRelease() throws IOException {
+    String settings = Files.readString(Path.of("src/test/resources/settings-0.1.0.conf"));
+    String text =
+        new ClusterTemplate().formatConfig().replace("settings {", "settings {\n" + settings);
+    assertThat(readConfig(text).spec().settings())
+        .containsEntry("worker_timeout_millis", 300L)
+        .doesNotContainKeys("max_block_bytes", "postgresql_merge_connections");
+  }
+
+  @Test
+  void appliesTestOnlyLimitInClusterForTests() throws IOException {
+    ClusterTemplate template = new ClusterTemplate().putSettings(Map.of("log_file_bytes", 4_096L));
+    assertThat(readConfig(template.formatConfig()).spec().settings()).isEmpty();
+    assertThat(readConfig(template.setForTests(true).formatConfig()).spec().settings())
+        .containsEntry("log_file_bytes", 4_096L);
+  }
+
+  @Test
   void ignoresSettingThatWasRemoved() throws IOException {
     String text =
         new ClusterTemplate()

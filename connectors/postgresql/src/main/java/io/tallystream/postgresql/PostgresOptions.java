@@ -18,7 +18,7 @@ public record PostgresOptions(
   public static PostgresOptions readSettings(ToLongFunction<Setting> settings) {
     return new PostgresOptions(
         (int) settings.applyAsLong(PostgresSettings.WRITE_CONNECTIONS),
-        (int) settings.applyAsLong(PostgresSettings.MERGE_CONNECTIONS),
+        (int) settings.applyAsLong(PostgresSettings.WRITE_CONNECTIONS),
         settings.applyAsLong(PostgresSettings.COMPACTION_RATIO_PERCENT),
         settings.applyAsLong(LedgerSettings.COMPACTION_MIN_BYTES),
         settings.applyAsLong(LedgerSettings.AUDIT_BYTES));

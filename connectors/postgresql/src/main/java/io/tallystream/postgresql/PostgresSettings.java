@@ -11,14 +11,7 @@ public final class PostgresSettings {
           4,
           1,
           64,
-          "Connections over which a shard spreads one group of commits.");
-  public static final Setting MERGE_CONNECTIONS =
-      new Setting(
-          "postgresql_merge_connections",
-          4,
-          1,
-          64,
-          "Partitions that a shard merges at the same time.");
+          "Connections over which a shard spreads one group of commits, and partitions that it merges at the same time.");
 
   public static final Setting COMPACTION_RATIO_PERCENT =
       new Setting(
@@ -28,8 +21,7 @@ public final class PostgresSettings {
           10_000,
           "Rows in a partition's deltas, relative to its snapshot, at which they are merged. A higher value saves CPU, and costs space and lookup time.");
 
-  public static final List<Setting> ALL =
-      List.of(COMPACTION_RATIO_PERCENT, WRITE_CONNECTIONS, MERGE_CONNECTIONS);
+  public static final List<Setting> ALL = List.of(COMPACTION_RATIO_PERCENT, WRITE_CONNECTIONS);
 
   private PostgresSettings() {}
 }
