@@ -175,6 +175,9 @@ final class JobCommand {
                           .detectFormat()
                           .openReader(input.getContent(), CycleDayUpload.FILE_SCHEMA))
                   .uploadRows(mode, retroactive);
+        } else if (retroactive) {
+          throw new ConfigurationException(
+              "--retroactive applies only to cycle_days of period-totals");
         } else {
           LookupTableUpload upload = new LookupTableUpload(client, tableName);
           result =

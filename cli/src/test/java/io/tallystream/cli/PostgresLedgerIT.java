@@ -49,6 +49,7 @@ class PostgresLedgerIT {
   private TemporaryServer server;
   private Database database;
   private ClusterFixture cluster;
+  private long nextSequence;
 
   @BeforeEach
   void startServer() throws IOException {
@@ -195,6 +196,30 @@ class PostgresLedgerIT {
   }
 
   @Test
+  void keepsAnOpenRejectBeyondItsManifestAndARebuildUntilItIsDismissed() throws Exception {
+    createCluster(
+        "--for-tests",
+        "--set",
+        "ledger_audit_bytes=1000",
+        "--set",
+        "ledger_history_bytes=1000",
+        "--set",
+        "ledger_audit_checkpoint_batches=4",
+        "--set",
+        "checkpoint_interval_millis=1000");
+    cluster.postCsvRows("worker-0", "1,1,0,8,1767225600000,9000000000000000000,0\n");
+    sendUntilPositive(
+        "SELECT count(*) FROM rejects WHERE _batch + 20 < (SELECT min(batch) FROM manifests)");
+
+    waitUpToTimeout().untilAsserted(database::dropSchema);
+    sendUntilPositive("SELECT count(*) FROM manifests");
+    assertThat(queryLong("SELECT count(*) FROM rejects WHERE site_id = 1")).isOne();
+
+    Tally.runTally("ledger", "dismiss", "--all", "-d", cluster.directory).requireSuccess();
+    sendUntilPositive("SELECT 1 - count(*) FROM rejects");
+  }
+
+  @Test
   void benchRemovesItsSchema() throws Exception {
     Path workload =
         Files.writeString(directory.resolve("workload.json"), WORKLOAD.formatted(2, ""));
@@ -243,6 +268,16 @@ class PostgresLedgerIT {
                     "--ledger", database.url(), "--ledger-password-file", database.passwordFile()),
                 Arrays.stream(options))
             .toArray());
+  }
+
+  /** Keeps batches coming, because retention counts them. */
+  private void sendUntilPositive(String sql) {
+    waitUpToTimeout()
+        .until(
+            () -> {
+              cluster.postCsvRows("worker-0", "2,1," + nextSequence++ + ",7,1767225600000,1,1\n");
+              return queryLong(sql) > 0;
+            });
   }
 
   /** Also checks that each read of the totals equals the manifests of a gap-free prefix. */
