@@ -34,9 +34,13 @@ class PoisonRecordIT {
               .filter(row -> corrected || runDefect(row.getString(MAP_DEFECT)) != 0)
               .keyBy(ACCOUNT)
               .process(List.of(COUNT), List.of(), (row, state) -> {
-                state.addLong(COUNT, 1);
+                state.addLong(COUNT, corrected ? 1 : readWeight(row.getString(KEYED_DEFECT)));
                 runDefect(row.getString(KEYED_DEFECT));
               });
+        }
+
+        static long readWeight(String defect) {
+          return defect.startsWith("/") ? new java.io.File(defect).length() : 1;
         }
 
         static long runDefect(String defect) {
@@ -132,6 +136,23 @@ class PoisonRecordIT {
           .contains("version 1, from batch 1");
 
       waitForCount(cluster, 12_000);
+    }
+  }
+
+  /** The weight of a record is the size of a file, which changes after its batch is published. */
+  @Test
+  void continuesFromPublishedTotalsThatTheJobCannotReproduce() throws IOException {
+    try (ClusterFixture cluster = startCluster()) {
+      Path weightFile = Files.writeString(directory.resolve("weight"), "12345");
+      sendRows(cluster, List.of("none," + weightFile));
+      waitForCount(cluster, 5);
+
+      Files.writeString(weightFile, "12");
+      cluster.runClusterCommand("stop").requireSuccess();
+      cluster.runClusterCommand("start").requireSuccess();
+      sendRows(cluster, List.of("none," + weightFile));
+
+      waitForCount(cluster, 7);
     }
   }
 

@@ -39,7 +39,10 @@ public interface CompiledJob {
   ByteSlice[] mapRange(
       BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet partitions);
 
-  /** Returns whether version 0, or a later version that has been loaded, has a flatMap. */
+  /**
+   * Returns whether version 0, or a later version that has been loaded, has a flatMap or computes
+   * strings before the shuffle.
+   */
   boolean expandsRecords();
 
   /** Returns the state of {@code partition} before batch 1. */

@@ -1,6 +1,7 @@
 package io.tallystream.engine;
 
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
@@ -28,6 +29,9 @@ final class Program {
 
   /** Whether one record can become several shuffled rows. */
   final boolean expandsRecords;
+
+  /** Whether the map output can be far larger than the input: by more rows, or by computed text. */
+  final boolean enlargesRecords;
 
   /** Whether the partition of a record is known before any function has run. */
   final boolean partitionsByInputFields;
@@ -62,6 +66,14 @@ final class Program {
             || !pipeline.aggregates().stream().allMatch(Aggregate.BuiltIn.class::isInstance);
     shuffleSchema = selectShuffleFields();
     expandsRecords = mapTransforms.stream().anyMatch(Transform.FlatMap.class::isInstance);
+    enlargesRecords =
+        expandsRecords
+            || shuffleSchema.fields().stream()
+                .anyMatch(
+                    field ->
+                        field.type() == FieldType.STRING
+                            && (mapTransforms.stream().anyMatch(Transform.MapRow.class::isInstance)
+                                || !schemas.inputSchema().fields().contains(field)));
     filtersAfterShuffle = reduceTransforms.stream().anyMatch(Transform.Filter.class::isInstance);
     partitionsByInputFields =
         !expandsRecords

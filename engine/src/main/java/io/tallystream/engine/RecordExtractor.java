@@ -3,6 +3,7 @@ package io.tallystream.engine;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.engine.operator.RowBatch;
 import java.util.ArrayList;
@@ -68,6 +69,8 @@ final class RecordExtractor {
     RecordRanks ranks = referenceCount == 0 ? null : new RecordRanks(program);
     int[] nextRanks = new int[program.partitionCount];
     int missingCount = recordIndexes.cardinality() + referenceCount;
+    records.addRows(missingCount); // Reserves the space.
+    records.clear();
     Columns chunk = new Columns(program.schemas.inputSchema(), 0);
     RangeReader reader = new RangeReader();
     reader.openRange(blocks);
@@ -100,14 +103,30 @@ final class RecordExtractor {
   }
 
   private ByteSlice encodeGroup(int[] group, Columns selected) {
-    selected.clear();
-    for (int index : group) {
-      selected.appendRow(
-          records,
+    int[] rows = new int[group.length];
+    for (int position = 0; position < group.length; position++) {
+      int index = group[position];
+      rows[position] =
           RecordRanks.isReference(index)
               ? rowsByRank[RecordRanks.getPartition(index, program.partitionCount)][
                   RecordRanks.getRank(index, program.partitionCount)]
-              : rowsByIndex[index]);
+              : rowsByIndex[index];
+    }
+    selected.clear();
+    selected.addRows(rows.length);
+    // Column by column, so that the cache misses of scattered rows overlap.
+    for (int field = 0; field < selected.getSchema().getFieldCount(); field++) {
+      if (selected.getSchema().getField(field).type() == FieldType.STRING) {
+        for (int position = 0; position < rows.length; position++) {
+          selected.copyCell(field, position, records, field, rows[position]);
+        }
+      } else {
+        long[] source = records.getColumn(field);
+        long[] target = selected.getColumn(field);
+        for (int position = 0; position < rows.length; position++) {
+          target[position] = source[rows[position]];
+        }
+      }
     }
     ByteWriter output =
         new ByteWriter(selected.getSchema().getFieldCount() * (3 * group.length + 20));

@@ -42,7 +42,7 @@ final class VersionedJob implements CompiledJob {
 
   private final AtomicBoolean reloadRequested = new AtomicBoolean();
   private boolean reloaded;
-  private volatile boolean loadedFlatMap;
+  private volatile boolean loadedEnlargingVersion;
 
   VersionedJob(Program initial, JobResolver resolver) {
     this.initial = initial;
@@ -129,7 +129,7 @@ final class VersionedJob implements CompiledJob {
 
   @Override
   public boolean expandsRecords() {
-    return initial.expandsRecords || loadedFlatMap;
+    return initial.enlargesRecords || loadedEnlargingVersion;
   }
 
   /** Returns version 0, whose schemas and state layout every later version shares. */
@@ -182,8 +182,8 @@ final class VersionedJob implements CompiledJob {
         programs.remove(programs.keySet().iterator().next());
       }
       programs.put(key, loaded);
-      if (loaded.program().expandsRecords) {
-        loadedFlatMap = true;
+      if (loaded.program().enlargesRecords) {
+        loadedEnlargingVersion = true;
       }
     }
     return loaded;

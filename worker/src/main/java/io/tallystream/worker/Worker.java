@@ -47,7 +47,7 @@ public final class Worker {
     context
         .roster()
         .start(() -> storage.applyOrders(StorageOrders.getDefaultInstance()).getBlocksList());
-    Receiver receiver = new Receiver(context, storage.getBlockLog());
+    Receiver receiver = new Receiver(context, storage.getBlockLog(), job::expandsRecords);
     WorkerHealth health = storage.startHealthReports();
     SiteRedirector steering = new SiteRedirector(context, health::isDegraded);
     SiteServer.start(context, receiver, steering, job.getInputSchema());

@@ -36,6 +36,7 @@ public final class TestWorker {
   public final SimulatedHost host;
   public InputRateLimiter inputLimiter;
   public boolean degraded;
+  public boolean expandsRecords;
   private final Simulator simulator;
   private StorageService storage;
   private HttpRoutes routes;
@@ -55,7 +56,7 @@ public final class TestWorker {
           MembershipTracker tracker = context.roster().getTracker();
           tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));
           tracker.confirmMembership();
-          Receiver receiver = new Receiver(context, service.getBlockLog());
+          Receiver receiver = new Receiver(context, service.getBlockLog(), () -> expandsRecords);
           SiteServer.start(
               context, receiver, new SiteRedirector(context, () -> degraded), TestRecords.SCHEMA);
           routes = new HttpRoutes();

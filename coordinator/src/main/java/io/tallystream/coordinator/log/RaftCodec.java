@@ -32,7 +32,8 @@ final class RaftCodec {
     INSTANCE
   }
 
-  private static final int MAX_CHUNK_COUNT = 1 << 16;
+  /** A snapshot has a chunk per layer of the id index, so this must hold that of any heap. */
+  static final int MAX_CHUNK_COUNT = 1 << 22;
 
   private final RaftModelFactory factory = new DefaultRaftModelFactory();
   private final RaftGroup group;

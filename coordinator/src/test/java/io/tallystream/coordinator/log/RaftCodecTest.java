@@ -1,6 +1,8 @@
 package io.tallystream.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
@@ -12,6 +14,8 @@ import io.tallystream.protocol.proto.RaftChunkRequest;
 import io.tallystream.protocol.proto.RaftEntry;
 import io.tallystream.protocol.proto.RaftMessage;
 import io.tallystream.protocol.proto.RaftPosition;
+import io.tallystream.protocol.proto.RaftSnapshotChunk;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,25 @@ class RaftCodecTest {
   void limitsAnAppendToItsFirstEntryAtLeast() {
     assertThat(recodeMessage(APPEND, 1).getAppend().getEntriesList())
         .containsExactly(APPEND.getAppend().getEntries(0));
+  }
+
+  /** An index of 12 GB has up to 3 billion intervals, in 200,000 segments of up to 11 layers. */
+  @Test
+  void acceptsAChunkOfTheLargestSnapshot() {
+    Snapshot snapshot = new Snapshot(POSITION, Collections.nCopies(200_000 * 11, ByteString.EMPTY));
+    RaftSnapshotChunk chunk = snapshot.getChunk(1);
+
+    assertThatNoException()
+        .isThrownBy(
+            () -> RaftCodec.checkMessage(createSequencedMessage().setSnapshotChunk(chunk).build()));
+    assertThatThrownBy(
+            () ->
+                RaftCodec.checkMessage(
+                    createSequencedMessage()
+                        .setSnapshotChunk(
+                            chunk.toBuilder().setChunkCount(RaftCodec.MAX_CHUNK_COUNT + 1))
+                        .build()))
+        .hasMessageContaining("chunk_count");
   }
 
   @Test

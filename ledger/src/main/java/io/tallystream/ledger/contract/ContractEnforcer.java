@@ -21,6 +21,7 @@ import io.tallystream.ledger.audit.DamagedItemException;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.ManifestCheck;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CommitRequest;
@@ -177,7 +178,7 @@ public final class ContractEnforcer {
       return;
     }
     try {
-      ControlTotalsCheck.checkManifest(publish.getManifest());
+      ManifestCheck.checkManifest(publish.getManifest());
       if (!reseeding) {
         ControlTotalsCheck.checkTotals(
             publish, sumNextTotals(), spec.shardIndex(), spec.shardCount());

@@ -1,15 +1,12 @@
 package io.tallystream.ledger.contract;
 
 import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.ControlTotals;
-import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.Publish;
 import java.util.List;
 
 /** Checks that a batch's commits account for exactly the records of its manifest. */
 public final class ControlTotalsCheck {
-  private static final long MAX_RUN_LENGTH = 1L << 40;
 
   private ControlTotalsCheck() {}
 
@@ -25,19 +22,6 @@ public final class ControlTotalsCheck {
           .setShuffleChecksum(sum.getShuffleChecksum() + part.getShuffleChecksum());
     }
     return sum.build();
-  }
-
-  /**
-   * Throws {@link MalformedDataException} unless the manifest's runs add up to its record count.
-   */
-  static void checkManifest(Manifest manifest) {
-    countRecords(RunList.decodeRuns(manifest.getExcludedRuns()));
-    long runTotal = countRecords(RunList.decodeRuns(manifest.getAcceptedRuns()));
-    if (runTotal != manifest.getRecordCount()) {
-      throw new MalformedDataException(
-          "the runs hold %d records, but record_count=%d"
-              .formatted(runTotal, manifest.getRecordCount()));
-    }
   }
 
   /** Throws {@link MalformedDataException} unless the totals of all shards match the manifest. */
@@ -71,19 +55,5 @@ public final class ControlTotalsCheck {
                   sum.getEmittedRows(),
                   sum.getConsumedRows()));
     }
-  }
-
-  private static long countRecords(RunList runs) {
-    long recordCount = 0;
-    for (int run = 0; run < runs.getRunCount(); run++) {
-      long first = runs.getFirstSequence(run);
-      long count = runs.getCount(run);
-      if (count < 1 || count > MAX_RUN_LENGTH || first < 0 || first + (count - 1) < 0) {
-        throw new MalformedDataException(
-            "run has first_sequence=%d and count=%d".formatted(first, count));
-      }
-      recordCount += count;
-    }
-    return recordCount;
   }
 }

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** An outside reader, which queries the HTTP API of random shards throughout a run. */
 public final class LedgerReader {
@@ -124,10 +125,16 @@ public final class LedgerReader {
     }
   }
 
-  /** A shard may lose the rows of past batches, but manifests and rejects only expire. */
+  /**
+   * A shard may lose the rows of past batches, but manifests and rejects only expire, by the
+   * setting or on a full disk.
+   */
   private boolean mayExpire(Kind kind) {
     boolean hasShortRetention =
-        cluster.getSpec().settings().containsKey(LedgerSettings.AUDIT_BYTES.name());
+        cluster.getSpec().settings().containsKey(LedgerSettings.AUDIT_BYTES.name())
+            || Stream.of(Role.LEDGER, Role.COORDINATOR)
+                .flatMap(role -> cluster.listNodes(role).stream())
+                .anyMatch(node -> node.getHost().getDisk().wasCapacityLimited());
     return kind == Kind.ROWS || (kind != Kind.TOTALS && hasShortRetention);
   }
 

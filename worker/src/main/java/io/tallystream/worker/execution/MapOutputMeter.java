@@ -1,24 +1,31 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.protocol.proto.MapExpansion;
+import io.tallystream.protocol.proto.PlanRange;
 
 /**
- * Measures the map output per record of a job with a flatMap, by which the leader sizes batches.
+ * Measures the map output per record of a job that enlarges records, by which the leader sizes
+ * batches.
  */
 final class MapOutputMeter {
   /** The weight that the earlier tasks keep after each new one. */
   private static final double DECAY = 0.75;
+
+  /** A task that reached its limit rejected records, whose output is unknown. */
+  private static final int LIMITED_FACTOR = 16;
 
   private long latestBatch;
   private double byteCount;
   private double recordCount;
 
   /** Adds a task that produced the sections of all partitions. */
-  void recordTask(long batch, long taskRecordCount, long taskByteCount) {
-    if (batch >= latestBatch && taskRecordCount > 0) {
+  void recordTask(long batch, PlanRange range, long taskByteCount) {
+    if (batch >= latestBatch && range.getRecordCount() > 0 && !range.getRejectsOnly()) {
+      boolean limited =
+          range.getOutputLimitBytes() > 0 && taskByteCount >= range.getOutputLimitBytes();
       latestBatch = batch;
-      byteCount = DECAY * byteCount + (double) taskByteCount;
-      recordCount = DECAY * recordCount + (double) taskRecordCount;
+      byteCount = DECAY * byteCount + (double) taskByteCount * (limited ? LIMITED_FACTOR : 1);
+      recordCount = DECAY * recordCount + range.getRecordCount();
     }
   }
 

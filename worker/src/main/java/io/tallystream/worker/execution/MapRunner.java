@@ -141,9 +141,8 @@ final class MapRunner {
             output -> {
               runningCount--;
               if (context.job().expandsRecords()
-                  && !range.getRejectsOnly()
                   && targets.getPartitions().cardinality() == context.cluster().partitionCount()) {
-                outputMeter.recordTask(batch, range.getRecordCount(), output.byteCount());
+                outputMeter.recordTask(batch, range, output.byteCount());
               }
               output
                   .messages()

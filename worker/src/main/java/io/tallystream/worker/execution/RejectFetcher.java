@@ -4,7 +4,6 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.runtime.TaskExecutor;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -53,11 +52,7 @@ final class RejectFetcher {
                                   RecordLookup.newBuilder()
                                       .setBatch(key.batch())
                                       .setRangeIndex(key.rangeIndex()))
-                          .addItems(
-                              RecordLookup.Item.newBuilder()
-                                  .setAttempt(attempt.spec.getAttempt())
-                                  .setPartition(attempt.partition)
-                                  .addAllRecordIndexes(IntArrayList.wrap(recordIndexes))));
+                          .addItems(createItem(attempt, recordIndexes)));
         }
       }
     }
@@ -88,6 +83,18 @@ final class RejectFetcher {
             onOutput.run();
           });
     }
+  }
+
+  private static RecordLookup.Item.Builder createItem(
+      PartitionAttempt attempt, int[] recordIndexes) {
+    RecordLookup.Item.Builder item =
+        RecordLookup.Item.newBuilder()
+            .setAttempt(attempt.spec.getAttempt())
+            .setPartition(attempt.partition);
+    for (int recordIndex : recordIndexes) {
+      item.addRecordIndexes(recordIndex);
+    }
+    return item;
   }
 
   /**

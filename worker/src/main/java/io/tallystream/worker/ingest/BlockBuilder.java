@@ -5,18 +5,24 @@ import io.tallystream.api.data.ByteWriter;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.RunList;
 import io.tallystream.worker.context.WorkerContext;
+import java.util.function.BooleanSupplier;
 
 /** Collects the frames of one block, within the limits on its bytes, records and runs. */
 final class BlockBuilder {
+  /** A batch cannot divide a block, so that of a job which expands records has fewer of them. */
+  private static final long MAX_EXPANDED_RECORD_COUNT = 4_096;
+
   private final long maxBytes;
   private final long maxRecordCount;
   private final long maxRunCount;
+  private final BooleanSupplier expandsRecords;
   private final RunList runs = new RunList();
   private final ByteWriter encodedRuns = new ByteWriter(0);
   private final ByteWriter bodies = new ByteWriter(0);
   private int recordCount;
 
-  BlockBuilder(WorkerContext context) {
+  BlockBuilder(WorkerContext context, BooleanSupplier expandsRecords) {
+    this.expandsRecords = expandsRecords;
     maxBytes = context.getSetting(IngestSettings.MAX_BLOCK_BYTES);
     maxRecordCount = context.getSetting(IngestSettings.MAX_BLOCK_RECORDS);
     maxRunCount = context.getSetting(IngestSettings.MAX_BLOCK_RUNS);
@@ -35,6 +41,8 @@ final class BlockBuilder {
     return isEmpty()
         || (runs.getRunCount() < maxRunCount
             && recordCount + frame.recordCount() <= maxRecordCount
+            && (recordCount + frame.recordCount() <= MAX_EXPANDED_RECORD_COUNT
+                || !expandsRecords.getAsBoolean())
             && bodies.getLength() + frame.body().length() <= maxBytes);
   }
 

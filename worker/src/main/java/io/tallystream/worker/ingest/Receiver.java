@@ -9,6 +9,7 @@ import io.tallystream.worker.storage.BlockLog.AppendListener;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits frames, and commits them to the block log in the groups that {@link CommitTimer} ends. */
@@ -32,10 +33,10 @@ public final class Receiver {
   private long openBytes;
   private long pendingBytes;
 
-  public Receiver(WorkerContext context, BlockLog log) {
+  public Receiver(WorkerContext context, BlockLog log, BooleanSupplier expandsRecords) {
     this.context = context;
     this.log = log;
-    builder = new BlockBuilder(context);
+    builder = new BlockBuilder(context, expandsRecords);
     openingLimiter =
         new GapRateLimiter(
             context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR), context.admission());

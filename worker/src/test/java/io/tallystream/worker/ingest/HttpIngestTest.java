@@ -14,6 +14,7 @@ import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,30 @@ class HttpIngestTest {
         .isEqualTo("200 {\"acknowledged\": 200}");
     assertThat(cluster.getWorker(1).readAllRows()).hasSize(200);
     assertThat(postRecords("text/csv", csv, Principal.LOCAL).status()).isEqualTo(503);
+  }
+
+  @Test
+  void endsBlocksEarlyOnlyForAJobThatExpandsRecords() {
+    cluster = new TestWorkers(1, "ab", Map.of());
+    String csv =
+        IntStream.range(0, 10_000)
+            .mapToObj(sequence -> "1,1," + sequence + ",01,0,5")
+            .collect(Collectors.joining("\n", HEADER, ""));
+    AtomicLong blockCount =
+        cluster
+            .getWorker(0)
+            .host
+            .getEnvironment()
+            .getMetrics()
+            .getMetric("ingest_blocks_total", "")
+            .value();
+
+    postRecords("text/csv", csv, Principal.LOCAL);
+    assertThat(blockCount).hasValue(1);
+
+    cluster.getWorker(0).expandsRecords = true;
+    postRecords("text/csv", csv, Principal.LOCAL);
+    assertThat(blockCount).hasValue(1 + 3);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.commit;
 
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.DiscardCommits;
@@ -13,6 +14,7 @@ import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.ManifestCheck;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Manifest;
@@ -32,6 +34,11 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
   private static final AlarmType AUDIT_TRAIL_MISSING =
       new AlarmType(
           "audit_trail_missing", "Start the nodes that held the data, on their original disks.");
+
+  private static final AlarmType MANIFEST_INVALID =
+      new AlarmType(
+          "manifest_invalid",
+          "This is a defect of Tallystream. Stop the cluster, and run `tally cluster export-records`.");
 
   /** How long outputs that fail a check are kept, before the batch is computed again. */
   static final long DISCARD_DELAY_MILLIS = Timeouts.RESTART_MILLIS;
@@ -141,9 +148,22 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
       commands.add(new RaiseAlarm(JobAlarms.CONTROL_TOTALS, "", imbalance.get()));
       pending.forEach(shard -> discardIfDue(shard, commands));
     } else if (batch > metadata.getIntentBatch()) {
-      commands.add(new LogIntent(batch));
+      commands.add(planIntent(batch));
     } else {
       pending.forEach(shard -> publishIfChecked(shard, batch, totals, commands));
+    }
+  }
+
+  private Command planIntent(long batch) {
+    try {
+      ManifestCheck.checkManifest(metadata.getPlan(batch).getManifest());
+      return new LogIntent(batch);
+    } catch (MalformedDataException invalid) {
+      return new RaiseAlarm(
+          MANIFEST_INVALID,
+          "",
+          "The ledger would refuse the manifest of batch %d: %s"
+              .formatted(batch, invalid.getMessage()));
     }
   }
 

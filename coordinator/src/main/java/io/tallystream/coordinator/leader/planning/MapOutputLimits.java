@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Bounds the map output of a job with a flatMap by the workers' heaps. Batches and ranges are sized
- * by the measured output per record, so that a range reaches its limit only if that grows fourfold
- * at once. See journal/map-output-limit.md.
+ * Bounds the map output of a job that enlarges records by the workers' heaps. Batches and ranges
+ * are sized by the measured output per record, so that a range reaches its limit only if that grows
+ * fourfold at once. See journal/map-output-limit.md.
  */
 record MapOutputLimits(long batchBytes, long rangeBytes, long bytesPerRecord) {
   private static final int HEAP_BYTES_PER_BATCH_BYTE = 32;
@@ -24,10 +24,13 @@ record MapOutputLimits(long batchBytes, long rangeBytes, long bytesPerRecord) {
 
   private static final long UNMEASURED_BYTES_PER_RECORD = 4096;
 
+  /** Input that expands little says nothing about the next, so batches never grow beyond this. */
+  private static final long MIN_BYTES_PER_RECORD = 64;
+
   /** Older measurements are those of workers that no longer map. */
   private static final long MEASUREMENT_WINDOW_BATCHES = 60;
 
-  /** Returns the limits that follow from the live workers' reports, if the job has a flatMap. */
+  /** Returns the limits that follow from the live workers' reports, if the job enlarges records. */
   static Optional<MapOutputLimits> computeLimits(List<WorkerReport> reports) {
     List<MapExpansion> expansions =
         reports.stream()
@@ -54,7 +57,7 @@ record MapOutputLimits(long batchBytes, long rangeBytes, long bytesPerRecord) {
                 .mapToLong(report -> report.getMaxHeapBytes() / HEAP_BYTES_PER_BATCH_BYTE)
                 .sum(),
             Math.min(MAX_RANGE_BYTES, leastHeapBytes / HEAP_BYTES_PER_RANGE_BYTE),
-            Math.max(1, bytesPerRecord)));
+            Math.max(MIN_BYTES_PER_RECORD, bytesPerRecord)));
   }
 
   long getMaxBatchRecords() {

@@ -2,8 +2,11 @@ package io.tallystream.coordinator.leader.commit;
 
 import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.BatchCut;
 import io.tallystream.protocol.proto.CommittedPlan;
 import io.tallystream.protocol.proto.ControlTotals;
+import io.tallystream.protocol.proto.CutRange;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.OutputDigests;
 import java.util.Map;
@@ -32,6 +35,10 @@ class PublicationPolicyTest {
             "intent logged",
             cluster -> logIntent(commitBatch(cluster, totals -> {}), 0),
             "publish 5 with 1 totals"),
+        table.createRow(
+            "manifest that a shard would refuse",
+            PublicationPolicyTest::commitInvalidRun,
+            "raise manifest_invalid"),
         table.createRow(
             "missing record",
             cluster -> commitBatch(cluster, totals -> totals.setFiltered(0)),
@@ -122,5 +129,21 @@ class PublicationPolicyTest {
         MetadataEntry.newBuilder()
             .setPublishIntent(5)
             .setOutputDigests(OutputDigests.newBuilder().setBatch(5).addDigests(digest)));
+  }
+
+  /** Plans and commits batch 6, whose run passes the greatest sequence. */
+  private static void commitInvalidRun(TestCluster cluster) {
+    RunList runs = new RunList();
+    runs.addRun(1, 2, Long.MAX_VALUE - 1, TestCluster.RECORDS_PER_BATCH, 0);
+    BatchCut.Builder cut =
+        BatchCut.newBuilder()
+            .setPreviousPlanHash(cluster.metadata.getLastHeader().getPlanHash())
+            .addRanges(
+                CutRange.newBuilder()
+                    .setBlocks(TestCluster.createBlocks(5, 6))
+                    .addBlockRuns(runs.encodeRuns()));
+    commitBatch(
+        cluster.publishBatches(5).appendEntry(MetadataEntry.newBuilder().setCut(cut)),
+        totals -> {});
   }
 }

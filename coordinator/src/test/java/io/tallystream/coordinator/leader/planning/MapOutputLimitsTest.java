@@ -11,7 +11,7 @@ class MapOutputLimitsTest {
   private static final long HEAP_BYTES = 1L << 30;
 
   @Test
-  void limitsNoJobWithoutAFlatMap() {
+  void limitsNoJobThatKeepsTheSizeOfRecords() {
     assertThat(MapOutputLimits.computeLimits(List.of(WorkerReport.getDefaultInstance()))).isEmpty();
   }
 
@@ -20,11 +20,11 @@ class MapOutputLimitsTest {
     assertThat(computeLimits(createReport(0, 0), createReport(0, 0)).getMaxBatchRecords())
         .isEqualTo(2_048);
     assertThat(computeLimits(createReport(0, 0), createReport(1, 32)).getMaxBatchRecords())
-        .isEqualTo(262_144);
-    assertThat(computeLimits(createReport(50, 64), createReport(100, 32)).bytesPerRecord())
-        .isEqualTo(64);
-    assertThat(computeLimits(createReport(40, 64), createReport(100, 32)).bytesPerRecord())
-        .isEqualTo(32);
+        .isEqualTo(131_072);
+    assertThat(computeLimits(createReport(50, 256), createReport(100, 128)).bytesPerRecord())
+        .isEqualTo(256);
+    assertThat(computeLimits(createReport(40, 256), createReport(100, 128)).bytesPerRecord())
+        .isEqualTo(128);
   }
 
   @Test
