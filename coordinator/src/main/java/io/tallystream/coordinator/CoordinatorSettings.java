@@ -102,7 +102,7 @@ public final class CoordinatorSettings {
           30_000,
           100,
           86_400_000,
-          "Time in which every changed partition is checkpointed once.");
+          "Time in which every changed partition is checkpointed once. Unless it is set, the built-in ledger allows up to 10 times as long for a large state.");
   public static final Setting CHECKPOINT_RECORDS =
       new Setting(
           "checkpoint_interval_records",

@@ -32,7 +32,10 @@ final class LogCompactor {
   private final long intervalBytes;
   private final long intervalEntries;
   private List<SnapshotChunk> latestChunks = new ArrayList<>();
+
+  /** Most of what the last snapshot wrote, which includes the plans of the interval before it. */
   private long latestImageBytes;
+
   private long bytesSinceSnapshot;
   private int unfinishedSnapshotCount;
 
@@ -53,7 +56,6 @@ final class LogCompactor {
   /** Restarts the interval after the state was replaced by {@code snapshot}. */
   void recordInstalledSnapshot(Snapshot snapshot) {
     latestChunks = new ArrayList<>();
-    latestImageBytes = snapshot.getByteCount();
     bytesSinceSnapshot = 0;
   }
 
@@ -79,7 +81,8 @@ final class LogCompactor {
     }
   }
 
-  void recordDurableSnapshot() {
+  void recordDurableSnapshot(long writtenBytes) {
+    latestImageBytes = writtenBytes / 4 * 3;
     unfinishedSnapshotCount--;
   }
 
@@ -97,7 +100,6 @@ final class LogCompactor {
     for (int chunkIndex = 0; chunkIndex < snapshot.chunks().size(); chunkIndex++) {
       latestChunks.add(codec.decodeChunk(snapshot.getChunk(chunkIndex)));
     }
-    latestImageBytes = snapshot.getByteCount();
   }
 
   private long getEffectiveIntervalBytes() {

@@ -269,15 +269,12 @@ final class RaftReplica {
     metrics.snapshotsTaken.increment();
     submitStep(() -> compactor.recordImage(state.log(), snapshot));
     snapshotWriter.submitTask(
-        () -> {
-          store.getSnapshotStore().writeSnapshot(snapshot);
-          return snapshot.getIndex();
-        },
-        index ->
+        () -> store.getSnapshotStore().writeSnapshot(snapshot),
+        writtenBytes ->
             submitStep(
                 () -> {
-                  compactor.recordDurableSnapshot();
-                  store.deleteFilesBefore(index);
+                  compactor.recordDurableSnapshot(writtenBytes);
+                  store.deleteFilesBefore(snapshot.getIndex());
                 }));
   }
 

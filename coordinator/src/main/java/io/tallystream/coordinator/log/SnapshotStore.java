@@ -10,56 +10,142 @@ import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps the newest snapshot on disk, as one file with one record per chunk. Thread-safe. */
+/**
+ * Keeps the newest snapshot on disk, as one file with one record per chunk. Retained plans are in
+ * many snapshots, so the record of a chunk that is already stored only refers to it. Thread-safe.
+ */
 final class SnapshotStore {
-  private final RecordLog files;
-  private long storedIndex;
+  /** An earlier file is kept only if the next snapshot uses one part in this many of it. */
+  private static final int MAX_FILE_BYTES_PER_USED_BYTE = 4;
 
   /** A store and its newest complete snapshot, or {@link Snapshot#NONE}. */
   record Recovered(SnapshotStore store, Snapshot snapshot) {}
 
-  private SnapshotStore(RecordLog files, long storedIndex) {
+  private record Position(long fileId, long offset) {}
+
+  /** Identifies a chunk by the array that holds it, which never changes. */
+  private static final class ChunkKey {
+    private final ByteSlice data;
+
+    ChunkKey(ByteString chunk) {
+      data = ByteStrings.toSlice(chunk);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof ChunkKey key
+          && key.data.array() == data.array()
+          && key.data.offset() == data.offset()
+          && key.data.length() == data.length();
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(data.array()) + data.offset();
+    }
+  }
+
+  private final RecordLog files;
+
+  /** By file, the size of the chunks that it holds itself. */
+  private final Map<Long, Long> byteCountsByFile;
+
+  private Map<ChunkKey, Position> storedChunks;
+  private long storedIndex;
+
+  private SnapshotStore(RecordLog files, Recovery recovery) {
     this.files = files;
-    this.storedIndex = storedIndex;
+    storedIndex = recovery.newest.getIndex();
+    byteCountsByFile = recovery.byteCountsByFile;
+    storedChunks = recovery.newestPositions;
   }
 
   static Recovered recoverStore(Disk disk, long randomSeed) throws IOException {
     Recovery recovery = new Recovery();
     RecordLog.Options options = new RecordLog.Options("metadata-snapshot", Long.MAX_VALUE, 0);
     RecordLog files = RecordLog.openLog(disk, options, randomSeed, recovery);
-    SnapshotStore store = new SnapshotStore(files, recovery.newest.getIndex());
-    store.deleteFilesExcept(recovery.newestFileId);
+    SnapshotStore store = new SnapshotStore(files, recovery);
+    store.deleteUnusedFiles(recovery.newestFileId);
     return new Recovered(store, recovery.newest);
   }
 
-  /** Makes {@code snapshot} durable, unless a newer one already is. */
-  synchronized void writeSnapshot(Snapshot snapshot) throws IOException {
+  /** Makes {@code snapshot} durable, unless a newer one already is. Returns the bytes written. */
+  synchronized long writeSnapshot(Snapshot snapshot) throws IOException {
     if (snapshot.getIndex() <= storedIndex) {
-      return;
+      return 0;
     }
+    List<ChunkKey> keys = snapshot.chunks().stream().map(ChunkKey::new).toList();
+    Map<ChunkKey, Position> positions = findReusableChunks(keys);
     files.startNewFile();
-    for (int chunkIndex = 0; chunkIndex < snapshot.chunks().size(); chunkIndex++) {
-      files.appendRecord(ByteSlice.wrap(snapshot.getChunk(chunkIndex).toByteArray()));
+    long writtenBytes = 0;
+    for (int chunkIndex = 0; chunkIndex < keys.size(); chunkIndex++) {
+      RaftSnapshotChunk chunk = snapshot.getChunk(chunkIndex);
+      Position position = positions.get(keys.get(chunkIndex));
+      if (position != null) {
+        chunk =
+            chunk.toBuilder()
+                .clearData()
+                .setDataFileId(position.fileId())
+                .setDataOffset(position.offset())
+                .build();
+      }
+      RecordLocation location = files.appendRecord(ByteSlice.wrap(chunk.toByteArray()));
+      positions.putIfAbsent(
+          keys.get(chunkIndex), new Position(location.fileId(), location.offset()));
+      writtenBytes += chunk.getData().size();
     }
     files.sync();
     storedIndex = snapshot.getIndex();
-    deleteFilesExcept(files.getActiveFileId());
+    storedChunks = positions;
+    byteCountsByFile.put(files.getActiveFileId(), writtenBytes);
+    deleteUnusedFiles(files.getActiveFileId());
+    return writtenBytes;
   }
 
-  private void deleteFilesExcept(long retainedFileId) throws IOException {
+  private Map<ChunkKey, Position> findReusableChunks(List<ChunkKey> keys) {
+    Map<ChunkKey, Position> positions = new HashMap<>();
+    Map<Long, Long> usedBytesByFile = new HashMap<>();
+    for (ChunkKey key : keys) {
+      Position position = storedChunks.get(key);
+      if (position != null && positions.put(key, position) == null) {
+        usedBytesByFile.merge(position.fileId(), (long) key.data.length(), Long::sum);
+      }
+    }
+    positions
+        .values()
+        .removeIf(
+            position ->
+                MAX_FILE_BYTES_PER_USED_BYTE * usedBytesByFile.getOrDefault(position.fileId(), 0L)
+                    <= byteCountsByFile.getOrDefault(position.fileId(), 0L));
+    return positions;
+  }
+
+  private void deleteUnusedFiles(long snapshotFileId) throws IOException {
+    Set<Long> usedFileIds = new HashSet<>(List.of(snapshotFileId, files.getActiveFileId()));
+    storedChunks.values().forEach(position -> usedFileIds.add(position.fileId()));
+    byteCountsByFile.keySet().retainAll(usedFileIds);
     for (long fileId : files.listFileIds()) {
-      if (fileId != retainedFileId && fileId != files.getActiveFileId()) {
+      if (!usedFileIds.contains(fileId)) {
         files.deleteFile(fileId);
       }
     }
   }
 
   private static final class Recovery implements RecordLog.Visitor {
+    private final Map<Position, ByteString> dataByPosition = new HashMap<>();
+    private final Map<Long, Long> byteCountsByFile = new HashMap<>();
     private final List<ByteString> chunks = new ArrayList<>();
+    private final Map<ChunkKey, Position> positions = new HashMap<>();
     private long currentFileId;
     private Snapshot newest = Snapshot.NONE;
+    private Map<ChunkKey, Position> newestPositions = Map.of();
     private long newestFileId;
 
     @Override
@@ -68,11 +154,24 @@ final class SnapshotStore {
       if (location.fileId() != currentFileId) {
         currentFileId = location.fileId();
         chunks.clear();
+        positions.clear();
       }
-      chunks.add(chunk.getData());
+      Position dataPosition = new Position(chunk.getDataFileId(), chunk.getDataOffset());
+      if (chunk.hasData()) {
+        dataPosition = new Position(location.fileId(), location.offset());
+        dataByPosition.put(dataPosition, chunk.getData());
+        byteCountsByFile.merge(currentFileId, (long) chunk.getData().size(), Long::sum);
+      }
+      ByteString data = dataByPosition.get(dataPosition);
+      if (data == null) {
+        return; // The chunk is lost.
+      }
+      chunks.add(data);
+      positions.put(new ChunkKey(data), dataPosition);
       RaftPosition position = chunk.getPosition();
       if (chunks.size() == chunk.getChunkCount() && position.getIndex() > newest.getIndex()) {
         newest = new Snapshot(position, List.copyOf(chunks));
+        newestPositions = new HashMap<>(positions);
         newestFileId = currentFileId;
       }
     }

@@ -47,11 +47,13 @@ public record PolicyTable(Policy.Factory policy, Supplier<TestCluster> clusterFa
   private static String formatCommand(Command command) {
     if (command instanceof StartAttempt start) {
       AttemptSpec spec = start.spec();
-      return "start p%d on %s from %d, %s: %s"
+      return "start p%d on %s from %s, %s: %s"
           .formatted(
               spec.getPartition(),
               start.worker().name,
-              spec.getCheckpoint().getBatch(),
+              spec.hasStateSource()
+                  ? spec.getStateSource().getBatch() + " on " + spec.getStateSource().getNode()
+                  : String.valueOf(spec.getCheckpoint().getBatch()),
               spec.getSeed() ? "seeding" : "committing after " + spec.getCommitAfterBatch(),
               start.reason());
     } else if (command instanceof StopAttempt stop) {

@@ -90,10 +90,9 @@ public final class AdmissionController {
     return meter.getMeanDelayMillis() / (SATURATED_DELAY_FRACTION * policy.targetDelayMillis());
   }
 
-  /** Returns the time in which the cluster could publish all unreleased records. */
+  /** Returns the time in which the cluster could publish the records that a recovery replays. */
   public long getLineageMillis() {
-    return (long)
-        (1_000 * metadata.countRecords(0, metadata.getPlannedBatch()) / getCapacityPerSecond());
+    return (long) (1_000 * state.countReplayedRecords(metadata) / getCapacityPerSecond());
   }
 
   /** Returns the records per second that the cluster can publish, which is positive. */

@@ -70,18 +70,19 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
     CheckpointProgress progress = state.checkpointProgress;
     ClusterSpec cluster = state.cluster;
     long publishedBatch = state.publication.getPublishedBatch();
-    double intervalMillis = (double) cluster.getSetting(CoordinatorSettings.CHECKPOINT_INTERVAL);
+    int usagePercent = findLogUsagePercent();
+    CheckpointPace pace = CheckpointPace.findPace(state, metadata, usagePercent);
+    double intervalMillis = pace.intervalMillis();
     double timeShare = (nowMillis - progress.getRoundMillis()) / intervalMillis;
     double recordShare =
         (double) metadata.countRecords(progress.getCreditedBatch(), publishedBatch)
-            / cluster.getSetting(CoordinatorSettings.CHECKPOINT_RECORDS);
+            / pace.recordCount();
     // Time is credited continuously and records once per batch, so a batch adds only its excess.
     double batchTimeShare =
         measureCutMillis(progress.getCreditedBatch(), publishedBatch) / intervalMillis;
-    double maxRecordShare =
-        batchTimeShare * cluster.getSetting(CoordinatorSettings.CHECKPOINT_MAX_SPEEDUP);
+    double maxRecordShare = batchTimeShare * pace.maxSpeedup();
     double share =
-        timeShare * getPressureFactor()
+        timeShare * getPressureFactor(usagePercent)
             + Math.max(0, Math.min(recordShare, maxRecordShare) - batchTimeShare);
     return Math.min(
         progress.getCredit() + share * cluster.partitionCount(),
@@ -101,13 +102,15 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
     return metadata.getPlan(batch).getManifest().getHeader().getCutTimeMillis();
   }
 
-  private int getPressureFactor() {
-    int usagePercent =
-        state.workers.getWorkers().stream()
-            .filter(worker -> worker.isLive())
-            .mapToInt(worker -> worker.getReport().getStorage().getLogUsagePercent())
-            .max()
-            .orElse(0);
+  private int findLogUsagePercent() {
+    return state.workers.getWorkers().stream()
+        .filter(worker -> worker.isLive())
+        .mapToInt(worker -> worker.getReport().getStorage().getLogUsagePercent())
+        .max()
+        .orElse(0);
+  }
+
+  private static int getPressureFactor(int usagePercent) {
     if (usagePercent >= 100) {
       return FULL_LOG_FACTOR;
     }

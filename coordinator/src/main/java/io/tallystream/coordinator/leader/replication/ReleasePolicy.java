@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader.replication;
 
-import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.ClearAlarm;
@@ -48,8 +47,7 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
   /** Returns whether published batches have waited too long for a release. */
   public boolean isReleaseOverdue() {
     return state.checkpointProgress.getReleaseWaitMillis(nowMillis)
-        > 2 * state.cluster.getSetting(CoordinatorSettings.CHECKPOINT_INTERVAL)
-            + RELEASE_GRACE_MILLIS;
+        > 2 * CheckpointPace.findSlowestPace(state).intervalMillis() + RELEASE_GRACE_MILLIS;
   }
 
   private Optional<Release> findRelease(int copyCount) {

@@ -54,7 +54,7 @@ public record SpeculationPolicy(ClusterState state, Metadata metadata, long nowM
 
   /** Returns how long the replay for a second attempt would delay every worker. */
   private long estimateReplayMillis() {
-    long recordCount = metadata.countRecords(0, metadata.getPlannedBatch());
+    long recordCount = state.countReplayedRecords(metadata);
     int workerCount = Math.max(1, state.workers.getWorkers().size());
     return Math.min(
         FailureDetector.MAX_PAUSE_MILLIS, recordCount / workerCount / REPLAY_RECORDS_PER_MILLI);

@@ -167,4 +167,15 @@ public final class ClusterState {
     checkpoints.replaceInventory(
         worker, previous.getCheckpointsList(), current.getCheckpointsList());
   }
+
+  /** Returns whether new attempts can start from the ledger, as far as its last statuses say. */
+  public boolean hasStatesInLedger() {
+    return shards.getShards().stream().anyMatch(shard -> shard.getStatus().getStoresState());
+  }
+
+  /** Returns the records that a new attempt makes the workers scan. */
+  public long countReplayedRecords(Metadata metadata) {
+    return metadata.countRecords(
+        hasStatesInLedger() ? publication.getPublishedBatch() : 0, metadata.getPlannedBatch());
+  }
 }

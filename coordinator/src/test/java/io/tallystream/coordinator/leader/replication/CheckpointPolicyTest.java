@@ -3,6 +3,7 @@ package io.tallystream.coordinator.leader.replication;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
+import io.tallystream.protocol.config.Setting;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -81,9 +82,47 @@ class CheckpointPolicyTest {
                 cluster.reportShard(shard -> shard.setPublishedBatch(5)).advanceTime(5_000)));
   }
 
+  /** Each row lets 3 s pass, which is a tenth of the default interval. */
+  @TestFactory
+  Stream<DynamicTest> stretchesDefaultIntervalForStateInLedger() {
+    PolicyTable defaults = new PolicyTable(CheckpointPolicy::new, () -> createCluster(Map.of()));
+    return Stream.of(
+        defaults.createRow(
+            "small state", cluster -> reportState(cluster, true, 100), "credit 0.20"),
+        defaults.createRow(
+            "medium state", cluster -> reportState(cluster, true, 256), "credit 0.10"),
+        defaults.createRow(
+            "large state without a hot copy",
+            cluster -> reportState(cluster, true, 4_096),
+            "credit 0.05"),
+        defaults.createRow(
+            "another sink", cluster -> reportState(cluster, false, 4_096), "credit 0.20"),
+        defaults.createRow(
+            "log half full",
+            cluster ->
+                reportState(cluster, true, 4_096)
+                    .reportStorage(2, storage -> storage.setLogUsagePercent(50)),
+            "credit 0.20"),
+        table.createRow(
+            "interval given", cluster -> reportState(cluster, true, 4_096), "credit 0.60"));
+  }
+
+  private static TestCluster reportState(
+      TestCluster cluster, boolean inLedger, long mebibytesPerPartition) {
+    for (int index = 0; index < 2; index++) {
+      cluster.reportProgress(
+          index, progress -> progress.setStateBytes(mebibytesPerPartition << 20));
+    }
+    return cluster.reportShard(shard -> shard.setStoresState(inLedger)).advanceTime(3_000);
+  }
+
   private static TestCluster createCluster() {
+    return createCluster(Map.of(CoordinatorSettings.CHECKPOINT_INTERVAL, 10_000));
+  }
+
+  private static TestCluster createCluster(Map<Setting, Integer> settings) {
     TestCluster cluster =
-        TestCluster.createSettled(3, 2, Map.of(CoordinatorSettings.CHECKPOINT_INTERVAL, 10_000))
+        TestCluster.createSettled(3, 2, settings)
             .publishBatches(6)
             .runAttempt(0, 0, 6)
             .runAttempt(1, 1, 6);

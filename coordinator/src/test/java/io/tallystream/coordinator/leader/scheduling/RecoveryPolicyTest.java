@@ -26,6 +26,19 @@ class RecoveryPolicyTest {
     return Stream.of(
         table.createRow("running attempt", cluster -> {}),
         table.createRow(
+            "state in the ledger, and no live checkpoint",
+            cluster ->
+                storeStates(cluster).disconnectWorker(0).disconnectWorker(1).disconnectWorker(2),
+            "start p0 on w3 from 6 on l0, committing after 5: RECOVERY"),
+        table.createRow(
+            "two failed fetches",
+            cluster -> failFetches(cluster, 2).disconnectWorker(0),
+            "start p0 on w1 from 6 on l0, committing after 5: RECOVERY"),
+        table.createRow(
+            "three failed fetches",
+            cluster -> failFetches(cluster, 3).disconnectWorker(0),
+            "start p0 on w1 from 2, committing after 5: RECOVERY"),
+        table.createRow(
             "crash",
             cluster -> cluster.disconnectWorker(0),
             "start p0 on w1 from 2, committing after 5: RECOVERY"),
@@ -130,5 +143,18 @@ class RecoveryPolicyTest {
                     .runAttempt(0, 1, 0)
                     .runAttempt(1, 1, 0)
                     .suspectWorkers(0)));
+  }
+
+  private static TestCluster storeStates(TestCluster cluster) {
+    return cluster.reportShard(shard -> shard.setStoresState(true));
+  }
+
+  private static TestCluster failFetches(TestCluster cluster, int count) {
+    for (int index = 0; index < count; index++) {
+      cluster
+          .reportProgress(0, progress -> progress.setLoading(true).setSourceFailed(false))
+          .reportProgress(0, progress -> progress.setSourceFailed(true));
+    }
+    return storeStates(cluster);
   }
 }

@@ -1,0 +1,347 @@
+package io.tallystream.simulation.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.Commit;
+import io.tallystream.api.sink.CommitSummary;
+import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.api.sink.Retention;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.api.sink.SinkManifest;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.api.sink.WriteToken;
+import io.tallystream.engine.PartitionState;
+import io.tallystream.engine.ReduceResult;
+import io.tallystream.engine.testkit.TestRange;
+import io.tallystream.ledger.filesink.FileSink;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.StateCommit;
+import io.tallystream.ledger.store.StateSink;
+import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.changelog.StateReplica;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.runtime.Metrics;
+import io.tallystream.simulation.model.Rows;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs random pipelines twice: from lineage with keyed rows, and through the file sink's changelog,
+ * from which the state is often restored. The first batches may be of release 0.1.
+ */
+class StateChangelogTest {
+  private static final WriteToken TOKEN = new WriteToken(0, 0);
+  private static final int BATCH_COUNT = 24;
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void restoresTheStateOfLineageAndServesItsRows(int seed) throws IOException {
+    try (Run run = new Run(seed)) {
+      for (int batch = 1; batch <= BATCH_COUNT; batch++) {
+        run.publishNextBatch();
+        run.compactAndReopen();
+        run.checkReads();
+        run.restoreStates();
+      }
+      for (int batch = 1; batch <= BATCH_COUNT; batch++) {
+        run.checkChangedRows(batch);
+      }
+      assertThat(run.metrics.getMetric("ledger_sink_damage_total", "").value().get()).isZero();
+    }
+  }
+
+  @Test
+  void refusesStateOfAnotherPlan() throws IOException {
+    try (Run run = new Run(2)) {
+      run.publishNextBatch();
+      run.publishNextBatch();
+
+      assertThat(run.sink.readState(1, getPlanHash(1), 0)).isPresent();
+      assertThat(run.sink.readState(1, getPlanHash(2), 0)).isEmpty();
+      assertThat(run.sink.readState(3, getPlanHash(3), 0)).isEmpty();
+      run.sink.discardCommits(TOKEN, true);
+      assertThat(run.sink.readState(2, getPlanHash(2), 0)).isEmpty();
+    }
+  }
+
+  @Test
+  void asksForRowsWhileTheyAreFollowed() throws IOException {
+    try (Run run = new Run(2)) {
+      run.publishNextBatch();
+      assertThat(run.sink.getMinOmittedRowCount()).isEqualTo(1);
+
+      run.checkChangedRows(1);
+      assertThat(run.sink.getMinOmittedRowCount()).isEqualTo(Integer.MAX_VALUE);
+
+      run.publishNextBatch();
+      run.publishNextBatch();
+      run.sink.compactStorage(new Retention(3, 3, 3, 0));
+      assertThat(run.sink.getMinOmittedRowCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void appliesOrRefusesMutatedChanges() throws IOException {
+    try (Run run = new Run(4)) {
+      while (run.batch < 6) {
+        run.publishNextBatch();
+      }
+      List<ByteSlice> chunks = new ArrayList<>();
+      for (long batch = 1; batch <= run.batch; batch++) {
+        chunks.add(run.sink.readCommits(batch, 0, 1).orElseThrow().get(0).changes());
+      }
+      int refusedCount = 0;
+      for (int round = 0; round < 500; round++) {
+        List<ByteSlice> mutated = new ArrayList<>(chunks);
+        int index = run.random.nextInt(chunks.size());
+        byte[] bytes = ByteStrings.wrapSlice(chunks.get(index)).toByteArray();
+        if (bytes.length > 0) {
+          bytes[run.random.nextInt(Math.min(64, bytes.length))] ^=
+              (byte) (1 << run.random.nextInt(8));
+        }
+        mutated.set(index, ByteSlice.wrap(bytes));
+        try {
+          StateReplica.applyChunks(mutated);
+        } catch (MalformedDataException expected) {
+          refusedCount++;
+        }
+      }
+      assertThat(refusedCount).isPositive();
+    }
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.rangeClosed(1, 40);
+  }
+
+  private static long getPlanHash(long batch) {
+    return 1_000 + batch;
+  }
+
+  private static final class Run implements AutoCloseable {
+    final EngineModelTest.Scenario scenario;
+    final Random random;
+    final Metrics metrics = new Metrics();
+    final PageCacheDisk disk;
+    final SinkSpec spec;
+    final int version1BatchCount;
+    final List<PartitionState> lineageStates = new ArrayList<>();
+    final List<PartitionState> restoredStates = new ArrayList<>();
+    final List<Map<List<Object>, List<Object>>> totals = new ArrayList<>();
+    final Map<Long, List<List<Object>>> changedRowsByBatch = new HashMap<>();
+    FileSink sink;
+    long batch;
+
+    Run(int seed) throws IOException {
+      scenario = new EngineModelTest.Scenario(seed);
+      random = scenario.random;
+      disk = new PageCacheDisk(seed);
+      spec = new SinkSpec("cluster", 0, 1, scenario.partitionCount, scenario.schemas);
+      version1BatchCount = seed % 3 == 0 ? 4 : 0;
+      for (int partition : spec.listPartitions()) {
+        lineageStates.add(scenario.job.createState(partition));
+        restoredStates.add(scenario.job.createState(partition));
+        totals.add(new HashMap<>());
+      }
+      sink = openSink();
+    }
+
+    @Override
+    public void close() throws IOException {
+      sink.close();
+    }
+
+    void publishNextBatch() throws IOException {
+      BatchHeader.Builder header = createHeader();
+      List<TestRange> ranges = new ArrayList<>();
+      for (int count = batch <= 2 ? 2 : random.nextInt(4); count > 0; count--) {
+        ranges.add(scenario.createRange(ranges.size()));
+      }
+      header.setRangeCount(ranges.size());
+      BitSet partitions = new BitSet();
+      partitions.set(0, scenario.partitionCount);
+      List<ByteSlice[]> mapped =
+          ranges.stream()
+              .map(
+                  range ->
+                      scenario.job.mapRange(
+                          header.build(), range.plan(), range.blocks(), partitions))
+              .toList();
+      changedRowsByBatch.put(batch, new ArrayList<>());
+      List<StateCommit> commits = new ArrayList<>();
+      for (int partition : spec.listPartitions()) {
+        List<ByteSlice> sections = mapped.stream().map(range -> range[partition]).toList();
+        PartitionOutput expected =
+            completeOutput(
+                lineageStates.get(partition).applyBatch(header.build(), sections), ranges);
+        PartitionOutput output =
+            completeOutput(
+                restoredStates
+                    .get(partition)
+                    .applyBatchWithChanges(
+                        header.build(), sections, random.nextInt(4) == 0 ? Integer.MAX_VALUE : 1),
+                ranges);
+        assertThat(output.getOutputHash()).isEqualTo(expected.getOutputHash());
+        changedRowsByBatch
+            .get(batch)
+            .addAll(decodeRows(EncodedRowsCodec.toPacked(expected.getRows())));
+        for (EncodedRows rows : List.of(expected.getRows(), expected.getFinalRows())) {
+          decodeRows(EncodedRowsCodec.toPacked(rows))
+              .forEach(row -> totals.get(partition).put(scenario.getKey(row), row));
+        }
+        commits.add(createCommit(output));
+      }
+      sink.commitStates(TOKEN, commits);
+      sink.publishBatch(
+          TOKEN,
+          batch,
+          getPlanHash(batch),
+          new SinkManifest(ByteSlice.EMPTY, 0, PackedRows.EMPTY, 0, 0, 0, 0));
+    }
+
+    void compactAndReopen() throws IOException {
+      boolean moreDue = random.nextBoolean();
+      while (moreDue) {
+        moreDue = sink.compactStorage(new Retention(batch, batch, batch, Long.MAX_VALUE / 4));
+      }
+      if (random.nextInt(6) == 0) {
+        sink.close();
+        sink = openSink();
+      }
+    }
+
+    void checkReads() throws IOException {
+      Schema schema = scenario.schemas.outputSchema();
+      for (int partition : spec.listPartitions()) {
+        List<List<Object>> expected = List.copyOf(totals.get(partition).values());
+        assertSameRows(
+            sink.readTotals(batch, partition, new KeyFilter(List.of(), new Columns(schema, 0))),
+            expected);
+        for (int count = 0; count < 8 && !expected.isEmpty(); count++) {
+          List<Object> row = expected.get(random.nextInt(expected.size()));
+          int fieldCount =
+              random.nextBoolean()
+                  ? scenario.schemas.partitionFieldCount()
+                  : scenario.schemas.keyFieldCount();
+          KeyFilter filter =
+              new KeyFilter(
+                  IntStream.range(0, fieldCount).boxed().toList(),
+                  TestRows.createColumns(schema, List.of(row)));
+          assertSameRows(
+              sink.readTotals(batch, partition, filter),
+              expected.stream()
+                  .filter(other -> other.subList(0, fieldCount).equals(row.subList(0, fieldCount)))
+                  .toList());
+        }
+      }
+    }
+
+    void checkChangedRows(long changedBatch) throws IOException {
+      assertSameRows(
+          sink.readOutput(changedBatch, spec.listPartitions(), Sink.Output.ROWS),
+          changedRowsByBatch.get(changedBatch));
+    }
+
+    void restoreStates() throws IOException {
+      for (int partition : spec.listPartitions()) {
+        Optional<StateSink.PublishedState> stored =
+            sink.readState(batch, getPlanHash(batch), partition);
+        assertThat(stored.isPresent()).isEqualTo(batch > version1BatchCount);
+        if (stored.isPresent()) {
+          PartitionState restored =
+              scenario.job.readChangelog(
+                  new PartitionHead(partition, batch, stored.get().outputHash()),
+                  stored.get().chunks());
+          assertThat(encodeImage(restored)).isEqualTo(encodeImage(lineageStates.get(partition)));
+          restoredStates.set(partition, restored);
+        }
+      }
+    }
+
+    private BatchHeader.Builder createHeader() {
+      scenario.planMillis += 500L * random.nextInt(4);
+      BatchHeader.Builder header =
+          BatchHeader.newBuilder()
+              .setBatch(++batch)
+              .setPlanVersion(batch > version1BatchCount ? 2 : 0)
+              .setCutTimeMillis(scenario.planMillis)
+              .setWatermarkMillis(scenario.planMillis - 500);
+      if (scenario.joins && random.nextInt(4) == 0) {
+        scenario.loadTable(header);
+        if (random.nextBoolean()) {
+          header.removeCommands(1); // The load stays staged.
+        }
+      }
+      return header;
+    }
+
+    private PartitionOutput completeOutput(ReduceResult result, List<TestRange> ranges) {
+      Map<Integer, ByteSlice> records = new TreeMap<>();
+      result
+          .getRejectedRecordIndexes()
+          .forEach(
+              (rangeIndex, recordIndexes) ->
+                  records.put(
+                      rangeIndex,
+                      scenario.job.extractRecords(ranges.get(rangeIndex).blocks(), recordIndexes)));
+      return result.completeOutput(records);
+    }
+
+    private static StateCommit createCommit(PartitionOutput output) {
+      PartitionHead head =
+          new PartitionHead(output.getPartition(), output.getBatch(), output.getOutputHash());
+      return new StateCommit(
+          new Commit(
+              new CommitSummary(head, ByteSlice.EMPTY),
+              EncodedRowsCodec.toPacked(output.getRows()),
+              EncodedRowsCodec.toPacked(output.getFinalRows()),
+              PackedRows.EMPTY),
+          ByteStrings.toSlice(output.getStateChanges()),
+          output.getOmittedRowCount() > 0);
+    }
+
+    private FileSink openSink() throws IOException {
+      return FileSink.openSink(
+          spec,
+          new StoreContext(disk, metrics, 16_384, random.nextLong()),
+          new FileSink.Options(200, 1));
+    }
+
+    private void assertSameRows(Optional<List<PackedRows>> chunks, List<List<Object>> expected) {
+      List<List<Object>> rows =
+          chunks.orElseThrow().stream().flatMap(chunk -> decodeRows(chunk).stream()).toList();
+      assertThat(Rows.findDifference(rows, expected)).isEmpty();
+    }
+
+    private List<List<Object>> decodeRows(PackedRows packed) {
+      Columns rows = new Columns(scenario.schemas.outputSchema(), 0);
+      packed.decodeInto(rows);
+      return TestRows.listRows(rows);
+    }
+
+    private static List<ByteString> encodeImage(PartitionState state) {
+      return state.writeCopy().stream().map(ByteStrings::wrapSlice).toList();
+    }
+  }
+}
