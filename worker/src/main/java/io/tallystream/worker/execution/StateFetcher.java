@@ -93,7 +93,9 @@ final class StateFetcher {
                 // No other node is asked after the holder, whose reads may be slow.
                 new Requests.Target(
                     node,
-                    Priority.PUBLICATION,
+                    attempt.spec.getStateSource().getBackground()
+                        ? Priority.SPARE_COPY
+                        : Priority.PUBLICATION,
                     node.equals(attempt.getTarget().getLedgerNode())
                         ? Requests.Deadline.LONG
                         : Requests.Deadline.SHORT),

@@ -53,7 +53,7 @@ public record MoveCompletionPolicy(ClusterState state, Metadata metadata, long n
 
   private boolean hasState(int partition, Move move) {
     return move.minCheckpointBatch() == 0
-        || StateSources.findSource(state, metadata, partition).isPresent()
+        || StateSources.hasSource(state, metadata, partition)
         || state.checkpoints.getCopies(partition).stream()
             .anyMatch(
                 copy ->

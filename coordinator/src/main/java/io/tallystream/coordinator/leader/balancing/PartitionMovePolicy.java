@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.balancing;
 
 import io.tallystream.coordinator.leader.replication.CheckpointPolicy;
+import io.tallystream.coordinator.leader.scheduling.LedgerDomains;
 import io.tallystream.coordinator.leader.scheduling.StateSources;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
@@ -36,6 +37,9 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
   /** A heavier partition, relative to the gap, would only reverse the imbalance. */
   private static final double MAX_WEIGHT_PER_GAP = 0.6;
 
+  /** The part of the tolerated gap that moves toward the ledger may use. */
+  private static final double HOME_MOVE_TOLERANCE = 0.8;
+
   private static final int PARTITIONS_PER_MOVE = 16;
 
   @Override
@@ -59,8 +63,9 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
             loads.keySet().stream().sorted(byUrgency.reversed()).limit(MAX_SOURCE_COUNT).toList());
     List<Command> commands = new ArrayList<>();
     BitSet movedPartitions = new BitSet();
-    while (movedPartitions.cardinality() < Math.max(1, weights.length / PARTITIONS_PER_MOVE)
-        && !sources.isEmpty()) {
+    LedgerDomains domains = new LedgerDomains(state);
+    int maxMoveCount = Math.max(1, weights.length / PARTITIONS_PER_MOVE);
+    while (movedPartitions.cardinality() < maxMoveCount && !sources.isEmpty()) {
       WorkerView source = sources.stream().max(byUrgency).orElseThrow();
       // The lightest worker may already run every partition that a draining one has left.
       WorkerView target =
@@ -85,7 +90,11 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
       Attempt moved =
           streamMovable(source, target, movedPartitions)
               .filter(attempt -> weights[attempt.partition] < MAX_WEIGHT_PER_GAP * gap)
-              .max(Comparator.comparingDouble(attempt -> weights[attempt.partition]))
+              .max(
+                  Comparator.comparing(
+                          (Attempt attempt) -> domains.isHome(target, attempt.partition))
+                      .thenComparing(attempt -> !domains.isHome(source, attempt.partition))
+                      .thenComparingDouble(attempt -> weights[attempt.partition]))
               .orElse(null);
       if (moved == null) {
         sources.remove(source);
@@ -93,13 +102,28 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
         loads.merge(source, -weights[moved.partition], Double::sum);
         loads.merge(target, weights[moved.partition], Double::sum);
         movedPartitions.set(moved.partition);
-        commands.add(new StartMove(moved.partition, target));
-        if (StateSources.findSource(state, metadata, moved.partition).isEmpty()) {
-          commands.add(CheckpointPolicy.planCheckpoint(state, moved, List.of(target)));
-        }
+        commands.addAll(planMove(moved, target));
       }
     }
+    if (commands.isEmpty() && state.budget.allows(Work.PARTITION_MOVE, nowMillis)) {
+      new HomeMovePlanner(domains, targets, weights, loads, HOME_MOVE_TOLERANCE * toleratedGap)
+          .chooseMoves(this::canMoveCheaply, maxMoveCount)
+          .forEach((attempt, target) -> commands.addAll(planMove(attempt, target)));
+    }
     return commands;
+  }
+
+  private List<Command> planMove(Attempt attempt, WorkerView target) {
+    StartMove start = new StartMove(attempt.partition, target);
+    return StateSources.hasSource(state, metadata, attempt.partition)
+        ? List.of(start)
+        : List.of(start, CheckpointPolicy.planCheckpoint(state, attempt, List.of(target)));
+  }
+
+  private boolean canMoveCheaply(Attempt attempt, WorkerView target) {
+    return state.attempts.getAttempts(attempt.partition).size() == 1
+        && isMovable(attempt, target)
+        && StateSources.hasSource(state, metadata, attempt.partition);
   }
 
   /** Returns by live worker the weight of its partitions beyond its share. */

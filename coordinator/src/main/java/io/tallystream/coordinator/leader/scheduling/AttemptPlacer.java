@@ -10,6 +10,7 @@ import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.StateSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,8 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the workers and the first states of new attempts, for one run of a policy. An attempt
- * starts on any worker if the ledger has its state, and otherwise where its checkpoint is stored.
- * It counts toward its worker's load in later choices.
+ * starts beside a ledger node that has its state, or on any worker, and otherwise where its
+ * checkpoint is stored. It counts toward its worker's load in later choices.
  */
 public final class AttemptPlacer {
   /** A disk with such a wait may have hung too recently to be marked as degraded. */
@@ -36,6 +37,10 @@ public final class AttemptPlacer {
   private final long nowMillis;
   private final Map<WorkerView, List<Integer>> placedPartitionsByWorker = new HashMap<>();
   private final long maxAttemptCount;
+  private final LedgerDomains ledgerDomains;
+
+  /** A worker takes attempts for being near the ledger only up to this number. */
+  private final long maxNearAttemptCount;
 
   public AttemptPlacer(ClusterState state, Metadata metadata, long nowMillis) {
     this.state = state;
@@ -46,6 +51,11 @@ public final class AttemptPlacer {
             * (1 + state.cluster.getSetting(CoordinatorSettings.STANDBY_PERCENT) / 100.0);
     int liveCount = state.workers.getWorkers().size() - state.workers.countUnreachable();
     maxAttemptCount = 4 + (long) (MAX_SHARE * attemptCount / Math.max(1, liveCount));
+    ledgerDomains = new LedgerDomains(state);
+    // A lost machine's states take seconds over one link, so its hot copy's machine takes them all.
+    maxNearAttemptCount =
+        (state.workers.countUnreachable() > 0 ? 2 : 1)
+            * (long) Math.ceil(attemptCount / Math.max(1, liveCount));
   }
 
   /**
@@ -59,17 +69,19 @@ public final class AttemptPlacer {
         || state.attempts.isBackingOff(partition, nowMillis)) {
       return Optional.empty();
     }
+    List<StateSource> sources = StateSources.listSources(state, metadata, partition);
     Optional<Copy> source =
-        listUsableCopies(partition).stream()
+        listUsableCopies(partition, sources).stream()
             .filter(copy -> filter.test(copy.replica()) && hasRoom(copy.replica(), partition))
-            .min(getPreference());
+            .min(getPreference(partition, sources));
     source.ifPresent(
         copy ->
             placedPartitionsByWorker
                 .computeIfAbsent(copy.replica(), worker -> new ArrayList<>())
                 .add(partition));
     return source.map(
-        copy -> new StartAttempt(copy.replica(), createSpec(partition, copy), reason));
+        copy ->
+            new StartAttempt(copy.replica(), createSpec(partition, copy, sources, reason), reason));
   }
 
   /**
@@ -79,10 +91,11 @@ public final class AttemptPlacer {
     if (!isRequired(partition)) {
       return Optional.empty();
     }
-    List<Copy> usable = listUsableCopies(partition);
+    List<StateSource> sources = StateSources.listSources(state, metadata, partition);
+    List<Copy> usable = listUsableCopies(partition, sources);
     return usable.stream().anyMatch(copy -> hasRoom(copy.replica(), partition))
         ? Optional.empty()
-        : usable.stream().min(getPreference());
+        : usable.stream().min(getPreference(partition, sources));
   }
 
   /** Returns whether {@code worker} may take an attempt that its partition can do without. */
@@ -90,7 +103,7 @@ public final class AttemptPlacer {
     return countAttempts(worker) < maxAttemptCount;
   }
 
-  private List<Copy> listUsableCopies(int partition) {
+  private List<Copy> listUsableCopies(int partition, List<StateSource> sources) {
     long committedBatch = state.shards.getCommittedBatch(partition);
     long minBatch = metadata.getReleasedCheckpointBatch(partition);
     long maxBatch =
@@ -101,7 +114,7 @@ public final class AttemptPlacer {
     Stream<Copy> withoutCheckpoint =
         state.workers.getWorkers().stream()
             .map(worker -> new Copy(worker, CheckpointRef.getDefaultInstance()));
-    if (StateSources.findSource(state, metadata, partition).isPresent()) {
+    if (!sources.isEmpty()) {
       candidates = withoutCheckpoint;
     } else if (minBatch == 0) {
       candidates = Stream.concat(candidates, withoutCheckpoint);
@@ -116,7 +129,8 @@ public final class AttemptPlacer {
         .toList();
   }
 
-  private AttemptSpec createSpec(int partition, Copy source) {
+  private AttemptSpec createSpec(
+      int partition, Copy source, List<StateSource> sources, StartReason reason) {
     long committedBatch = state.shards.getCommittedBatch(partition);
     // The last committed batch is sent again, so that the ledger compares the rebuilt state's hash.
     // So are the batches that a hot copy would lack after a failover.
@@ -129,15 +143,37 @@ public final class AttemptPlacer {
     if (source.getBatch() > 0) {
       spec.setCheckpoint(source.checkpoint());
     }
-    StateSources.findSource(state, metadata, partition).ifPresent(spec::setStateSource);
+    sources.stream()
+        .min(
+            Comparator.comparing(
+                ledger -> !ledgerDomains.isBeside(source.replica(), ledger.getNode())))
+        .ifPresent(
+            ledger ->
+                spec.setStateSource(ledger.toBuilder().setBackground(reason == StartReason.MOVE)));
     ShardView shard = state.shards.getShard(partition);
     return shard.addressAttempt(spec).setSendsChangelog(shard.getStatus().getStoresState()).build();
   }
 
-  private Comparator<Copy> getPreference() {
+  /**
+   * Returns a rank that is lowest beside the best source, or without one at the partition's home.
+   */
+  private int rankDistance(WorkerView worker, int partition, List<StateSource> sources) {
+    if (countAttempts(worker) >= maxNearAttemptCount) {
+      return Integer.MAX_VALUE;
+    }
+    for (int index = 0; index < sources.size(); index++) {
+      if (ledgerDomains.isBeside(worker, sources.get(index).getNode())) {
+        return index;
+      }
+    }
+    return ledgerDomains.isHome(worker, partition) ? sources.size() : Integer.MAX_VALUE;
+  }
+
+  private Comparator<Copy> getPreference(int partition, List<StateSource> sources) {
     return Comparator.comparing((Copy copy) -> !copy.replica().isEligible())
         .thenComparing(copy -> copy.replica().getDiskWaitMillis() >= BUSY_DISK_MILLIS)
         .thenComparingLong(copy -> -copy.getBatch())
+        .thenComparingInt(copy -> rankDistance(copy.replica(), partition, sources))
         .thenComparingInt(copy -> countAttempts(copy.replica()));
   }
 

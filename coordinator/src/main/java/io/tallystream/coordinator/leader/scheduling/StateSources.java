@@ -6,8 +6,7 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.StateSource;
-import java.util.Comparator;
-import java.util.Optional;
+import java.util.List;
 
 /**
  * Decides whether a new attempt fetches its state from the ledger, and from which node. Otherwise
@@ -17,34 +16,49 @@ public final class StateSources {
   /** One failure is no reason for a long replay, because the named batch may just be outdated. */
   private static final int MAX_FAILURE_COUNT = 3;
 
+  /** Each batch that a copy lacks is mapped again. */
+  private static final int MAX_LAG_BATCHES = 2;
+
   private StateSources() {}
 
-  /** Returns the latest published state of {@code partition} on a ledger node that answers. */
-  public static Optional<StateSource> findSource(
+  /**
+   * Returns the published states of {@code partition} from which an attempt can start, the best
+   * first. A fetch from a copy overlaps the replacement of a silent holder.
+   */
+  public static List<StateSource> listSources(
       ClusterState state, Metadata metadata, int partition) {
     ShardView holder = state.shards.getShard(partition);
     if (!holder.isFenced()
         || holder.getStatus().getReseeding()
         || state.attempts.getSourceFailureCount(partition) >= MAX_FAILURE_COUNT) {
-      return Optional.empty();
+      return List.of();
     }
-    // A silent holder is about to be replaced, and the fetch from its copy overlaps that.
-    ShardView source =
-        state.shards.getReplicaSets().get(holder.index).listSubstitutes().stream()
+    List<ShardView> views =
+        state.shards.getReplicaSets().get(holder.index).listAnsweringViews().stream()
             .filter(view -> hasState(view, holder, metadata))
-            .max(Comparator.comparingLong(view -> view.getStatus().getPublishedBatch()))
-            .orElse(holder);
-    if (!hasState(source, holder, metadata)) {
-      return Optional.empty();
+            .toList();
+    if (views.isEmpty() && hasState(holder, holder, metadata)) {
+      views = List.of(holder);
     }
-    BatchHeader header = metadata.getHeader(source.getStatus().getPublishedBatch());
-    return Optional.of(
-        StateSource.newBuilder()
-            .setNode(source.name)
-            .setBatch(header.getBatch())
-            .setPlanHash(header.getPlanHash())
-            .setBranchId(header.getBranchId())
-            .build());
+    long latestBatch =
+        views.stream().mapToLong(view -> view.getStatus().getPublishedBatch()).max().orElse(0);
+    return views.stream()
+        .filter(view -> view.getStatus().getPublishedBatch() >= latestBatch - MAX_LAG_BATCHES)
+        .map(view -> describeSource(view, metadata.getHeader(view.getStatus().getPublishedBatch())))
+        .toList();
+  }
+
+  public static boolean hasSource(ClusterState state, Metadata metadata, int partition) {
+    return !listSources(state, metadata, partition).isEmpty();
+  }
+
+  private static StateSource describeSource(ShardView view, BatchHeader header) {
+    return StateSource.newBuilder()
+        .setNode(view.name)
+        .setBatch(header.getBatch())
+        .setPlanHash(header.getPlanHash())
+        .setBranchId(header.getBranchId())
+        .build();
   }
 
   /** A plan is retained from the released batch on, so the input of all later batches exists. */

@@ -207,11 +207,11 @@ public final class ShardReplicas {
         .or(() -> best.filter(copy -> holder.slow && isHandoverDue(copy, intentBatch)));
   }
 
-  /** Returns the copies that answer, if the holder does not. */
-  public List<ShardView> listSubstitutes() {
-    return isAnswering(holder)
-        ? List.of()
-        : streamCopies().filter(ShardReplicas::isAnswering).toList();
+  /** Returns the holder and then the copies, without those that have not answered lately. */
+  public List<ShardView> listAnsweringViews() {
+    return Stream.concat(Stream.of(holder), streamCopies())
+        .filter(ShardReplicas::isAnswering)
+        .toList();
   }
 
   /** Returns whether the loss of the holder would cost no rebuild, or there is no other node. */

@@ -1,0 +1,53 @@
+package io.tallystream.coordinator.leader.scheduling;
+
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The failure domains of the ledger nodes. Commits and states that stay in one use no link. */
+public final class LedgerDomains {
+  private final Map<String, String> domainsByNode = new HashMap<>();
+
+  /** By shard index. */
+  private final List<String> homeDomains = new ArrayList<>();
+
+  public LedgerDomains(ClusterState state) {
+    List<NodeSpec> nodes = state.cluster.getNodes(Role.LEDGER);
+    nodes.forEach(node -> domainsByNode.put(node.name(), node.domain()));
+    Set<String> workerDomains =
+        state.workers.listEligible().stream()
+            .map(worker -> worker.domain)
+            .collect(Collectors.toSet());
+    for (ShardView holder : state.shards.getShards()) {
+      // A shard returns to its first node later than that machine's worker takes partitions.
+      String firstDomain = nodes.get(holder.index).domain();
+      homeDomains.add(
+          workerDomains.contains(firstDomain)
+              ? firstDomain
+              : domainsByNode.getOrDefault(holder.name, ""));
+    }
+  }
+
+  /** Returns whether {@code worker} is where the holder of {@code partition} is or will be. */
+  public boolean isHome(WorkerView worker, int partition) {
+    return worker.domain.equals(
+        homeDomains.get(ClusterSpec.getShardIndex(partition, homeDomains.size())));
+  }
+
+  public boolean isAnyHome(WorkerView worker) {
+    return homeDomains.contains(worker.domain);
+  }
+
+  boolean isBeside(WorkerView worker, String ledgerNode) {
+    return worker.domain.equals(domainsByNode.get(ledgerNode));
+  }
+}
