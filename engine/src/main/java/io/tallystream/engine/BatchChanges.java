@@ -163,8 +163,7 @@ final class BatchChanges {
   /** A changed row that is final is reported only as final, so that each key appears once. */
   private void collectTouchedRows(RowStore rows, int firstNewRow, BatchContext context) {
     if (!layout.hasStatus && pipeline.finalPredicate().isEmpty()) {
-      rows.gatherRows(touchedRows.getMembers(), touchedRows.getSize(), changedOutput);
-      recorder.recordBatchRows(rows, firstNewRow, touchedRows.getMembers(), touchedRows.getSize());
+      recorder.gatherAndRecordRows(rows, firstNewRow, touchedRows, changedOutput);
       return;
     }
     selection = RowBatch.ensureLength(selection, touchedRows.getSize());

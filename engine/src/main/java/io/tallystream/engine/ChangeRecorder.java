@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.SweepState;
 import io.tallystream.table.RowStore;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class ChangeRecorder {
   /** A digest of the whole state is recorded so rarely that it reads this many rows per batch. */
   private static final int DIGEST_ROWS_PER_BATCH = 64;
+
+  /** The rows by which a column's form is chosen. */
+  private static final int SAMPLE_COUNT = 32;
 
   private final StateLayout layout;
   private final int keyFieldCount;
@@ -39,7 +43,6 @@ final class ChangeRecorder {
   private final RowSet reportedRows = new RowSet();
   private int[] slots = new int[0];
   private int[] savedIndexes = new int[0];
-  private long[] differences = new long[0];
 
   /** Null while nothing is recorded. */
   private StateChanges.@Nullable Builder steps;
@@ -116,14 +119,52 @@ final class ChangeRecorder {
     if (steps == null || savedRows.getSize() == 0) {
       return;
     }
+    int updatedCount = sortSavedRows(rows, firstNewRow);
+    values.clear();
+    rows.gatherTrailingFields(slots, updatedCount, values);
+    addBatchStep(rows, firstNewRow, reported, reportedCount);
+  }
+
+  /**
+   * Appends {@code changedRows} to {@code output}, which has all fields of the table, and records
+   * the batch as {@link #recordBatchRows} does. Usually one pass over the rows serves both.
+   */
+  void gatherAndRecordRows(RowStore rows, int firstNewRow, RowSet changedRows, Columns output) {
+    int count = changedRows.getSize();
+    if (steps == null || count == 0 || count != savedRows.getSize()) {
+      rows.gatherRows(changedRows.getMembers(), count, output);
+      recordBatchRows(rows, firstNewRow, changedRows.getMembers(), count);
+      return;
+    }
+    int updatedCount = sortSavedRows(rows, firstNewRow);
+    int firstRow = output.getRowCount();
+    rows.gatherRows(slots, count, output);
+    values.clear();
+    values.addRows(updatedCount);
+    for (int column = 0; column < valueCount; column++) {
+      System.arraycopy(
+          output.getColumn(keyFieldCount + column),
+          firstRow,
+          values.getColumn(column),
+          0,
+          updatedCount);
+    }
+    addBatchStep(rows, firstNewRow, slots, count);
+  }
+
+  /** Fills {@link #slots}, and returns how many of them existed before the batch. */
+  private int sortSavedRows(RowStore rows, int firstNewRow) {
     slots = RowBatch.ensureLength(slots, savedRows.getSize());
     savedIndexes = RowBatch.ensureLength(savedIndexes, savedRows.getSize());
     savedRows.sortMembers(rows.getRowCount(), slots, savedIndexes);
     // Every new row was saved too, and they are last.
+    return savedRows.getSize() - (rows.getRowCount() - firstNewRow);
+  }
+
+  private void addBatchStep(RowStore rows, int firstNewRow, int[] reported, int reportedCount) {
     int appendedCount = rows.getRowCount() - firstNewRow;
-    int updatedCount = savedRows.getSize() - appendedCount;
     StateStep.Builder step = StateStep.newBuilder().setRowCount(firstNewRow);
-    addUpdates(step, rows, slots, updatedCount, /* saved= */ true);
+    addUpdates(step, slots, /* saved= */ true);
     if (appendedCount > 0) {
       appendedRows.clear();
       rows.exportRows(firstNewRow, appendedCount, appendedRows);
@@ -132,7 +173,7 @@ final class ChangeRecorder {
     if (reportedCount > 0) {
       step.setUnreportedRows(findUnreportedRows(rows, reported, reportedCount));
     }
-    steps.addSteps(step);
+    Objects.requireNonNull(steps).addSteps(step);
     savedRows.clear();
   }
 
@@ -140,7 +181,9 @@ final class ChangeRecorder {
   void recordSweptRows(RowStore rows, RowSet changedRows) {
     if (steps != null && changedRows.getSize() > 0) {
       StateStep.Builder step = StateStep.newBuilder().setRowCount(rows.getRowCount());
-      addUpdates(step, rows, changedRows.getMembers(), changedRows.getSize(), /* saved= */ false);
+      values.clear();
+      rows.gatherTrailingFields(changedRows.getMembers(), changedRows.getSize(), values);
+      addUpdates(step, changedRows.getMembers(), /* saved= */ false);
       steps.addSteps(step);
     }
   }
@@ -172,8 +215,9 @@ final class ChangeRecorder {
     return ByteString.copyFrom(unreported.toByteArray());
   }
 
-  private void addUpdates(
-      StateStep.Builder step, RowStore rows, int[] rowIndexes, int count, boolean saved) {
+  /** Adds {@link #values}, which are those of the rows at {@code rowIndexes}. */
+  private void addUpdates(StateStep.Builder step, int[] rowIndexes, boolean saved) {
+    int count = values.getRowCount();
     if (count == 0) {
       return;
     }
@@ -183,8 +227,6 @@ final class ChangeRecorder {
     for (int index = 0, nextSlot = 0; index < count; nextSlot = rowIndexes[index++] + 1) {
       gapColumn[index] = (long) rowIndexes[index] - nextSlot;
     }
-    values.clear();
-    rows.gatherTrailingFields(rowIndexes, count, values);
     for (int column = 0; saved && column < valueCount; column++) {
       if (values.getSchema().getField(column).type() != FieldType.STRING
           && subtractIfNarrower(column, count)) {
@@ -196,20 +238,25 @@ final class ChangeRecorder {
 
   /** A sum changes by less than it is, but the latest times of all rows are near each other. */
   private boolean subtractIfNarrower(int column, int count) {
-    differences = RowBatch.ensureLength(differences, count);
     long[] current = values.getColumn(column);
+    long firstDifference = current[0] - getSavedValue(0, column);
     long valueBitCount = 0;
     long differenceBitCount = 0;
-    for (int index = 0; index < count; index++) {
-      differences[index] = current[index] - savedValues[savedIndexes[index] * valueCount + column];
+    for (int index = 0; index < count; index += 1 + count / SAMPLE_COUNT) {
+      long difference = current[index] - getSavedValue(index, column);
       valueBitCount -= Long.numberOfLeadingZeros(Math.abs(current[index] - current[0]));
-      differenceBitCount -=
-          Long.numberOfLeadingZeros(Math.abs(differences[index] - differences[0]));
+      differenceBitCount -= Long.numberOfLeadingZeros(Math.abs(difference - firstDifference));
     }
     if (differenceBitCount > valueBitCount) {
       return false;
     }
-    System.arraycopy(differences, 0, current, 0, count);
+    for (int index = 0; index < count; index++) {
+      current[index] -= getSavedValue(index, column);
+    }
     return true;
+  }
+
+  private long getSavedValue(int slotIndex, int column) {
+    return savedValues[savedIndexes[slotIndex] * valueCount + column];
   }
 }
