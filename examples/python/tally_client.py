@@ -28,7 +28,7 @@ from datetime import date, datetime, timedelta, timezone
 from typing import Any, NamedTuple
 
 HELLO, WELCOME, DATA_FRAME, ACKNOWLEDGEMENT, RETRY_LATER, REFUSAL = range(1, 7)
-WORKER_LIST, SITE_LIMITED = 7, 8
+WORKER_LIST, SITE_LIMITED, BUSY = 7, 8, 9
 INTEGER, TIMESTAMP, DATE, DIGITS, STRING = range(1, 6)
 PROTOCOL_VERSION = 2
 UNSUPPORTED_VERSION_CODE, PROTOCOL_ERROR_CODE = 1, 2
@@ -51,10 +51,13 @@ class UnsupportedVersionError(RefusedError):
 class RetryLaterError(ConnectionError):
     """The worker asked for a resend, to itself if `keeps_connection`."""
 
-    def __init__(self, reason: str, delay_seconds: float, keeps_connection: bool) -> None:
+    def __init__(
+        self, reason: str, delay_seconds: float, keeps_connection: bool, next_receiver: str = ""
+    ) -> None:
         super().__init__(reason)
         self.delay_seconds = min(delay_seconds, 10)
         self.keeps_connection = keeps_connection
+        self.next_receiver = next_receiver
 
 
 class Status(NamedTuple):
@@ -166,14 +169,14 @@ class Connection:
         if tls_context:
             self.socket = tls_context.wrap_socket(self.socket, server_hostname=self.host)
         self.reader = self.socket.makefile("rb")
-        welcome = self.send_request(struct.pack("<B4sI", HELLO, b"TLLY", version))
+        welcome = self.send_request(struct.pack("<B4sI", HELLO, b"TLLY", version), WELCOME)
         *_, commit_interval_millis, field_count = read_values(welcome, "IIIII")
         self.commit_interval_seconds = commit_interval_millis / 1000
         for _ in range(field_count):
             self.fields.append(Field(read_text(welcome), *read_values(welcome, "B?qq")))
 
-    def send_request(self, content: bytes) -> io.BytesIO:
-        """Returns the fields of a welcome or an acknowledgement. An OSError asks for a resend."""
+    def send_request(self, content: bytes, expected_type: int) -> io.BytesIO:
+        """Returns the fields of the answer of `expected_type`. An OSError asks for a resend."""
         if len(content) + 4 > MAX_MESSAGE_BYTES:
             raise ValueError(f"message size={len(content) + 4} exceeds {MAX_MESSAGE_BYTES}")
         # After a failed write, the read finds the reason, such as a TLS alert.
@@ -187,9 +190,10 @@ class Connection:
             raise RetryLaterError(read_text(answer), delay_millis / 1000, keeps_connection=True)
         if answer_type == RETRY_LATER:
             _, delay_millis, switch_receiver = read_values(answer, "QI?")
-            _preferred_receiver, reason = read_text(answer), read_text(answer)
+            preferred_receiver, reason = read_text(answer), read_text(answer)
             delay_seconds = 0 if switch_receiver else delay_millis / 1000
-            raise RetryLaterError(reason, delay_seconds, keeps_connection=False)
+            next_receiver = preferred_receiver if self.is_direct else ""
+            raise RetryLaterError(reason, delay_seconds, False, next_receiver)
         if answer_type == REFUSAL:
             _, code = read_values(answer, "QB")
             error_types = {
@@ -197,10 +201,12 @@ class Connection:
                 PROTOCOL_ERROR_CODE: ConnectionError,
             }
             raise error_types.get(code, RefusedError)(read_text(answer))
+        if answer_type != expected_type:
+            raise ConnectionError(f"answer type={answer_type}, expected {expected_type}")
         return answer
 
     def read_answer(self) -> tuple[int, io.BytesIO]:
-        """Returns the type and the fields of the next message other than a worker list."""
+        """Returns the type and the fields of the next message other than a notice."""
         while True:
             (length,) = read_values(self.reader, "I")
             if not 5 <= length <= MAX_MESSAGE_BYTES:
@@ -209,10 +215,14 @@ class Connection:
             if checksum != compute_crc32c(data):
                 raise ConnectionError("the answer has a wrong checksum")
             answer = io.BytesIO(data[1:])
-            if data[0] != WORKER_LIST:
+            if data[0] == BUSY:
+                delay_seconds = min(10, read_values(answer, "I")[0] / 1000)
+                self.socket.settimeout(max(delay_seconds, self.socket.gettimeout() or 0))
+            elif data[0] == WORKER_LIST:
+                self.is_direct = read_address(answer) == self.receiver
+                self.workers = [read_address(answer) for _ in range(*read_values(answer, "I"))]
+            else:
                 return data[0], answer
-            self.is_direct = read_address(answer) == self.receiver
-            self.workers = [read_address(answer) for _ in range(*read_values(answer, "I"))]
 
     def close(self) -> None:
         self.reader.close()
@@ -220,13 +230,18 @@ class Connection:
 
 
 class ReceiverRotation:
-    """Yields the known receivers in turn, and after each round one other announced worker."""
+    """Yields the first receiver, and then the known ones in random order, the silent ones last.
+
+    One other announced worker follows each round.
+    """
 
     def __init__(self, receivers: Sequence[str]) -> None:
         self.configured = list(receivers)
         self.regular = list(receivers)
         self.announced: list[str] = []
         self.untried = list(receivers)
+        self.silent: set[str] = set()
+        self.next_receiver = receivers[0]
 
     def record_workers(self, connection: Connection) -> None:
         if connection.workers:
@@ -236,13 +251,23 @@ class ReceiverRotation:
             self.regular = [name for name in known if name in self.announced] or self.announced
 
     def select_next(self, failure_count: int) -> str:
+        receiver, self.next_receiver = self.next_receiver or self.draw_untried(failure_count), ""
+        self.untried = [name for name in self.untried if name != receiver]
+        return receiver
+
+    def record_success(self, receiver: str) -> None:
+        self.silent.discard(receiver)
+        self.untried = [name for name in self.regular if name != receiver]
+
+    def draw_untried(self, failure_count: int) -> str:
         if not self.untried:
             self.untried = list(self.regular)
             reserve = sorted({*self.announced, *self.configured} - {*self.regular})
             # A firewall may hide these, so one failure of a load balancer does not lead to them.
             if reserve and failure_count > len(self.regular):
                 return random.choice(reserve)
-        return self.untried.pop(0)
+        # A fixed order would send all sites of a lost worker to the same other one.
+        return random.choice(sorted({*self.untried} - self.silent) or self.untried)
 
 
 class TallyClient:
@@ -325,6 +350,7 @@ class TallyClient:
                     connection, header + encode_body(connection.fields, records)
                 )
                 self.connection = connection
+                self.rotation.record_success(receiver)
                 self.acknowledged_record_count += len(records)
                 return
             except RefusedError as refusal:
@@ -335,7 +361,10 @@ class TallyClient:
                 self.last_problem = f"{receiver}: {describe_problem(problem)}"
                 print(f"resending: {self.last_problem}", file=sys.stderr)
                 delay_seconds = random.uniform(0, min(1, 0.05 * failure_count))
+                if isinstance(problem, TimeoutError):
+                    self.rotation.silent.add(receiver)
                 if isinstance(problem, RetryLaterError):
+                    self.rotation.next_receiver = problem.next_receiver
                     delay_seconds = max(delay_seconds, problem.delay_seconds)
                     self.connection = connection if problem.keeps_connection else None
                 time.sleep(delay_seconds)
@@ -366,7 +395,7 @@ class TallyClient:
     def await_acknowledgement(self, connection: Connection, content: bytes) -> None:
         start_time = time.monotonic()
         with self.apply_timeout(connection, 3 * connection.commit_interval_seconds):
-            connection.send_request(content)
+            connection.send_request(content, ACKNOWLEDGEMENT)
         latency_seconds = time.monotonic() - start_time
         self.timeout_seconds = max(
             MIN_TIMEOUT_SECONDS, 0.7 * self.timeout_seconds, 3 * latency_seconds

@@ -39,6 +39,35 @@ class PythonClientIT {
       assert client.get_status() == (0, 0, 2, 0, client.last_problem)
       """;
 
+  /** A worker that sends a busy notice and then closes has stored nothing. */
+  private static final String BUSY_WORKER_PROGRAM =
+      """
+      import socket, struct, sys, threading, time
+      sys.path.insert(0, "../examples/python")
+      import tally_client as tally
+      server = socket.create_server(("127.0.0.1", 0))
+      frames = []
+      def exchange(peer, *answers):
+          (length,) = struct.unpack("<I", peer.recv(4, socket.MSG_WAITALL))
+          request = peer.recv(length, socket.MSG_WAITALL)
+          frames.extend([request] if request[0] == tally.DATA_FRAME else [])
+          for delay_seconds, answer in answers:
+              time.sleep(delay_seconds)
+              peer.sendall(struct.pack("<I", len(answer) + 4) + answer + tally.compute_crc32c(answer))
+      def serve():
+          busy = (0, struct.pack("<BI", tally.BUSY, 9000))
+          acknowledgement = (1.5, struct.pack("<BQ", tally.ACKNOWLEDGEMENT, 1))
+          for answers in [busy], [(0, b"\\x63")], [busy, acknowledgement]:
+              with server.accept()[0] as peer:
+                  exchange(peer, (0, struct.pack("<B5I", tally.WELCOME, 2, 9, 99, 0, 0)))
+                  exchange(peer, *answers)
+      threading.Thread(target=serve, daemon=True).start()
+      client = tally.TallyClient([f"127.0.0.1:{server.getsockname()[1]}"], 7)
+      client.timeout_seconds = 1
+      client.send_records([{}])
+      print(len(frames), len(set(frames)))
+      """;
+
   @TempDir Path directory;
 
   @BeforeEach
@@ -66,6 +95,14 @@ class PythonClientIT {
       runPython(cluster, List.of("-B", "-c", FORKING_PROGRAM), "").requireSuccess();
       cluster.waitForTotals("0013", 6, 0, 6);
     }
+  }
+
+  @Test
+  void takesNoOtherAnswerForAnAcknowledgementAndWaitsWhileTheWorkerIsBusy() throws Exception {
+    Tally.Result result =
+        Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", BUSY_WORKER_PROGRAM));
+
+    assertThat(result.requireSuccess()).isEqualTo("3 1\n");
   }
 
   @Test

@@ -13,11 +13,18 @@ final class DeadlineTimer {
 
   private final EventLoop eventLoop;
   private final LongSupplier deadlineSupplier;
+  private final LongSupplier readDelaySupplier;
   private final Runnable expiryAction;
   private EventLoop.@Nullable Timer timer;
   private long dueMillis;
 
-  DeadlineTimer(EventLoop eventLoop, LongSupplier deadlineSupplier, Runnable expiryAction) {
+  /** {@code readDelaySupplier} tells for how long an answer may have waited unread. */
+  DeadlineTimer(
+      EventLoop eventLoop,
+      LongSupplier deadlineSupplier,
+      LongSupplier readDelaySupplier,
+      Runnable expiryAction) {
+    this.readDelaySupplier = readDelaySupplier;
     this.eventLoop = eventLoop;
     this.deadlineSupplier = deadlineSupplier;
     this.expiryAction = expiryAction;
@@ -45,7 +52,8 @@ final class DeadlineTimer {
     long nowMillis = eventLoop.getMonotonicMillis();
     if (nowMillis < deadlineMillis) {
       armTimer(deadlineMillis);
-    } else if (nowMillis - dueMillis > LOCAL_STALL_MILLIS) {
+    } else if (nowMillis - dueMillis > LOCAL_STALL_MILLIS
+        || nowMillis - readDelaySupplier.getAsLong() < deadlineMillis) {
       armTimer(nowMillis + LOCAL_STALL_MILLIS);
     } else {
       expiryAction.run();

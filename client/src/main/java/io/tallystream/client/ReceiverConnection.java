@@ -53,6 +53,10 @@ final class ReceiverConnection implements ConnectionHandler {
     return openedMillis;
   }
 
+  long getReadDelayMillis() {
+    return connection.getReadDelayMillis();
+  }
+
   boolean isEstablished() {
     return connection.isEstablished();
   }

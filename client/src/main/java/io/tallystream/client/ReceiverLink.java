@@ -92,7 +92,12 @@ final class ReceiverLink {
     eventLoop = environment.getEventLoop();
     frames = new PendingFrames(eventLoop, this::transmitFrames);
     timeout = new AdaptiveTimeout(options.minTimeoutMillis());
-    timeoutTimer = new DeadlineTimer(eventLoop, this::findDeadlineMillis, this::handleTimeout);
+    timeoutTimer =
+        new DeadlineTimer(
+            eventLoop,
+            this::findDeadlineMillis,
+            () -> Objects.requireNonNull(connection).getReadDelayMillis(),
+            this::handleTimeout);
     resumeSending();
   }
 
@@ -361,6 +366,13 @@ final class ReceiverLink {
   }
 
   private void handleBusy(ReceiverConnection source, Busy busy) {
+    if (!source.isWelcomed()) {
+      if (source == homeProbe) {
+        selector.recordHomeFailure();
+        closeHomeProbe();
+      }
+      return;
+    }
     if (source == fallback && (connection == null || !connection.isWelcomed())) {
       // Nothing has been resent yet, and the frames already have their turn there.
       returnToConnection(source);
@@ -400,6 +412,17 @@ final class ReceiverLink {
     Runnable switchAction = () -> switchReceiver(retry.reason(), retry);
     if (retry.requestId() == SiteMessage.CONNECTION_REQUEST_ID) {
       switchAction.run();
+    } else if (retry.delayMillis() == 0
+        && pendingSwitch == null
+        && fallback == null
+        && selector.moveHome(retry.preferredReceiver())) {
+      // This receiver still works, so no frame waits for the other's handshake.
+      closeHomeProbe();
+      homeProbe = openConnection(selector.getHome());
+      scheduleRebalance();
+      lastProgressMillis = eventLoop.getMonotonicMillis();
+      frames.requeueFrame(retry.requestId());
+      transmitFrames();
     } else if (pendingSwitch != null || retry.switchReceiver() || deferredTwice) {
       pendingSwitch = pendingSwitch == null ? switchAction : pendingSwitch;
       frames.requeueFrame(retry.requestId());

@@ -139,15 +139,10 @@ final class ReceiverSelector {
    */
   long selectNext(String preferredReceiver, boolean deferred) {
     if (isAtHome()) {
-      homeFailureCount = Math.min(homeFailureCount + 1, MAX_REBALANCE_DOUBLING_COUNT + 1);
+      recordHomeFailure();
     }
-    Endpoint preferred = route == Route.PROXIED ? null : parseAddress(preferredReceiver);
-    if (preferred != null) {
-      if (!regular.contains(preferred)) {
-        regular = Stream.concat(regular.stream(), Stream.of(preferred)).toList();
-      }
-      home = preferred;
-      current = preferred;
+    if (adoptHome(preferredReceiver)) {
+      current = home;
     } else {
       current = drawUntried(deferred);
     }
@@ -155,6 +150,29 @@ final class ReceiverSelector {
     return doublingCount < 0
         ? 0
         : addJitter(Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << doublingCount));
+  }
+
+  void recordHomeFailure() {
+    homeFailureCount = Math.min(homeFailureCount + 1, MAX_REBALANCE_DOUBLING_COUNT + 1);
+  }
+
+  /**
+   * Returns whether {@code address} names a usable receiver that was not yet the home and is now.
+   */
+  boolean moveHome(String address) {
+    Endpoint previous = home;
+    return adoptHome(address) && !home.equals(previous) && !isAtHome();
+  }
+
+  private boolean adoptHome(String address) {
+    Endpoint preferred = route == Route.PROXIED ? null : parseAddress(address);
+    if (preferred != null) {
+      if (!regular.contains(preferred)) {
+        regular = Stream.concat(regular.stream(), Stream.of(preferred)).toList();
+      }
+      home = preferred;
+    }
+    return preferred != null;
   }
 
   /** Returns the delay before the next return home, which grows while returns keep failing. */

@@ -46,6 +46,9 @@ final class FakeReceiver {
   /** Sent at once in reply to each frame, before its answer, if not null. */
   SiteMessage notice;
 
+  /** Sent before each welcome, if not null. */
+  SiteMessage helloNotice;
+
   private long busyUntilMillis;
 
   static SiteMessage acknowledgeFrame(DataFrame frame) {
@@ -80,6 +83,9 @@ final class FakeReceiver {
           SiteCodec.encodeMessage(new Refusal(0, RefusalCode.UNSUPPORTED_VERSION, "")));
       connection.close();
       return;
+    }
+    if (helloNotice != null) {
+      connection.sendMessage(SiteCodec.encodeMessage(helloNotice));
     }
     connection.sendMessage(
         SiteCodec.encodeMessage(

@@ -214,6 +214,37 @@ class SiteClientTest {
   }
 
   @Test
+  void keepsSendingUntilThePreferredReceiverHasWelcomedIt() {
+    receivers.get(2).handshakeMillis = 3_500;
+    receivers.get(0).responder =
+        frame ->
+            receivers.get(0).frames.size() == 1
+                ? new RetryLater(frame.requestId(), 0, true, "worker-2:7000", "balancing")
+                : FakeReceiver.acknowledgeFrame(frame);
+
+    sendEverySecond(List.of(createClient(0, options -> options)), 30);
+
+    assertThat(latenciesMillis).hasSize(30).allMatch(latency -> latency < 100);
+    assertThat(countFrames()).containsExactly(5, 0, 26);
+  }
+
+  @Test
+  void returnsHomeOnlyOnceThatSendsNoBusyNoticeBeforeItsWelcome() {
+    hosts.get(0).killProcess();
+    SiteClient client = createClient(0, options -> options);
+    sendEverySecond(List.of(client), 1);
+    receivers.get(0).helloNotice = new SiteMessage.Busy(0);
+    hosts.get(0).restartProcess();
+    sendEverySecond(List.of(client), 100);
+    assertThat(receivers.get(0).frames).isEmpty();
+    assertThat(receivers.get(0).helloCount).isBetween(1, 6);
+
+    receivers.get(0).helloNotice = null;
+    sendEverySecond(List.of(client), 125);
+    assertThat(receivers.get(0).frames).isNotEmpty();
+  }
+
+  @Test
   void reportsRefusedFrameAndContinues() {
     receivers.get(0).responder =
         frame ->

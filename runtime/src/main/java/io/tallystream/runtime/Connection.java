@@ -19,6 +19,11 @@ public interface Connection {
   /** Returns whether the peer's host has accepted the connection. TLS may still be starting. */
   boolean isEstablished();
 
+  /** Returns for how long, at most, input has waited unread because this process is behind. */
+  default long getReadDelayMillis() {
+    return 0;
+  }
+
   /** Suspends or resumes reading. Messages that were already read are still delivered. */
   void setReadEnabled(boolean enabled);
 

@@ -37,6 +37,7 @@ final class SitePoller {
   private final SingleThreadIoEventLoop mainLoop;
   private final Set<RawSocket> wakingSockets = new HashSet<>();
   private final Set<RawSocket> polledSockets = new HashSet<>();
+  private final PollBacklog backlog = new PollBacklog();
   private @Nullable ManualIoEventLoop polledLoop;
   private @Nullable EpollWakeup wakeup;
   private int emptyPollCount;
@@ -90,6 +91,10 @@ final class SitePoller {
     polledSockets.remove(socket);
   }
 
+  long getReadDelayMillis() {
+    return backlog.getDelayMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+  }
+
   /** Notes that a read ended inside a message or at its quota. */
   void expectMoreInput() {
     moreInputExpected = true;
@@ -105,7 +110,7 @@ final class SitePoller {
     for (int round = 0; (moreReady || moreInputExpected) && round < MAX_ROUNDS_ON_DEMAND; round++) {
       boolean incomplete = moreInputExpected;
       moreInputExpected = false;
-      int eventCount = polledLoop.runNow();
+      int eventCount = runPoll(polledLoop);
       emptyPollCount = eventCount > 0 ? 0 : emptyPollCount;
       moreReady = eventCount >= MAX_EVENTS_PER_POLL;
       moreInputExpected |= incomplete && eventCount == 0;
@@ -135,7 +140,7 @@ final class SitePoller {
     scheduledPoll = null;
     moreInputExpected = false;
     long startNanos = System.nanoTime();
-    int eventCount = loop.runNow();
+    int eventCount = runPoll(loop);
     boolean moreReady = eventCount >= MAX_EVENTS_PER_POLL;
     emptyPollCount = eventCount > 0 ? 0 : Math.min(MAX_EMPTY_POLLS, emptyPollCount + 1);
     boolean idle = emptyPollCount == MAX_EMPTY_POLLS && wakeup != null && wakeup.enableWakeup();
@@ -143,6 +148,14 @@ final class SitePoller {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       schedulePoll(loop, moreReady ? 0 : Math.max(0, computeDelayMillis(0) - elapsedMillis));
     }
+  }
+
+  private int runPoll(ManualIoEventLoop loop) {
+    long startMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    int eventCount = loop.runNow();
+    backlog.recordPoll(
+        startMillis, eventCount, eventCount >= MAX_EVENTS_PER_POLL, polledSockets.size());
+    return eventCount;
   }
 
   private static void shutDownLoop(ManualIoEventLoop loop) {

@@ -128,6 +128,11 @@ final class SocketConnection implements Connection, RawSocket.Listener {
   }
 
   @Override
+  public long getReadDelayMillis() {
+    return eventsDeferred ? Integer.MAX_VALUE : network.getSitePoller().getReadDelayMillis();
+  }
+
+  @Override
   public void setReadEnabled(boolean enabled) {
     if (readEnabled != enabled) {
       readEnabled = enabled;
@@ -160,7 +165,8 @@ final class SocketConnection implements Connection, RawSocket.Listener {
   public void handleReady(boolean failed) {
     if (audience != Audience.SITES || connecting || failed) {
       processEvents(failed);
-    } else if (!isInHandshake() && network.getSiteReads().canReadNow()) {
+    } else if (!isInHandshake() && (!messageReceived || network.getSiteReads().canReadNow())) {
+      // A hello is no input, and a site that waited for its welcome would open more connections.
       processEvents(false);
     } else if (!eventsDeferred) {
       deferEvents();

@@ -35,6 +35,7 @@ final class SimulatedSocket implements Connection {
   private @Nullable Packet chargedPacket;
 
   private boolean awaitingRead;
+  private boolean messageDelivered;
   private boolean readEnabled = true;
   private boolean closed;
 
@@ -243,7 +244,7 @@ final class SimulatedSocket implements Connection {
 
   /** Runs on the receiver's main event loop. */
   private void requestRead(SimulatedSocket receiver) {
-    if (audience == Audience.SITES) {
+    if (audience == Audience.SITES && messageDelivered) {
       receiver
           .process
           .getNetwork()
@@ -288,6 +289,7 @@ final class SimulatedSocket implements Connection {
       buffer = ByteSlice.wrap(new byte[packet.message.length()]);
     }
     buffer.asByteBuffer().put(packet.message.asByteBuffer());
+    messageDelivered = true;
     receiverHandler.handleMessage(buffer);
   }
 

@@ -43,6 +43,9 @@ public final class SiteServer {
   /** Covers the time to the next notice, and a short pause of this worker. */
   private static final Busy BUSY = new Busy(5_000);
 
+  /** Before a welcome, keeps a site from leaving a working connection for this one. */
+  private static final Busy UNFIT_AS_HOME = new Busy(0);
+
   /** A connection is synchronous once this many of its frames in a row closely follow an answer. */
   private static final int SYNCHRONOUS_FRAME_COUNT = 3;
 
@@ -152,7 +155,9 @@ public final class SiteServer {
   /** One site's connection. */
   private final class Session extends GapRateLimiter.StreamCache implements ConnectionHandler {
     private final Connection connection;
-    private final long connectedMillis = context.getMonotonicMillis();
+
+    /** When {@link #recordCount} started: at the connect, or at the last request to move. */
+    private long countStartMillis = context.getMonotonicMillis();
 
     /** Present until the hello has arrived. */
     private EventLoop.@Nullable Timer helloTimer;
@@ -210,10 +215,7 @@ public final class SiteServer {
     /** A site that timed out would add a connection and a resend to the load. */
     @Override
     public void handleReadDelay() {
-      if (helloTimer != null) {
-        cancelHelloTimer();
-        startHelloTimer();
-      } else if (version2Sessions.contains(this) && isProgressing()) {
+      if (version2Sessions.contains(this) && isProgressing()) {
         sendAnswer(BUSY);
       }
     }
@@ -227,6 +229,10 @@ public final class SiteServer {
             "protocol version=%d must be between %d and %d"
                 .formatted(version, SiteMessage.VERSION, SiteMessage.LATEST_VERSION));
         return;
+      }
+      if (version > SiteMessage.VERSION
+          && (steering.getRefusalWindow() != 0 || receiver.findObstacle().isPresent())) {
+        sendAnswer(UNFIT_AS_HOME);
       }
       sendAnswer(
           new Welcome(
@@ -273,10 +279,13 @@ public final class SiteServer {
       }
       recordCount += frame.recordCount();
       String preferredReceiver =
-          steering.steerFrame(frame.recordCount(), recordCount, connectedMillis);
+          steering.steerFrame(frame.recordCount(), recordCount, countStartMillis);
       if (preferredReceiver.isEmpty()) {
         submitFrame(requestId, validFrame);
       } else {
+        // The site may go on sending here until the other receiver has welcomed it.
+        countStartMillis = context.getMonotonicMillis();
+        recordCount = 0;
         sendAnswer(
             new RetryLater(
                 requestId, 0, true, preferredReceiver, "another receiver has less input"));

@@ -69,12 +69,11 @@ class SiteServerTest {
     }
     assertThat(version1.answers).hasSize(2);
     assertThat(version2.answers).filteredOn(SiteMessage.Busy.class::isInstance).hasSize(7);
-    assertThat(newcomer.answers).isEmpty();
+    assertThat(newcomer.answers).singleElement().isInstanceOf(Welcome.class);
 
     cluster.simulator.runFor(2_000);
     assertThat(version1.hasAnswer(version1Request)).isTrue();
     assertThat(version2.hasAnswer(version2Request)).isTrue();
-    assertThat(newcomer.answers).singleElement().isInstanceOf(Welcome.class);
   }
 
   @Test
@@ -125,6 +124,18 @@ class SiteServerTest {
     }
     assertThat(site.waitForAnswer(site.sendFrame(1, 1, 1), 1_000))
         .isInstanceOf(SiteMessage.Acknowledgement.class);
+  }
+
+  @Test
+  void degradedWorkerSendsBusyNoticeBeforeItsWelcome() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    cluster.getWorker(0).degraded = true;
+    TestSite site = cluster.openConnection(0);
+    site.sendMessage(new Hello(2));
+    cluster.simulator.runFor(100);
+
+    assertThat(site.answers.get(0)).isInstanceOf(SiteMessage.Busy.class);
+    assertThat(site.answers.get(1)).isInstanceOf(Welcome.class);
   }
 
   @Test
