@@ -1,5 +1,6 @@
 package io.tallystream.protocol.transport;
 
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.EventLoop;
@@ -17,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class FrameWriter {
   /** A queue that has been passed over this often goes next. */
   private static final int MAX_SKIP_COUNT = 4;
-
-  private static final long PING_INTERVAL_MILLIS = 500;
 
   private final FlowControl flow;
 
@@ -211,7 +210,7 @@ final class FrameWriter {
   private void updatePingTimer() {
     boolean waiting = connection != null && !(isEmpty() && deniedPriorities.isEmpty());
     if (waiting && pingTimer == null) {
-      pingTimer = flow.eventLoop().schedule(PING_INTERVAL_MILLIS, this::sendPing);
+      pingTimer = flow.eventLoop().schedule(Timeouts.RETRY_MILLIS, this::sendPing);
     } else if (!waiting && pingTimer != null) {
       pingTimer.cancel();
       pingTimer = null;

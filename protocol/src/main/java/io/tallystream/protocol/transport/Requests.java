@@ -1,6 +1,7 @@
 package io.tallystream.protocol.transport;
 
 import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RequestHeader;
 import io.tallystream.protocol.proto.RequestProbe;
@@ -24,7 +25,7 @@ import java.util.random.RandomGenerator;
  * copy. A request may still run more than once, and must be idempotent.
  */
 public final class Requests {
-  static final long PROBE_INTERVAL_MILLIS = 200;
+  private static final long PROBE_INTERVAL_MILLIS = 2 * Timeouts.POLL_MILLIS;
 
   /** The probe interval doubles with each answer to a probe, up to this many times. */
   private static final int MAX_BACKOFF_EXPONENT = 2;
@@ -32,9 +33,9 @@ public final class Requests {
   /** How long a request may wait. Time in which its link transfers data does not count. */
   public enum Deadline {
     /** For a request that the caller repeats, or sends elsewhere. */
-    SHORT(2_000),
+    SHORT(Timeouts.SETTLE_MILLIS),
     /** For a request whose failure is costly or that a user sees. */
-    LONG(15_000);
+    LONG(3 * Timeouts.RESTART_MILLIS);
 
     private final long millis;
 
@@ -180,8 +181,9 @@ public final class Requests {
     private boolean probeAnswered;
     private int answerCount;
 
-    /** The sum of the timer's delays, so that a pause of this process does not count. */
-    private long waitedMillis;
+    // Sums of the timer's delays, so that a pause of this process does not count.
+    private long answeredMillis;
+    private long stalledMillis;
 
     OutgoingRequest(
         Target target, Envelope envelope, Consumer<Envelope> onResponse, Runnable onFailure) {
@@ -238,11 +240,11 @@ public final class Requests {
       transferredBytes =
           messenger.getLinkState(target.nodeName(), target.priority()).getTransferredBytes();
       // An answer shows that the request is not waiting for the link.
-      if (probeAnswered || transferredBytes == previousBytes) {
-        waitedMillis += delayMillis;
-      }
+      answeredMillis += probeAnswered ? delayMillis : 0;
+      stalledMillis =
+          probeAnswered || transferredBytes != previousBytes ? 0 : stalledMillis + delayMillis;
       probeAnswered = false;
-      if (waitedMillis >= target.deadline().millis) {
+      if (answeredMillis + stalledMillis >= target.deadline().millis) {
         failRequest();
         return;
       }

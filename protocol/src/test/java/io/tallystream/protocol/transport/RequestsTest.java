@@ -91,7 +91,7 @@ class RequestsTest {
   @Test
   void extendsDeadlineOnlyWhileLinkTransfersAndProbesWait() {
     sendRequest(Deadline.SHORT);
-    eventLoop.scheduleRepeating(100, () -> client.transferredBytes++);
+    eventLoop.scheduleRepeating(1_500, () -> client.transferredBytes++);
     eventLoop.advanceTime(60_000);
     assertThat(outcomes).isEmpty();
 
