@@ -1,6 +1,6 @@
 # What one seed in 3,000 found in the new protocols
 
-No wrong total; but a drain that never ended under load, replans limited to one a second, false alarms, and five errors of the checks.
+No wrong total; but a drain that never ended under load, replans limited to one a second, false alarms, and several errors of the checks.
 
 ## The problem
 
@@ -31,6 +31,7 @@ Status 413 would have refused requests that 0.1 accepted when the logs had room.
 | 10401272 | Input pauses once every record is planned. Resends with one copy were still being repaired and cut, and they hold the watermark. | The pause has no batch. |
 | 11403414 | A pause without batches has no backlog. That was the first fix, and wrong: one block awaited repair for 2.4 s. | No disk holds an unplanned block at its end. |
 | 12501598 | Every published batch has a plan. Batch 0 ends a reseed from before the first release. | Batch 0 must be empty. |
+| 16500321 | A disk fault has ended in the liveness phase. One write of 219 kB, begun under a 2 s limit of 1 kB/s, blocked for 199 s. | Like every other slowdown, it delays one call by at most 10 s. |
 | 11403210 | A removed worker has run before. | It is not rebooted. |
 
 ## The relaxed checks

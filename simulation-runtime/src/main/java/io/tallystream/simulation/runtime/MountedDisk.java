@@ -105,7 +105,8 @@ final class MountedDisk implements Disk {
   private void transferBytes(int byteCount) {
     long startMicros = simulator.getActionMicros();
     if (simulator.blockedMicros < SimulatedProcess.MAX_TASK_MICROS) {
-      blockCaller(disk.bandwidth.reserveTransfer(startMicros, byteCount) - startMicros);
+      long waitMicros = disk.bandwidth.reserveTransfer(startMicros, byteCount) - startMicros;
+      blockCaller(Math.min(waitMicros, SimulatedProcess.MAX_TASK_MICROS));
     }
   }
 
