@@ -76,5 +76,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Checking the wrong-answer fixes from outside](wrong-answers-check.md) | The reported cases passed on real processes; variations of them found the gaps, and one replaced check was weaker than before. |
 | [A replan replaces every plan without an intent](replan.md) | An upgrade or a quarantine gives the unpublished batches new plans over the same records, and plan hashes keep the old work out. |
 | [Poison records are judged in a child process](poison-records.md) | The worker stops a suspicious call early, and only two workers' child processes can make its record a reject. |
+| [Map output follows the heaps](map-output-limit.md) | A `flatMap`'s rows are encoded in pieces, batches follow the measured output, and a limit in the plan is the last resort. |
+| [Rejects in a reducer](reducer-rejects.md) | A range is decoded once for all lookups that wait for it, and a repeated reason is stored once. |
 | [Direct I/O and length classes](direct-io-and-length-classes.md) | Direct I/O saves 0.2 to 0.45 cores once released blocks are retained; length classes save 4 to 5% of the bytes. |
 | [Modules, and three hash tables](module-layout.md) | The site client and the nodes lost unused dependencies; two special hash tables stay for their speed. |

@@ -1,4 +1,4 @@
-# The id index packs old intervals, and a cut's work on it is bounded
+# The id index packs old intervals, and changes off the main loop
 
 Closed streams move into immutable, sorted layers that are also the snapshot's chunks. Openings are limited on real intervals, for each site and for the cluster.
 
@@ -19,17 +19,38 @@ The log between snapshots was as long as the snapshot, and two such lengths are 
 
 One-record streams with random ids were sent as fast as an 8-core machine took them. With cuts of 45,000 new streams, the epoch rose by 57 in three minutes; stack samples showed the searches of the layers.
 With a search counted as six intervals, it rose by 12 over 11.4 million streams, in three bursts, and the shard's live heap was 170 MB. **The coordinator's was 930 MB, of which the index is 130 MB.**
-`StreamTimes` keeps every stream until its idle timeout, and each cut scans and each snapshot encodes all of them; that it causes the bursts is an inference. 100 million streams were not run.
+`StreamTimes` kept every stream until its idle timeout, and each cut scanned and each snapshot encoded all of them. It now tracks 131,072; the others of a batch share one row with their least time.
 
 ## Applying a cut
 
-Moving the work to another thread would need a second copy of the pending resends, which the leader reads. The leader instead ends a cut once it adds or overlaps 45,000 intervals, and a follower yields between slow entries.
+**The first design kept everything on the main loop,** and only ended a cut at 45,000 intervals and let a follower yield between entries. 40,000 sites sent the even sequences 0 to 218, and then 0 to 219 while
+the ledger was stopped. 0.1 had 17 elections in the first step, on 3 cores, and never published the second. That design accounted for all 13.2 million records in 171 s on 8 busy cores, but with 17 elections in the second step.
+Raft's responses and the check that its loop is alive waited in one queue with the entries, so a follower that was 400 ms behind fell silent even though it yielded.
 
-On 8 busy cores, 40,000 sites sent the even sequences 0 to 218, and then 0 to 219 while the ledger was stopped. 0.1 had 17 elections in the first step, on 3 cores, and never published the second.
-Now all 13.2 million records were accounted for in 171 s. Two runs had 1 and 0 elections in the first step, but **17, and 2 in its first 45 s, in the second**. Collection pauses stayed below 120 ms.
-The likely cause, not profiled, is the million pending resend ranges, which each snapshot encodes and each release visits on the main loop.
+| Option | Outcome |
+|---|---|
+| The leader and the metadata on a loop of their own | Not built: every message of the leader would change threads. |
+| Raft on its own loop and connections | Not built: it needs a second listener or a handover of sockets. |
+| **A state thread owns the index and the stream times while it prepares a cut** | Chosen. It also encodes and loads snapshots. The main loop completes the plan and copies the list of pending resends; Raft's messages no longer wait for either. |
+
+The wrong guess had been that another thread needs a second copy of the pending resends. It only lists the exclusions, and the main loop adds them. A search of the layers no longer counts as six intervals.
+These changes were measured only together, in one run each on an otherwise idle 8-core VM that held the whole cluster:
+
+| Case | Before | After |
+|---|---|---|
+| The resend over gaps | 17 elections, 171 s on busy cores | none, 126 s |
+| One-record streams with random ids | 12 elections over 11.4 million | **none over 100 million**, in 961 s; 170,000 a second at first and 95,000 at the end |
+
+At 100 million streams the index took 1.10 GB, a coordinator's live heap 1.51 GB of 4 GiB, and the shard's 1.14 GB. The longest collection pause was 132 ms. Resends into the first, a middle and the last streams were
+recognized, also after a restart of all nodes, which took 43 s. **Memory still grows by 11 bytes a stream.** Layers on disk have become possible, since a search no longer runs on the main loop.
+
+Two limits were found on the way, by reading. A follower refused a snapshot of over 65,536 chunks, which a larger heap reaches. And the shard encoded its packed streams into one array every 256 batches, which
+fails at 2 GB; it now writes them segment by segment, and only once the summaries since the last checkpoint reach a quarter of their size.
 
 ## The limits
 
 A receiver sees only its own frames, so a site behind a load balancer appears to open a gap with each. The cluster's limit therefore uses the leader's count of intervals, and only lowers the sites' rates while it is exceeded.
 With three receivers, a site with random sequences was admitted 300,000 records and then deferred, with an alarm that named it, while another site opened a stream.
+
+A flood from over 65,536 site ids evicted its own buckets, and so was never limited. At the cluster's limit, sites that a receiver does not know now share a bucket, and a site that has continued a stream stays known.
+Buckets by a hash of the site id were rejected: the flood would empty those of the healthy sites.

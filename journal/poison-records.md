@@ -37,3 +37,11 @@ after the other, as fast as that machine allowed.
 | keyed function | about 55 s after the first alarm | 315 s | 326 s |
 
 The first round includes the three full timeouts. Later rounds mostly took 4 to 8 s.
+
+Those times were mostly the sender's. On an idle 8-core VM, with one HTTP request of 2,000 records a second for 100 s, one run each:
+
+| Defect | One record, from its send | 1,000 records, from the first send |
+|---|---|---|
+| endless loop, in the map stage; in the keyed function | 19 s; 31 s | 171 s; 170 s |
+| heap exhausted | 12 s; 11 s | not run; 112 s |
+| `InternalError` | 7 s; 7 s | not run |

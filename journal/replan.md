@@ -35,3 +35,4 @@ ways in which a plain generation number fails. Each rule below answers one. The 
 ## Limit
 
 A replan cannot repair nondeterministic code in a published batch since the last checkpoint, because that batch must replay to its published hash.
+The built-in ledger avoids that replay by handing out the published state. With another sink the limit remains: accepting the replayed state would silently lose a record that was billed at first and is rejected in the replay.

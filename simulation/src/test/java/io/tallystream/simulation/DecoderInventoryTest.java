@@ -55,7 +55,7 @@ class DecoderInventoryTest {
           entry("Frames", "FrameReaderTest.arbitraryBytesWithValidChecksumFailOnlyAsMalformed"),
           entry("PackedRows", "DecoderFuzzTest.fuzzesBinaryRows"),
           entry("PackedStreams", "AuditStateTest.decodersRefuseMutatedInputCleanly"),
-          entry("PendingOutput", "DecoderFuzzTest.fuzzesFetchedRejects"),
+          entry("ReducerRejects", "DecoderFuzzTest.fuzzesFetchedRejects"),
           entry("Placeholder", "FrameValidatorTest.acceptsOnlyWellFormedPlaceholders"),
           entry("PlanBuilder", "DecoderFuzzTest.fuzzesMetadataEntries"),
           entry("RangeReader", "DecoderFuzzTest.fuzzesBlocks"),

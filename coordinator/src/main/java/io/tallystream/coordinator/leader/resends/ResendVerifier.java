@@ -256,7 +256,8 @@ public final class ResendVerifier {
   private @Nullable String chooseReplica(FrameRange resend, boolean retry) {
     BlockInterval block = resend.toBlockInterval();
     BlockDirectory.SegmentView segment = state.blocks.getSegment(block);
-    List<WorkerView> replicas = segment.listLiveReplicas(block.getStart(), block.getEnd());
+    List<WorkerView> replicas =
+        WorkerView.selectSources(segment.listLiveReplicas(block.getStart(), block.getEnd()));
     if (replicas.isEmpty()) {
       // A late verdict of an earlier round can release the block while its page is being searched.
       if (state.hasAllInventories(context.getMonotonicMillis())

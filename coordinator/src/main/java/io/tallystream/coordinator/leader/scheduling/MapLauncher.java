@@ -84,7 +84,8 @@ public final class MapLauncher {
       BlockInterval range =
           context.metadata.getPlan(lookup.getBatch()).getRanges(lookup.getRangeIndex()).getBlocks();
       List<WorkerView> replicas =
-          state.blocks.getSegment(range).listLiveReplicas(range.getStart(), range.getEnd());
+          WorkerView.selectSources(
+              state.blocks.getSegment(range).listLiveReplicas(range.getStart(), range.getEnd()));
       if (!replicas.isEmpty()) {
         WorkerView replica = replicas.get(context.environment.getRandom().nextInt(replicas.size()));
         context.sendMessage(

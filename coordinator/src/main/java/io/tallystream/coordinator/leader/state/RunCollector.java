@@ -133,12 +133,16 @@ public final class RunCollector {
       requests.add(createRequest(writer, segment, knownEnd, Long.MAX_VALUE));
     }
     findUnfetched(segment, known)
-        .filter(span -> span.start() != knownEnd || !span.listLiveReplicas().contains(writer))
+        .filter(span -> span.start() != knownEnd || !listSources(span).contains(writer))
         .ifPresent(
             span ->
                 requests.add(
-                    createRequest(
-                        span.listLiveReplicas().get(0), segment, span.start(), span.end())));
+                    createRequest(listSources(span).get(0), segment, span.start(), span.end())));
+  }
+
+  /** A degraded worker may have to read the runs from a disk that hangs. */
+  private static List<WorkerView> listSources(Span span) {
+    return WorkerView.selectSources(span.listLiveReplicas());
   }
 
   private long countPlannableRuns(SegmentView segment) {
