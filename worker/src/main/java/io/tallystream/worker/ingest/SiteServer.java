@@ -46,11 +46,6 @@ public final class SiteServer {
   /** Before a welcome, keeps a site from leaving a working connection for this one. */
   private static final Busy UNFIT_AS_HOME = new Busy(0);
 
-  /** A connection is synchronous once this many of its frames in a row closely follow an answer. */
-  private static final int SYNCHRONOUS_FRAME_COUNT = 3;
-
-  private static final long NO_ANSWER = Long.MIN_VALUE;
-
   private static final Deferral DEGRADED =
       new Deferral(250, true, "this worker's disk or links are slow");
   private static final Deferral TOO_MANY_CONNECTIONS =
@@ -165,10 +160,7 @@ public final class SiteServer {
     private long recordCount;
     private long pendingBytes;
 
-    /** The time of the latest answer, if no frame has followed it. */
-    private long answerMillis = NO_ANSWER;
-
-    private int dependentFrameCount;
+    private final SynchronousSenderDetector senderDetector = new SynchronousSenderDetector();
     private boolean readSuspended;
     private long refusalWindow;
     private boolean refusedAsDegraded;
@@ -323,23 +315,15 @@ public final class SiteServer {
     }
 
     private void detectSynchronousSender() {
-      if (answerMillis == NO_ANSWER) {
-        return;
-      }
       CommitTimer timer = receiver.getCommitTimer();
-      // The frame may have waited in its socket for a whole interval.
-      if (context.getMonotonicMillis() - answerMillis > timer.getMaxIntervalMillis() * 5 / 4) {
-        dependentFrameCount = 0;
-      } else if (dependentFrameCount < SYNCHRONOUS_FRAME_COUNT - 1) {
-        dependentFrameCount++;
-      } else {
+      if (senderDetector.recordFrame(context.getMonotonicMillis(), timer.getMaxIntervalMillis())) {
         timer.recordSynchronousSender();
       }
-      answerMillis = NO_ANSWER;
     }
 
     private void answerFrame(long requestId, int chargedBytes, boolean durable) {
-      answerMillis = context.getMonotonicMillis();
+      long answerMillis = context.getMonotonicMillis();
+      senderDetector.recordAnswer(answerMillis);
       pendingBytes -= chargedBytes;
       readWindow.recordAnswer(chargedBytes, durable, answerMillis);
       busyConnectionCount -= pendingBytes == 0 ? 1 : 0;
