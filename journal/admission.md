@@ -74,6 +74,20 @@ The admitted rate also swung between 20 and 120. The figures are the worst 20 s 
 
 Balancing across batches cost the even seeds about 5%. The likely cause is that it counts finished tasks, so a worker that just ended a long batch looks idle. The one seed at 68 was not diagnosed.
 
+With both changes (`93eecef`), the pauses of `overload-pauses.json` gave these figures on 2 CPUs; one run each, all exact, with 1.00 records mapped per record.
+
+| machine; offered million/s | million/s visible, per 20 s | stall, s | acknowledged to visible, s |
+|---|---|---|---|
+| A; 9 | 3.6, 3.5, 3.8, 3.5, 3.9, 3.9 | 5.0 | 6.3 |
+| B; 13 | 4.7, 6.4, 5.9, 6.3, 6.3, 6.2 | 4.0 | 5.9 |
+| A; 8 | 3.1, 3.2, 3.1, 3.4 | 4.1 | 6.1 |
+| B; 8 | 3.8, 4.2, 4.0, 4.9 | 4.0 | 6.1 |
+| A; 8, batches of half the size | 2.5, 3.7, 3.2, 3.2 | 4.7 | 6.0 |
+| B; 8, batches of half the size | 4.2, 4.2, 4.0, 3.7 | 4.1 | 5.6 |
+| A and B; 8 from a cold start | 0.4, 1.0, 2.1; 0.3, 1.4, 3.2 | 12.0; 12.1 | 14.6; 14.1 |
+
+I expected smaller batches to shorten the stall, which is the pause plus the time of one batch. They did not, so they are not used.
+
 ## What failed
 
 - **The estimate fell too slowly.** The simulator, once tasks cost CPU time, made the capacity drop thirtyfold at once. A moving average let in 25 s of work, which became one batch, and its map tasks were

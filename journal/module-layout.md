@@ -14,7 +14,7 @@ There were four open-addressing tables. Each special one was timed against its r
 
 | table | its own, ns | replacement, ns | at 2 million records/s, calculated | decision |
 |---|---|---|---|---|
-| `FieldIndex`, per access by name | 5.1 | `HashMap`: 4.0 | | replaced |
+| `FieldIndex`, per access by name | 5.1 | `HashMap`: 4.0 | | replaced; a scan of the first fields by identity later went in front of it |
 | `KeySet.LongKeys`, per merged row, 90,000 keys | 8.2 | `RowHashTable`: 22.9 | 0.03 cores more for each copy of the ledger | kept |
 | `StreamTable`, per lookup and per new stream, 40,000 streams | 20; 48 | `RowHashTable`: 73; 131 | 0.01 cores more, and a longer apply during a flood of new streams | kept |
 
