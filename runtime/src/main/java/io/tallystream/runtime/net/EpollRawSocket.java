@@ -46,6 +46,9 @@ final class EpollRawSocket implements RawSocket, EpollIoHandle {
 
   @Override
   public void register(IoEventLoop loop, Listener newListener) throws IOException {
+    if (registration != null) {
+      registration.cancel();
+    }
     listener = newListener;
     edgeTriggered = loop instanceof ManualIoEventLoop;
     Future<IoRegistration> result = loop.register(this);

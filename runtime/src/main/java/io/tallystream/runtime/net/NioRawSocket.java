@@ -24,6 +24,9 @@ final class NioRawSocket implements RawSocket {
 
   @Override
   public void register(IoEventLoop loop, Listener listener) throws IOException {
+    if (registration != null) {
+      registration.cancel();
+    }
     Future<IoRegistration> result =
         loop.register(
             new NioSelectableChannelIoHandle<SocketChannel>(channel) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class SitePoller {
   static final int MAX_WAKING_CONNECTIONS = 16;
 
+  /** The waking connections, with those that {@link #promoteSocket} adds. */
+  private static final int MAX_PROMOTED_CONNECTIONS = 128;
+
   /** Bounds the time for which a storm of handshakes or backlogs keeps node traffic waiting. */
   private static final int MAX_EVENTS_PER_POLL = 128;
 
@@ -71,6 +74,18 @@ final class SitePoller {
     polledSockets.add(socket);
     schedulePoll(polledLoop, intervalMillis);
     return polledLoop;
+  }
+
+  /**
+   * Returns the loop to which a socket that carries bulk data must move, or null if it stays. One
+   * buffer per poll would limit it to about 15 MB/s.
+   */
+  @Nullable IoEventLoop promoteSocket(RawSocket socket) {
+    if (wakingSockets.size() >= MAX_PROMOTED_CONNECTIONS || !polledSockets.remove(socket)) {
+      return null;
+    }
+    wakingSockets.add(socket);
+    return mainLoop;
   }
 
   private IoHandler createHandler(ThreadAwareExecutor executor) {

@@ -272,6 +272,9 @@ final class SocketConnection implements Connection, RawSocket.Listener {
         return;
       }
       bufferFilled = !input.hasRemaining() && readEnabled;
+      if (bufferFilled) {
+        promoteIfPolled();
+      }
       input.flip();
       if (tls == null) {
         decodeMessages(input);
@@ -352,9 +355,27 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     }
     if (output.hasRemaining()) {
       unsentBytes = SharedBuffers.copyRemaining(output);
+      if (getQueuedBytes() >= SharedBuffers.CAPACITY) {
+        promoteIfPolled();
+      }
     }
     if (wasBlocked != (unsentBytes != null)) {
       updateInterests();
+    }
+  }
+
+  private void promoteIfPolled() {
+    IoEventLoop loop =
+        audience == Audience.SITES && !closed
+            ? network.getSitePoller().promoteSocket(getSocket())
+            : null;
+    if (loop != null) {
+      try {
+        getSocket().register(loop, this);
+        updateInterests();
+      } catch (IOException failure) {
+        failConnection(failure);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tallystream.runtime.net;
 
+import org.junit.jupiter.api.AfterEach;
+import io.netty.channel.IoEventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -16,38 +18,58 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@Timeout(60)
 class SitePollerTest {
+  private final SingleThreadIoEventLoop loop = Sockets.createLoop(Thread::new);
+  private final RawSocket socket = RawSocket.detachFrom(Sockets.createClientChannel());
+  private final BlockingQueue<Integer> readCounts = new LinkedBlockingQueue<>();
+  private final SitePoller poller = new SitePoller(loop, 1);
+
+  @AfterEach
+  void stopLoop() throws InterruptedException {
+    loop.shutdownGracefully(0, 10, TimeUnit.SECONDS).sync();
+  }
+
   @Test
-  @Timeout(60)
   void idleSocketsAreNotPolledAndStillRead() throws Exception {
     assumeTrue(Epoll.isAvailable());
-    SingleThreadIoEventLoop loop = Sockets.createLoop(Thread::new);
-    SitePoller poller = new SitePoller(loop, 1);
-    poller.configurePolling(1, /* pollsAll= */ true);
-    BlockingQueue<Integer> readCounts = new LinkedBlockingQueue<>();
-    RawSocket socket = RawSocket.detachFrom(Sockets.createClientChannel());
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      loop.submit(
-              () -> {
-                socket.register(
-                    poller.assignLoop(socket), failed -> readCounts.add(readAll(socket)));
-                socket.startConnect(server.getLocalSocketAddress(), null);
-                socket.setInterests(/* readable= */ true, /* writable= */ false);
-                return true;
-              })
-          .get();
-      try (Socket peer = server.accept()) {
-        for (int round = 1; round <= 3; round++) {
-          while (loop.submit(poller::isPolling).get()) {
-            Thread.sleep(1);
-          }
-          peer.getOutputStream().write(new byte[round]);
-          assertThat(readCounts.take()).isEqualTo(round);
+    try (Socket peer = connectPolledSocket(1)) {
+      for (int round = 1; round <= 3; round++) {
+        while (loop.submit(poller::isPolling).get()) {
+          Thread.sleep(1);
         }
+        peer.getOutputStream().write(new byte[round]);
+        assertThat(readCounts.take()).isEqualTo(round);
       }
-    } finally {
-      loop.shutdownGracefully(0, 10, TimeUnit.SECONDS).sync();
     }
+  }
+
+  @Test
+  void promotedSocketIsReadWithoutAPoll() throws Exception {
+    try (Socket peer = connectPolledSocket(TimeUnit.HOURS.toMillis(1))) {
+      loop.submit(() -> registerSocket(poller.promoteSocket(socket))).get();
+      peer.getOutputStream().write(new byte[5]);
+      assertThat(readCounts.take()).isEqualTo(5);
+      assertThat(loop.submit(() -> poller.promoteSocket(socket) == null).get()).isTrue();
+    }
+  }
+
+  /** Returns the other end. */
+  private Socket connectPolledSocket(long intervalMillis) throws Exception {
+    poller.configurePolling(intervalMillis, /* pollsAll= */ true);
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      socket.startConnect(server.getLocalSocketAddress(), null);
+      Socket peer = server.accept();
+      socket.finishConnect();
+      loop.submit(() -> registerSocket(poller.assignLoop(socket))).get();
+      return peer;
+    }
+  }
+
+  private boolean registerSocket(IoEventLoop target) throws IOException {
+    socket.register(target, failed -> readCounts.add(readAll(socket)));
+    socket.setInterests(/* readable= */ true, /* writable= */ false);
+    return true;
   }
 
   private static int readAll(RawSocket socket) {
