@@ -30,7 +30,10 @@ interface RawSocket {
         : new NioRawSocket((SocketChannel) ((AbstractNioChannel) channel).unsafe().ch());
   }
 
-  /** Registers with {@code loop}, from its thread, and leaves any earlier loop. The loop closes the socket at shutdown. */
+  /**
+   * Registers with {@code loop}, from its thread, and leaves any earlier loop. The loop closes the
+   * socket at shutdown.
+   */
   void register(IoEventLoop loop, Listener listener) throws IOException;
 
   void setInterests(boolean readable, boolean writable);

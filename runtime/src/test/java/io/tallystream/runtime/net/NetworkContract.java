@@ -134,7 +134,9 @@ abstract class NetworkContract {
           return true;
         });
     listen(endpoint, Audience.SITES, connection -> new RecordingHandler());
-    Connection connection = sendMessages(Audience.SITES, List.of(new byte[3 << 20]), clientHandler);
+    // The first message is the hello, which never waits.
+    Connection connection =
+        sendMessages(Audience.SITES, List.of(new byte[1], new byte[3 << 20]), clientHandler);
 
     await()
         .during(Duration.ofMillis(500))
