@@ -36,4 +36,14 @@ public final class RowCodec {
           new ByteReader(ByteStrings.toSlice(encoded.getColumns())), encoded.getRowCount());
     }
   }
+
+  /** Appends the rows at the first {@code count} of the ascending {@code rowIndexes}. */
+  public static void appendSelectedRows(
+      EncodedRows encoded, int[] rowIndexes, int count, Columns target) {
+    target.readSelectedRows(
+        new ByteReader(ByteStrings.toSlice(encoded.getColumns())),
+        encoded.getRowCount(),
+        rowIndexes,
+        count);
+  }
 }

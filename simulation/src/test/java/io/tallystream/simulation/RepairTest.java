@@ -244,6 +244,7 @@ class RepairTest extends ScenarioTestBase {
   @Test
   void retriesLostSlicesOfLongReplayAfterOneTimeout() {
     shape
+        .useExternalSink()
         .putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 3_600_000)
         .putSetting(CoordinatorSettings.STRAGGLER_TIMEOUT, 2_000);
     startCluster(1);

@@ -213,7 +213,10 @@ public final class RowStore {
     int firstRow = rowCount;
     rowCount += source.getRowCount();
     if (rowCount > capacity) {
-      reserveRows(getPageEnd(rowCount - 1, rowCount + rowCount / 8));
+      reserveRows(
+          getPageEnd(
+              rowCount - 1,
+              rowCount < PAGE_ROWS / 2 ? rowCount + rowCount / 8 : Integer.MAX_VALUE));
     }
     for (int start = firstRow; start < rowCount; start = getPageEnd(start, rowCount)) {
       int end = getPageEnd(start, rowCount);
@@ -276,8 +279,24 @@ public final class RowStore {
     return difference == 0;
   }
 
-  /** The fewer instructions this loop has, the more cache misses the processor overlaps. */
-  private void prefetchCells(int[] rowIndexes, int start, int end) {
+  /**
+   * For each index from {@code start} to {@code end}, sets a cell of the row {@code
+   * rowIndexes[index]} to its bits in {@code keptMask} plus {@code values[index]}.
+   */
+  public void updateCells(
+      int fieldIndex, long keptMask, long[] values, int[] rowIndexes, int start, int end) {
+    for (int index = start; index < end; index++) {
+      long[] page = getPage(rowIndexes[index]);
+      int offset = getOffset(rowIndexes[index]) + fieldIndex;
+      page[offset] = (page[offset] & keptMask) + values[index];
+    }
+  }
+
+  /**
+   * Loads rows into the cache. The fewer instructions its loop has, the more misses the processor
+   * overlaps.
+   */
+  public void prefetchCells(int[] rowIndexes, int start, int end) {
     long sum = 0;
     for (int index = start; index < end; index++) {
       int rowIndex = Math.max(0, rowIndexes[index]);

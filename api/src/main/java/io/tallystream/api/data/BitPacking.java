@@ -94,11 +94,7 @@ public final class BitPacking {
       ByteReader input, int count, int[] indexes, int selectedCount, long[] values, int start) {
     int width = readWidth(input);
     if (width == LengthClasses.MARKER) {
-      long[] column = new long[count];
-      LengthClasses.readColumn(input, column, 0, count);
-      for (int index = 0; index < selectedCount; index++) {
-        values[start + index] = column[indexes[index]];
-      }
+      LengthClasses.readSelectedValues(input, count, indexes, selectedCount, values, start);
       return;
     }
     long base = input.readVarLong();

@@ -87,6 +87,40 @@ final class LengthClasses {
     format.checkLength(body, count, bitCount);
   }
 
+  /** As {@link BitPacking#readSelectedValues}. The values before a selected one are not decoded. */
+  static void readSelectedValues(
+      ByteReader input, int count, int[] indexes, int selectedCount, long[] values, int start) {
+    LengthClasses format = readFormat(input);
+    long base = input.readVarLong();
+    ByteSlice body = format.readBody(input, count);
+    byte[] source = body.array();
+    long[] table = format.buildTable();
+    int lastClass = format.getLastClass();
+    long valueBit = 8L * (body.offset() + format.getClassBytes(count));
+    int classPosition = body.offset();
+    long classWord = 0;
+    for (int index = 0, selected = 0;
+        selected < selectedCount;
+        index++, classWord >>>= format.classWidth) {
+      if (index % CLASSES_PER_WORD == 0) {
+        classWord = (long) ByteWriter.LONG_VIEW.get(source, classPosition);
+        classPosition += 2 * format.classWidth;
+      }
+      long entry = table[(int) classWord & lastClass & CLASS_MASK];
+      if (index == indexes[selected]) {
+        values[start + selected++] =
+            base + readValue(source, body.offset() + body.length(), valueBit, entry);
+      }
+      valueBit += entry & 63;
+    }
+  }
+
+  private static long readValue(byte[] source, int endPosition, long valueBit, long entry) {
+    long word =
+        (long) ByteWriter.LONG_VIEW.get(source, Math.min(endPosition, (int) (valueBit >>> 3)));
+    return (entry >>> 8) + ((word >>> (valueBit & 7)) & ((1L << entry) - 1));
+  }
+
   /** Advances {@code input} past the column that follows its marker, and checks its length. */
   static BitPacking.Bounds skipColumn(ByteReader input, int count) {
     LengthClasses format = readFormat(input);
@@ -160,9 +194,7 @@ final class LengthClasses {
       int end = Math.min(start + count, first + CLASSES_PER_WORD);
       for (int index = first; index < end; index++, classWord >>>= classWidth) {
         long entry = table[(int) classWord & lastClass & CLASS_MASK];
-        long word =
-            (long) ByteWriter.LONG_VIEW.get(source, Math.min(endPosition, (int) (valueBit >>> 3)));
-        values[index] = base + (entry >>> 8) + ((word >>> (valueBit & 7)) & ((1L << entry) - 1));
+        values[index] = base + readValue(source, endPosition, valueBit, entry);
         valueBit += entry & 63;
       }
     }

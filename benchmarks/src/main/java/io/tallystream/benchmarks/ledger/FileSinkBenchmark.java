@@ -1,5 +1,6 @@
 package io.tallystream.benchmarks.ledger;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
@@ -13,21 +14,32 @@ import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.benchmarks.system.Directories;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.JobCompiler;
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.ledger.filesink.FileSink;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.metering.BuiltInJobs;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.changelog.DecodedStep;
+import io.tallystream.protocol.changelog.TableLayouts;
+import io.tallystream.protocol.proto.StateChanges;
+import io.tallystream.protocol.proto.StateShape;
+import io.tallystream.protocol.proto.StateStep;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.process.FileSystemDisk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 
 /**
  * Reports the CPU time of the file sink's operations, on partitions that each have the size and
@@ -93,6 +105,7 @@ public final class FileSinkBenchmark {
                 }
               });
       System.out.printf("scan %d ns/key%n", scanNanos / KEY_COUNT / spec.partitionCount());
+      measureRestore(sink, batchCount);
       for (String round : List.of("first", "later")) {
         long lookupNanos = measureCpuNanos(() -> runLookups(sink, batchCount));
         System.out.printf("%s lookups %d us each%n", round, lookupNanos / LOOKUP_COUNT / 1000);
@@ -110,14 +123,14 @@ public final class FileSinkBenchmark {
     long rowCount = 0;
     for (long index = 1; index <= batchCount; index++) {
       long batch = index;
-      List<Commit> commits =
+      List<StateCommit> commits =
           spec.listPartitions().stream().map(partition -> createCommit(batch, partition)).toList();
       long weight = batch > batchCount / 3 ? 1 : 0;
       writeNanos +=
           weight
               * measureCpuNanos(
                   () -> {
-                    sink.commitPartitions(TOKEN, commits);
+                    sink.commitStates(TOKEN, commits);
                     sink.publishBatch(
                         TOKEN,
                         batch,
@@ -138,6 +151,30 @@ public final class FileSinkBenchmark {
         writeNanos / rowCount, compactionNanos / rowCount);
   }
 
+  /** In the first round, the code that loads a state is not yet compiled, as on a worker. */
+  private void measureRestore(FileSink sink, long batch) throws IOException {
+    CompiledJob job =
+        JobCompiler.compileJob(
+            BuiltInJobs.findJob("usage-totals").orElseThrow(), spec.partitionCount());
+    for (String round : List.of("first", "later")) {
+      long readNanos = 0;
+      long loadNanos = 0;
+      for (int partition : spec.listPartitions()) {
+        List<ByteSlice> chunks = new ArrayList<>();
+        readNanos +=
+            measureCpuNanos(
+                () -> chunks.addAll(sink.readState(batch, 0, partition).orElseThrow().chunks()));
+        loadNanos +=
+            measureCpuNanos(
+                () -> job.readChangelog(new PartitionHead(partition, batch, 0), chunks));
+      }
+      long keyCount = (long) KEY_COUNT * spec.partitionCount();
+      System.out.printf(
+          "%s restores %d ns/key to read, %d to load%n",
+          round, readNanos / keyCount, loadNanos / keyCount);
+    }
+  }
+
   private void runLookups(FileSink sink, long batch) throws IOException {
     for (int count = 0; count < LOOKUP_COUNT; count++) {
       int partition = random.nextInt(spec.partitionCount());
@@ -147,27 +184,54 @@ public final class FileSinkBenchmark {
   }
 
   /** The first batches sweep the keys. Later ones draw them with a Zipf exponent of 0.5. */
-  private Commit createCommit(long batch, int partition) {
-    Set<Long> ranks = new LinkedHashSet<>();
-    for (long sweepRank = (batch - 1) * ROWS_PER_COMMIT;
-        ranks.size() < ROWS_PER_COMMIT;
-        sweepRank++) {
-      ranks.add(
-          sweepRank < KEY_COUNT
-              ? sweepRank
-              : (long) (Math.pow(random.nextDouble(), 2) * KEY_COUNT));
+  private StateCommit createCommit(long batch, int partition) {
+    int firstNewSlot = (int) Math.min(KEY_COUNT, (batch - 1) * ROWS_PER_COMMIT);
+    StateStep.Builder step =
+        StateStep.newBuilder().setRowCount(firstNewSlot).setUnreportedRows(ByteString.EMPTY);
+    if (batch == 1) {
+      step.setReset(
+          StateShape.newBuilder().setLayout(TableLayouts.describeSchema(rows.getSchema(), 1)));
     }
-    rows.clear();
-    for (long rank : ranks) {
-      int row = rows.addRows(1);
-      rows.setLong(0, row, getSubscriber(rank));
-      rows.setLong(1, row, random.nextLong(1L << 32));
-      rows.setLong(2, row, random.nextLong(1L << 34));
-      rows.setLong(3, row, random.nextLong(1L << 16));
+    if (firstNewSlot < KEY_COUNT) {
+      rows.clear();
+      for (int slot = firstNewSlot; slot < firstNewSlot + ROWS_PER_COMMIT; slot++) {
+        EncodedRowsCodec.appendValues(
+            rows, getSubscriber(slot), drawVolume(26), drawVolume(29), drawVolume(10));
+      }
+      step.setAppendedRows(RowCodec.encodeRows(rows));
+    } else {
+      addUpdates(step);
     }
     CommitSummary summary =
         new CommitSummary(new PartitionHead(partition, batch, batch), ByteSlice.EMPTY);
-    return new Commit(summary, PackedRows.encodeRows(rows), PackedRows.EMPTY, PackedRows.EMPTY);
+    return new StateCommit(
+        new Commit(summary, PackedRows.EMPTY, PackedRows.EMPTY, PackedRows.EMPTY),
+        ByteSlice.wrap(StateChanges.newBuilder().addSteps(step).build().toByteArray()),
+        true);
+  }
+
+  private void addUpdates(StateStep.Builder step) {
+    Set<Integer> slots = new TreeSet<>();
+    while (slots.size() < ROWS_PER_COMMIT) {
+      slots.add((int) ((long) (Math.pow(random.nextDouble(), 2) * KEY_COUNT) * 7_919 % KEY_COUNT));
+    }
+    Columns gaps = new Columns(DecodedStep.GAP_SCHEMA, 0);
+    Columns values = new Columns(TableLayouts.getValueSchema(rows.getSchema(), 1), 0);
+    long nextSlot = 0;
+    for (int slot : slots) {
+      EncodedRowsCodec.appendValues(gaps, slot - nextSlot);
+      EncodedRowsCodec.appendValues(
+          values, drawVolume(13), drawVolume(16), 1 + random.nextInt(50) / 49);
+      nextSlot = slot + 1L;
+    }
+    step.setSlotGaps(RowCodec.encodeRows(gaps))
+        .setUpdatedValues(RowCodec.encodeRows(values))
+        .addAllRelativeColumns(List.of(0, 1, 2));
+  }
+
+  /** Returns a log-normal value whose median has {@code bitCount} bits. */
+  private long drawVolume(int bitCount) {
+    return (long) Math.pow(2, bitCount + 2 * random.nextGaussian());
   }
 
   private static long getSubscriber(long rank) {

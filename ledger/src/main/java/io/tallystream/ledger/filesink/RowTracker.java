@@ -111,14 +111,19 @@ final class RowTracker {
     RowStore rows = getTable().rows();
     DecodedStep decoded = getTable().decoded();
     decoded.decodeStep(step);
+    int[] updateIndexes = new int[rowIndexesBySlot.size()];
+    int[] rowIndexes = new int[updateIndexes.length];
+    int count = 0;
     for (Int2IntMap.Entry entry : rowIndexesBySlot.int2IntEntrySet()) {
-      int index =
+      updateIndexes[count] =
           Arrays.binarySearch(
               decoded.getUpdatedSlots(), 0, decoded.getUpdatedCount(), entry.getIntKey());
-      if (index >= 0) {
-        decoded.applyUpdate(index, rows, entry.getIntValue());
+      if (updateIndexes[count] >= 0) {
+        rowIndexes[count++] = entry.getIntValue();
       }
     }
+    decoded.decodeSelectedValues(step, updateIndexes, count);
+    decoded.applyValues(rows, rowIndexes);
     Columns appended = decoded.getAppendedRows();
     Columns matches = getTable().appended();
     matches.clear();

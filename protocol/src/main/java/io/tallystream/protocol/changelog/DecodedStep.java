@@ -23,6 +23,9 @@ public final class DecodedStep {
   /** The schema of {@link StateStep#getSlotGaps}. */
   public static final Schema GAP_SCHEMA = new Schema(List.of(Field.ofInteger("gap")));
 
+  /** The number of updates whose cache misses are issued together. */
+  private static final int GROUP_SIZE = 256;
+
   private final int keyFieldCount;
   private final Columns gaps = new Columns(GAP_SCHEMA, 0);
   private final Columns values;
@@ -32,7 +35,6 @@ public final class DecodedStep {
   /** By column of {@link #values}: all bits if it is relative, and none otherwise. */
   private final long[] relativeMasks;
 
-  private final long[][] valueColumns;
   private int[] slots = new int[0];
 
   public DecodedStep(TableLayout layout) {
@@ -41,7 +43,7 @@ public final class DecodedStep {
     values = new Columns(TableLayouts.getValueSchema(schema, keyFieldCount), 0);
     appendedRows = new Columns(schema, 0);
     relativeMasks = new long[values.getSchema().getFieldCount()];
-    valueColumns = new long[relativeMasks.length][];
+
     stringColumns =
         IntStream.range(0, relativeMasks.length)
             .filter(column -> layout.getStringFields(keyFieldCount + column))
@@ -58,7 +60,7 @@ public final class DecodedStep {
         .decodeInto(target);
   }
 
-  /** Decodes a step. The caller bounds its {@code row_count}. */
+  /** Decodes a step except for its updated values. The caller bounds its {@code row_count}. */
   public void decodeStep(StateStep step) {
     int updatedCount = step.getSlotGaps().getRowCount();
     if (updatedCount < 0
@@ -69,9 +71,7 @@ public final class DecodedStep {
               .formatted(updatedCount, step.getUpdatedValues().getRowCount(), step.getRowCount()));
     }
     decodeSlots(step);
-    values.clear();
-    RowCodec.appendRows(step.getUpdatedValues(), values);
-    Arrays.setAll(valueColumns, values::getColumn);
+
     Arrays.fill(relativeMasks, 0);
     for (int index = 0; index < step.getRelativeColumnsCount(); index++) {
       relativeMasks[
@@ -86,7 +86,24 @@ public final class DecodedStep {
   }
 
   public int getUpdatedCount() {
-    return values.getRowCount();
+    return gaps.getRowCount();
+  }
+
+  /** Decodes the values of all updates of the decoded {@code step}. */
+  public void decodeValues(StateStep step) {
+    values.clear();
+    RowCodec.appendRows(step.getUpdatedValues(), values);
+  }
+
+  /**
+   * Decodes the values of the updates at the first {@code count} of the ascending {@code
+   * updateIndexes}.
+   */
+  public void decodeSelectedValues(StateStep step, int[] updateIndexes, int count) {
+    values.clear();
+    if (count > 0) {
+      RowCodec.appendSelectedRows(step.getUpdatedValues(), updateIndexes, count, values);
+    }
   }
 
   /** Returns an array that starts with the updated slots, ascending. */
@@ -98,16 +115,26 @@ public final class DecodedStep {
     return appendedRows;
   }
 
-  /** Applies the update with the position {@code updateIndex} to the row {@code rowIndex}. */
-  public void applyUpdate(int updateIndex, RowStore rows, int rowIndex) {
-    long[] page = rows.getPage(rowIndex);
-    int offset = rows.getOffset(rowIndex) + keyFieldCount;
-    for (int column = 0; column < valueColumns.length; column++) {
-      page[offset + column] =
-          (page[offset + column] & relativeMasks[column]) + valueColumns[column][updateIndex];
+  /** Applies the decoded values to the rows at the start of {@code rowIndexes}, in order. */
+  public void applyValues(RowStore rows, int[] rowIndexes) {
+    int count = values.getRowCount();
+    for (int start = 0; start < count; start += GROUP_SIZE) {
+      int end = Math.min(count, start + GROUP_SIZE);
+      rows.prefetchCells(rowIndexes, start, end);
+      for (int column = 0; column < relativeMasks.length; column++) {
+        rows.updateCells(
+            keyFieldCount + column,
+            relativeMasks[column],
+            values.getColumn(column),
+            rowIndexes,
+            start,
+            end);
+      }
     }
     for (int column : stringColumns) {
-      rows.setUtf8(keyFieldCount + column, rowIndex, values.getUtf8(column, updateIndex));
+      for (int index = 0; index < count; index++) {
+        rows.setUtf8(keyFieldCount + column, rowIndexes[index], values.getUtf8(column, index));
+      }
     }
   }
 

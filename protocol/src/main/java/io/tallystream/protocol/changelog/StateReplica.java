@@ -85,9 +85,8 @@ public final class StateReplica {
     decoded.decodeStep(step);
     int[] slots = decoded.getUpdatedSlots();
     int updatedCount = decoded.getUpdatedCount();
-    for (int index = 0; index < updatedCount; index++) {
-      decoded.applyUpdate(index, rows, slots[index]);
-    }
+    decoded.decodeValues(step);
+    decoded.applyValues(rows, slots);
     rows.appendRows(decoded.getAppendedRows());
     if (changedOutput != null && step.hasUnreportedRows()) {
       BitSet unreported = BitSet.valueOf(step.getUnreportedRows().asReadOnlyByteBuffer());
