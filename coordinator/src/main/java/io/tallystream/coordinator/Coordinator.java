@@ -11,6 +11,7 @@ import io.tallystream.coordinator.time.SteadyTime;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -19,6 +20,7 @@ import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobJar;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.protocol.transport.Requests;
@@ -45,6 +47,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
   private final Messenger messenger;
   private final MetadataLog log;
   private final MembershipTracker membership;
+  private final LinkMonitor links;
   private final String nodeName;
   private final SteadyTime steadyTime = new SteadyTime();
   private Metadata metadata = new Metadata();
@@ -64,13 +67,13 @@ public final class Coordinator implements MetadataLog.StateMachine {
     this.nodeName = nodeName;
     this.messenger = messenger;
     this.log = log;
+    links = LinkMonitor.start(environment.getEventLoop(), cluster, Role.COORDINATOR, messenger);
   }
 
   public static Coordinator start(
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
     MembershipTracker membership = new MembershipTracker(environment, cluster, nodeName, messenger);
     MetadataLog log = new RaftMetadataLog(environment, cluster, nodeName, messenger);
-    LinkMonitor.start(environment.getEventLoop(), cluster, Role.COORDINATOR, messenger);
     LeaderWatchdog watchdog = new LeaderWatchdog(environment, cluster, log);
     Coordinator coordinator =
         new Coordinator(environment, cluster, nodeName, messenger, log, membership);
@@ -261,7 +264,20 @@ public final class Coordinator implements MetadataLog.StateMachine {
         Leader.start(
             new LeaderContext(environment, cluster, messenger, log, metadata, epoch),
             nodeName,
-            steadyTime);
+            steadyTime,
+            links::getSilenceMillis);
+  }
+
+  /**
+   * Probes the other nodes during the election timeout. A new leader then has its connections, and
+   * knows which nodes were lost with the previous one.
+   */
+  @Override
+  public void handleLeaderSilence() {
+    cluster.getNodes(Role.LEDGER).forEach(node -> links.probePeer(node.name()));
+    Members.mergeWorkers(cluster, metadata.getMembership()).values().stream()
+        .filter(member -> member.getState() != WorkerMember.State.REMOVED)
+        .forEach(member -> links.probePeer(member.getName()));
   }
 
   @Override

@@ -214,9 +214,6 @@ final class ShardSession {
         .addAllAuditCopies(archive.listCopies())
         .setFullyArchivedBatch(archive.getFullyArchivedBatch());
     archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
-    if (status.getCopy()) {
-      status.setHolderSilenceMillis(follower.getSilenceMillis());
-    }
     rejects.addToStatus(status);
   }
 

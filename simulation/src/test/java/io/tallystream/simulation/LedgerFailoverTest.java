@@ -16,11 +16,16 @@ import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The ledger survives the loss of any one node. The stall bounds are in simulated time. */
 class LedgerFailoverTest extends ScenarioTestBase {
   private static final long MAX_STALL_MILLIS = 2_000;
   private static final long MAX_RETURN_STALL_MILLIS = 1_000;
+
+  /** Below the worker timeout, which a new leader would otherwise wait for. */
+  private static final long MAX_TAKEOVER_MILLIS = 250;
+
   private static final long DISK_STALL_MILLIS = 8_000;
 
   @SeededTest
@@ -59,6 +64,28 @@ class LedgerFailoverTest extends ScenarioTestBase {
     startProtectedCluster(seed, 3);
     ActiveFault outage = faults.cutPower(List.of(getLeader(), getLedgerNode(1), getWorker(0)));
     assertThat(measureMaxStall(30)).isLessThan(MAX_STALL_MILLIS);
+    outage.endFault();
+    finishWithCompleteChanges();
+  }
+
+  /** Each domain is a machine with a coordinator, a ledger node and a worker. */
+  @SeededTest
+  void detectsTheRestOfLostMachineDuringTheElection(long seed) {
+    shape.setDomainCount(3).setWorkerCount(3);
+    startProtectedCluster(seed, 3);
+    String domain = getLeader().getSpec().domain();
+
+    ActiveFault outage =
+        faults.cutPower(
+            Stream.of(Role.values())
+                .flatMap(role -> cluster.listNodes(role).stream())
+                .filter(node -> node.getSpec().domain().equals(domain))
+                .toList());
+    getLeader();
+    long electionMillis = simulator.getNowMillis();
+    run.waitUntil("a recovery", () -> getCount("partition_recoveries_total") > 0);
+
+    assertThat(simulator.getNowMillis() - electionMillis).isLessThan(MAX_TAKEOVER_MILLIS);
     outage.endFault();
     finishWithCompleteChanges();
   }

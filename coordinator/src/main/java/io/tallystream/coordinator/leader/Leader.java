@@ -55,6 +55,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Leads one epoch. Event handlers update the {@link ClusterState}. Policies then compare it with
@@ -132,8 +133,15 @@ public final class Leader {
     statusReporter = new StatusReporter(context, state, forks, timePlanner);
   }
 
-  public static Leader start(LeaderContext context, String nodeName, SteadyTime steadyTime) {
+  /** {@code silenceMillis} tells for how long each node has not answered this one as a follower. */
+  public static Leader start(
+      LeaderContext context,
+      String nodeName,
+      SteadyTime steadyTime,
+      ToLongFunction<String> silenceMillis) {
     Leader leader = new Leader(context, nodeName, steadyTime);
+    leader.state.workers.adoptSilence(silenceMillis);
+    leader.state.shards.adoptSilence(silenceMillis);
     context.getMetric("epochs_led_total", "Times that this node became the leader.").increment();
     leader.timePlanner.requestClocks();
     leader.planner.scheduleBatches(context.getMonotonicMillis(), leader::reconcile);

@@ -41,6 +41,9 @@ public interface MetadataLog {
 
     /** This node no longer leads; precedes any other {@link #startLeading} or foreign entry. */
     void stopLeading();
+
+    /** A heartbeat of the leader is overdue, so an election may follow. Called once per silence. */
+    default void handleLeaderSilence() {}
   }
 
   /**

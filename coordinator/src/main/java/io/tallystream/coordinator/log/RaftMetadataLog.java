@@ -60,6 +60,9 @@ public final class RaftMetadataLog implements MetadataLog {
 
   private long queuedBytes;
 
+  /** When the leader's next ping is overdue; never, before the first and after the report. */
+  private long pingDeadlineMillis = Long.MAX_VALUE;
+
   /** When the pending responsiveness check of the Raft loop began, if there is one. */
   private @Nullable Long checkStartMillis;
 
@@ -197,6 +200,10 @@ public final class RaftMetadataLog implements MetadataLog {
       checkStartMillis = loop.getMonotonicMillis();
       replica.checkResponsiveness(() -> checkStartMillis = null);
     }
+    if (loop.getMonotonicMillis() > pingDeadlineMillis) {
+      pingDeadlineMillis = Long.MAX_VALUE;
+      getDriver().handleLeaderSilence();
+    }
     if (!view.isLedBy(group.localName())) {
       return;
     }
@@ -284,6 +291,7 @@ public final class RaftMetadataLog implements MetadataLog {
       return;
     }
     replica.recordContact(sender, ping.getTerm());
+    pingDeadlineMillis = loop.getMonotonicMillis() + group.getHeartbeatMillis() * 5 / 4;
     RaftPong.Builder pong =
         RaftPong.newBuilder()
             .setReachedFloor(gate.isCaughtUp())

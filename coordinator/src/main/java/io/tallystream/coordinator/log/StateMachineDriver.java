@@ -67,6 +67,10 @@ final class StateMachineDriver {
     }
   }
 
+  void handleLeaderSilence() {
+    stateMachine.handleLeaderSilence();
+  }
+
   StepQueue.Effect createApplyEffect(ByteString payload) {
     ByteSlice entry = ByteStrings.toSlice(payload);
     return new StepQueue.Effect() {

@@ -17,7 +17,6 @@ import io.tallystream.protocol.proto.CopyPage;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
-import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.function.Consumer;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * totals. Runs on the main event loop.
  */
 public final class CopyFollower {
-  private final EventLoop eventLoop;
   private final WriteQueue writes;
   private final QueryRouter router;
   private final LongSupplier auditedBatch;
@@ -40,7 +38,6 @@ public final class CopyFollower {
   /** The epoch in which the running step started. A step of another epoch is abandoned. */
   private long epoch;
 
-  private long answerMillis;
   private long stepNumber;
   private boolean busy;
 
@@ -59,8 +56,6 @@ public final class CopyFollower {
       WriteQueue writes,
       QueryRouter router,
       LongSupplier auditedBatch) {
-    eventLoop = environment.getEventLoop();
-    answerMillis = eventLoop.getMonotonicMillis();
     Metrics metrics = environment.getMetrics();
     this.writes = writes;
     this.router = router;
@@ -70,11 +65,6 @@ public final class CopyFollower {
     seeds =
         metrics.getMetric(
             "ledger_copy_seeds_total", "Hot copies that were seeded with their holder's totals.");
-  }
-
-  /** Returns the time since the last query ended. */
-  public long getSilenceMillis() {
-    return eventLoop.getMonotonicMillis() - answerMillis;
   }
 
   /** Keeps the holder from compacting the version that is being seeded. Call it regularly. */
@@ -198,7 +188,6 @@ public final class CopyFollower {
           if (number != stepNumber) {
             return;
           }
-          answerMillis = eventLoop.getMonotonicMillis();
           switch (result.getOutcome()) {
             case FOUND -> onFound.accept(result);
             case GONE -> discardCommits(true);

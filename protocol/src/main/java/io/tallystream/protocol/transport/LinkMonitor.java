@@ -144,6 +144,17 @@ public final class LinkMonitor {
     coordinators.forEach(coordinator -> useLink(coordinator, Priority.PUBLICATION));
   }
 
+  /** Probes {@code peer} now, and then until it answers or its link is idle. */
+  public void probePeer(String peer) {
+    sendProbe(peer, Priority.PUBLICATION, useLink(peer, Priority.PUBLICATION), 0);
+  }
+
+  /** Returns the time for which {@code peer} has left a probe unanswered, or 0. */
+  public long getSilenceMillis(String peer) {
+    Link link = getLinks(Priority.PUBLICATION).get(peer);
+    return link == null ? 0 : link.getOpenWaitMillis(getActiveMillis());
+  }
+
   /** Sends a probe that carries {@code byteCount} bytes in each direction. */
   public void sendLoad(String peer, int byteCount) {
     sendProbe(

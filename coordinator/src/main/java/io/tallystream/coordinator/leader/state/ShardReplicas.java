@@ -101,6 +101,14 @@ public final class ShardReplicas {
     return viewsByNode.computeIfAbsent(name, absent -> new ShardView(name, index));
   }
 
+  void adoptSilence(long silenceMillis) {
+    int roundCount = (int) Math.min(failoverRounds, silenceMillis / ROUND_MILLIS);
+    holder.silentRounds = roundCount;
+    holder.statusSilentRounds = roundCount;
+    missedHeartbeatCount = roundCount;
+    missedStatusCount = roundCount;
+  }
+
   void applyAssignment(ShardHolder next) {
     if (next.getViewNumber() == assignment.getViewNumber()) {
       return;
@@ -193,7 +201,6 @@ public final class ShardReplicas {
             ? (holder.silentRounds > 0 && isTimeout(missedHeartbeatCount, unreachableDomain))
                 || missedStatusCount >= SHARED_SINK_ROUNDS
             : (holder.statusSilentRounds > 0 && isTimeout(missedStatusCount, unreachableDomain))
-                || best.filter(this::witnessedSilence).isPresent()
                 || (holder.fenced && !isHot(holder));
     if (failed) {
       return best.filter(view -> isCurrent(view) || missedStatusCount >= REBUILD_ROUNDS);
@@ -277,13 +284,6 @@ public final class ShardReplicas {
     return missedCount >= failoverRounds
         || (missedCount >= ANSWERING_ROUNDS
             && (holder.disconnected || unreachableDomain.test(getHolderDomain())));
-  }
-
-  /** Spares a new leader the whole timeout when the holder was lost with the previous leader. */
-  private boolean witnessedSilence(ShardView copy) {
-    return holder.uptimeMillis == 0
-        && missedStatusCount >= ANSWERING_ROUNDS
-        && copy.status.getHolderSilenceMillis() >= failoverRounds * ROUND_MILLIS;
   }
 
   /** Returns whether {@code copy} may replace a holder that has not failed. */

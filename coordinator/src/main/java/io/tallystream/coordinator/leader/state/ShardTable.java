@@ -9,6 +9,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ShardHolder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** The holders and the copies of the ledger's shards. */
 public final class ShardTable {
@@ -60,6 +61,12 @@ public final class ShardTable {
   /** Like {@link #getCopiedBatch()}, for a copy of {@code partition} that is known to exist. */
   public long getCopiedBatch(int partition) {
     return replicaSets.get(getShard(partition).index).getReportedCopyBatch();
+  }
+
+  /** Counts the silence of each holder from before this epoch. */
+  public void adoptSilence(ToLongFunction<String> silenceMillis) {
+    replicaSets.forEach(
+        replicas -> replicas.adoptSilence(silenceMillis.applyAsLong(replicas.getHolder().name)));
   }
 
   /** Starts a round of fences. */

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,6 +96,11 @@ public final class WorkerRegistry {
 
   public int countUnreachable() {
     return (int) getWorkers().stream().filter(worker -> !worker.live).count();
+  }
+
+  /** Counts the silence of each worker from before this epoch. */
+  public void adoptSilence(ToLongFunction<String> silenceMillis) {
+    getWorkers().forEach(worker -> worker.silenceMillis = silenceMillis.applyAsLong(worker.name));
   }
 
   /** Returns whether {@code worker} is unreachable, and not merely yet to answer a new leader. */

@@ -35,6 +35,17 @@ class ShardReplicasTest {
   }
 
   @Test
+  void countsSilenceFromBeforeTheEpochUntilTheHolderAnswers() {
+    replicas.adoptSilence(60_000);
+    replicas.startRound(RELEASED_BATCH);
+    recordStatus(COPY, 20);
+    assertThat(replicas.findSuccessor(20, unreachableDomain::equals)).isPresent();
+
+    recordStatus(HOLDER, 20);
+    assertThat(replicas.findSuccessor(20, unreachableDomain::equals)).isEmpty();
+  }
+
+  @Test
   void placesTheCopyInAnotherDomain() {
     replicas.startRound(RELEASED_BATCH);
     assertThat(replicas.getViews()).extracting(view -> view.name).containsExactly(HOLDER, COPY);
