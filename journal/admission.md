@@ -108,4 +108,4 @@ I expected smaller batches to shorten the stall, which is the pause plus the tim
 - Thirty machines, 300 workers and machines of unequal speed were not measured again. `max_batch_runs` is still a constant, since it bounds a coordinator's work.
 - TCP memory still reached 1.3 GB with 3,000 waiting sites on the nodes' host. Many more may need a higher `net.ipv4.tcp_mem`.
 - With 40,000 TLS sites on six machines, one hung disk gave a stall of 3.4 s, but an acknowledgement p99 of 18 s and about 6,500 dropped connections, against 171 in a run before admission. The cause was not isolated.
-- Relays forward without waiting. Shuffle, launch and commit messages are dropped only at eight times `peer_queue_bytes`, and the map retry timeouts remain for connections that close.
+- The map retry timeouts remain for connections that close. [transport.md](transport.md) has the credits that replaced the dropping of messages.

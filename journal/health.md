@@ -59,7 +59,7 @@ change; the other two check that nothing moves.
 - **Random runs blamed links for restarts:** a reply to an earlier process's probe, and a probe that was lost with a node in a crash loop.
 - **A new leader's first poll cleared the degradation** before the worker could report it. The scenario passed anyway, because the fault was found again.
 - **A returned worker sometimes got no partitions.** The rebalancer's period could always miss the moment at which reports were current.
-- **Probing four times a second** cost about 0.08 cores on 8 workers. It is now twice; the saving was not measured.
+- **Probing four times a second** cost about 0.08 cores on 8 workers. It is now twice, and [only where data is undelivered](transport.md#link-probes).
 
 ## Limits
 

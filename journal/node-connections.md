@@ -42,6 +42,8 @@ encoding took 0.025 cores, so a gathering write that would save one copy was not
 
 ## Large messages
 
+[Chunks](transport.md) have since replaced the fragments and the copies described here.
+
 A [review](design-review.md) found that ranges and batches were bounded by records alone. 300,000 records of 900 bytes for one worker
 make a slice beyond the network's 256 MiB, which halts the mapper. A plan never changes, so every retry would halt it again.
 Reading the other bulk messages showed the same bug in a commit, since one partition's output is never split, and in the answer to a
