@@ -34,11 +34,8 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
   /** The base timeout already grows with load, and its backoff alone could reach 24 s. */
   private static final long MAX_BACKOFF_MILLIS = 2 * Timeouts.MAX_PAUSE_MILLIS;
 
-  /** A mapper that reports queued tasks is slow rather than lost, so it gets this many timeouts. */
-  private static final int BUSY_MAPPER_TIMEOUT_FACTOR = 3;
-
-  /** Without spare capacity, a second task would only delay the first. */
-  private static final int LOADED_MAPPER_TIMEOUT_FACTOR = 10;
+  /** A second task on a busy worker would only delay the first, so it waits this many timeouts. */
+  private static final int BUSY_TIMEOUT_FACTOR = 10;
 
   @Override
   public List<Command> planCommands() {
@@ -100,7 +97,7 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
                   worker ->
                       balancer.balanceTask(
                           worker,
-                          listLiveReplicas(ranges.get(index)),
+                          listMappers(ranges.get(index)),
                           ranges.get(index).getRecordCount())));
     }
     return mappers;
@@ -161,18 +158,23 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
     waiting.forEach(
         worker -> missingRanges.or(findMissingRanges(worker, batch, plan.getRangesCount())));
     missingRanges.andNot(orphanedRanges);
-    boolean anyMapperBusy =
-        missingRanges.stream()
-            .mapToObj(launch::findMapper)
-            .anyMatch(mapper -> mapper != null && mapper.getReport().getPendingMapCount() > 0);
-    int busyFactor =
-        state.budget.hasCapacityFor(Work.SPECULATION)
-            ? BUSY_MAPPER_TIMEOUT_FACTOR
-            : LOADED_MAPPER_TIMEOUT_FACTOR;
-    if (!anyMapperBusy || relayFailed || silenceMillis >= busyFactor * timeoutMillis) {
-      // Attempts that have not reached this batch lack the same ranges.
-      commands.add(createLaunch(batch, missingRanges, launch, unfinished, LaunchReason.TIMEOUT));
+    // Attempts that have not reached this batch lack the same ranges.
+    LaunchMaps retry = createLaunch(batch, missingRanges, launch, unfinished, LaunchReason.TIMEOUT);
+    boolean movesBetweenBusyWorkers =
+        retry.mappers().entrySet().stream()
+            .anyMatch(
+                entry ->
+                    isBusy(launch.findMapper(entry.getKey()))
+                        && isBusy(entry.getValue().orElse(null)));
+    if (!movesBetweenBusyWorkers
+        || relayFailed
+        || silenceMillis >= BUSY_TIMEOUT_FACTOR * timeoutMillis) {
+      commands.add(retry);
     }
+  }
+
+  private static boolean isBusy(@Nullable WorkerView mapper) {
+    return mapper != null && mapper.getReport().getPendingMapCount() > 0;
   }
 
   /** Returns the ranges whose mapper has failed since the launch, and that another can map. */
@@ -182,6 +184,8 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
       WorkerView mapper = launch.findMapper(rangeIndex);
       if ((mapper == null
               || !mapper.isLive()
+              || (state.launches.isOverdue(mapper)
+                  && !listMappers(plan.getRanges(rangeIndex)).contains(mapper))
               || mapper.getLivenessChangeMillis() > launch.getLaunchMillis()
               || (mapper.isDegraded() && mapper.getHealthChangeMillis() > launch.getLaunchMillis()))
           && chooseMapper(plan.getRanges(rangeIndex), null, 0).isPresent()) {
@@ -228,7 +232,7 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
    */
   private Optional<WorkerView> chooseMapper(
       PlanRange range, @Nullable WorkerView previous, long rotation) {
-    List<WorkerView> replicas = listLiveReplicas(range);
+    List<WorkerView> replicas = listMappers(range);
     if (replicas.isEmpty()) {
       return Optional.empty();
     }
@@ -242,11 +246,13 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
             : replicas.get((int) (rotation % replicas.size())));
   }
 
-  private List<WorkerView> listLiveReplicas(PlanRange range) {
+  /** Returns the live replicas of {@code range}; the overdue mappers only if there is no other. */
+  private List<WorkerView> listMappers(PlanRange range) {
     BlockInterval interval = range.getBlocks();
-    return state
-        .blocks
-        .getSegment(interval)
-        .listLiveReplicas(interval.getStart(), interval.getEnd());
+    List<WorkerView> replicas =
+        state.blocks.getSegment(interval).listLiveReplicas(interval.getStart(), interval.getEnd());
+    List<WorkerView> punctual =
+        replicas.stream().filter(replica -> !state.launches.isOverdue(replica)).toList();
+    return punctual.isEmpty() ? replicas : punctual;
   }
 }

@@ -6,8 +6,11 @@ import io.tallystream.protocol.proto.ReceivedRanges;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,10 @@ public final class LaunchTable {
   }
 
   private final NavigableMap<Long, Launch> launchesByBatch = new TreeMap<>();
+
+  /** The workers that lost a queued map task to a timeout, and have not been idle since. */
+  private final Set<WorkerView> overdueMappers = new HashSet<>();
+
   private long leastAppliedBatch;
 
   LaunchTable() {}
@@ -71,9 +78,19 @@ public final class LaunchTable {
     return leastAppliedBatch;
   }
 
+  public boolean isOverdue(WorkerView mapper) {
+    return overdueMappers.contains(mapper);
+  }
+
   public void recordLaunch(LaunchMaps command, int rangeCount, boolean relayed, long nowMillis) {
     Launch launch =
         launchesByBatch.computeIfAbsent(command.batch(), batch -> new Launch(rangeCount));
+    if (command.reason() == LaunchReason.TIMEOUT) {
+      command.mappers().keySet().stream()
+          .map(launch::findMapper)
+          .filter(Objects::nonNull)
+          .forEach(overdueMappers::add);
+    }
     command
         .mappers()
         .forEach((rangeIndex, mapper) -> launch.mappers[rangeIndex] = mapper.orElse(null));
@@ -88,6 +105,7 @@ public final class LaunchTable {
   /** Follows the latest reports of {@code workers}. */
   void applyProgress(Collection<WorkerView> workers, long newLeastAppliedBatch, long nowMillis) {
     leastAppliedBatch = newLeastAppliedBatch;
+    overdueMappers.removeIf(mapper -> !mapper.live || mapper.report.getPendingMapCount() == 0);
     launchesByBatch.headMap(leastAppliedBatch, true).clear();
     launchesByBatch.forEach((batch, launch) -> updateProgress(batch, launch, workers, nowMillis));
   }

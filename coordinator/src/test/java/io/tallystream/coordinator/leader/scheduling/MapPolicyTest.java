@@ -6,6 +6,8 @@ import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
 import io.tallystream.coordinator.leader.state.Command.LaunchMaps;
 import io.tallystream.protocol.proto.ReceivedRanges;
+import io.tallystream.protocol.proto.WorkerReport;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -85,30 +87,33 @@ class MapPolicyTest {
                     .state
                     .updateStageProgress(cluster.metadata, cluster.nowMillis)),
         table.createRow(
-            "busy mapper",
-            cluster ->
-                launchMaps(cluster, false)
-                    .report(0, report -> report.setPendingMapCount(1))
-                    .advanceTime(1_199)),
-        table.createRow(
-            "busy mapper past three timeouts",
-            cluster ->
-                launchMaps(cluster, false)
-                    .report(0, report -> report.setPendingMapCount(1))
-                    .advanceTime(1_200),
+            "busy mapper beside an idle replica",
+            cluster -> reportPendingMaps(launchMaps(cluster, false), 0).advanceTime(400),
             "map batch 3 on [w1] for [p0 on w3, p1 on w4]: TIMEOUT"),
         table.createRow(
-            "attempt passes a release after its launches were dropped",
-            cluster -> {
-              launchMaps(cluster.runAttempt(1, 1, 1), false)
-                  .reportProgress(3, progress -> progress.setAppliedBatch(3))
-                  .reportProgress(4, progress -> progress.setAppliedBatch(3))
-                  .releaseBatches(2)
-                  .state
-                  .updateStageProgress(cluster.metadata, cluster.nowMillis);
-              cluster.reportProgress(1, progress -> progress.setAppliedBatch(2));
-            },
-            "map batch 3 on [w0] for [p1 on w1]: NEXT_BATCH"),
+            "busy mapper and replica",
+            cluster -> reportPendingMaps(launchMaps(cluster, false), 0, 1).advanceTime(3_999)),
+        table.createRow(
+            "busy mapper and replica past ten timeouts",
+            cluster -> reportPendingMaps(launchMaps(cluster, false), 0, 1).advanceTime(4_000),
+            "map batch 3 on [w1] for [p0 on w3, p1 on w4]: TIMEOUT"),
+        table.createRow(
+            "overdue mapper gets no new task",
+            cluster -> makeWriterOverdue(cluster).planBatches(4),
+            "map batch 4 on [w1] for [p0 on w3, p1 on w4]: NEXT_BATCH"),
+        table.createRow(
+            "overdue mapper loses its later task",
+            cluster -> makeWriterOverdue(cluster.planBatches(4)),
+            "map batch 4 on [w1] for [p0 on w3, p1 on w4]: MAPPER_FAILED"),
+        table.createRow(
+            "overdue mapper has become idle",
+            cluster ->
+                makeWriterOverdue(cluster)
+                    .planBatches(4)
+                    .report(0, WorkerReport.Builder::clearPendingMapCount)
+                    .state
+                    .updateStageProgress(cluster.metadata, cluster.nowMillis),
+            "map batch 4 on [w0] for [p0 on w3, p1 on w4]: NEXT_BATCH"),
         table.createRow(
             "mapper crashes",
             cluster -> launchMaps(cluster, false).disconnectWorker(0),
@@ -127,5 +132,15 @@ class MapPolicyTest {
                 cluster.state.launches.recordLaunch(
                     (LaunchMaps) command, 1, relayed, cluster.nowMillis));
     return cluster;
+  }
+
+  private static TestCluster reportPendingMaps(TestCluster cluster, int... workerIndexes) {
+    Arrays.stream(workerIndexes)
+        .forEach(index -> cluster.report(index, report -> report.setPendingMapCount(1)));
+    return cluster;
+  }
+
+  private static TestCluster makeWriterOverdue(TestCluster cluster) {
+    return launchMaps(reportPendingMaps(launchMaps(cluster, false), 0).advanceTime(400), false);
   }
 }
