@@ -44,6 +44,7 @@ import io.tallystream.coordinator.time.SteadyTime;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -63,7 +64,7 @@ import java.util.function.ToLongFunction;
  * their own.
  */
 public final class Leader {
-  private static final long TICK_MILLIS = 50;
+  private static final long TICK_MILLIS = Timeouts.POLL_MILLIS / 2;
 
   /** The time between rounds of checkpoints, releases, repair and memory checks. */
   private static final long BACKGROUND_ROUND_MILLIS = 5 * TICK_MILLIS;

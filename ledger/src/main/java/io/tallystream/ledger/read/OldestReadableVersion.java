@@ -1,6 +1,7 @@
 package io.tallystream.ledger.read;
 
 import io.tallystream.api.sink.Retention;
+import io.tallystream.protocol.config.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.NavigableMap;
@@ -8,7 +9,7 @@ import java.util.TreeMap;
 
 /** Tracks which versions of a shard's totals readers may still ask for. */
 public final class OldestReadableVersion {
-  static final long PIN_MILLIS = 6000;
+  static final long PIN_MILLIS = 2 * Timeouts.MAX_PAUSE_MILLIS;
 
   private record Publication(long batch, long timeMillis) {}
 

@@ -5,6 +5,7 @@ import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.proto.LedgerView;
@@ -26,7 +27,7 @@ import java.util.function.Consumer;
 /** Sends queries to the holder of any shard, and serves those of the other ledger nodes. */
 public final class QueryRouter {
   /** A query that is unanswered for this long makes the node check whether its shard has moved. */
-  private static final long VIEW_CHECK_MILLIS = 200;
+  private static final long VIEW_CHECK_MILLIS = 2 * Timeouts.POLL_MILLIS;
 
   private static final int MAX_QUERY_COUNT = 4096;
 

@@ -5,6 +5,7 @@ import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.CheckpointOrder;
@@ -32,7 +33,7 @@ import java.util.TreeMap;
  */
 public final class Executor {
   /** Retries run at every full poll; this timer covers the time without a leader. */
-  private static final long TICK_MILLIS = 1_000;
+  private static final long TICK_MILLIS = Timeouts.REPORT_MILLIS;
 
   private final ExecutorContext context;
   private final WorkerContext worker;

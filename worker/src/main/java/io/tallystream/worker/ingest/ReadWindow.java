@@ -1,5 +1,7 @@
 package io.tallystream.worker.ingest;
 
+import io.tallystream.protocol.config.Timeouts;
+
 /**
  * Bounds the unanswered bytes of a receiver's site connections. The bound follows the rate of
  * acknowledgements, so that it limits their delay and not the receiver's rate; see
@@ -7,7 +9,7 @@ package io.tallystream.worker.ingest;
  */
 final class ReadWindow {
   /** The window holds what is acknowledged in half of this time. */
-  private static final long RATE_WINDOW_MILLIS = 1_000;
+  private static final long RATE_WINDOW_MILLIS = Timeouts.REPORT_MILLIS;
 
   private final long minBytes;
   private final long maxBytes;

@@ -8,6 +8,7 @@ import io.tallystream.coordinator.leader.state.Timelines;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SplitRecords;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
 import io.tallystream.protocol.proto.EncodedRows;
@@ -30,7 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class Publisher {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Publisher.class);
-  private static final long REQUEST_TIMEOUT_MILLIS = 500;
 
   /** A copy that lags by more published batches takes over through a replay of lineage. */
   private static final long MAX_KEPT_BATCHES = 8;
@@ -206,7 +206,7 @@ public final class Publisher {
   private boolean startRequest(ShardView shard, long batch) {
     long nowMillis = context.getMonotonicMillis();
     if (shard.getRequestedBatch() == batch
-        && nowMillis - shard.getRequestMillis() < REQUEST_TIMEOUT_MILLIS) {
+        && nowMillis - shard.getRequestMillis() < Timeouts.RETRY_MILLIS) {
       return false;
     }
     shard.recordRequest(batch, nowMillis);

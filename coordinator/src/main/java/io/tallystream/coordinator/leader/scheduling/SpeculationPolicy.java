@@ -5,9 +5,9 @@ import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.StartReason;
-import io.tallystream.coordinator.leader.state.FailureDetector;
 import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -57,7 +57,7 @@ public record SpeculationPolicy(ClusterState state, Metadata metadata, long nowM
     long recordCount = state.countReplayedRecords(metadata);
     int workerCount = Math.max(1, state.workers.getWorkers().size());
     return Math.min(
-        FailureDetector.MAX_PAUSE_MILLIS, recordCount / workerCount / REPLAY_RECORDS_PER_MILLI);
+        Timeouts.MAX_PAUSE_MILLIS, recordCount / workerCount / REPLAY_RECORDS_PER_MILLI);
   }
 
   private List<Attempt> listStragglers() {

@@ -6,6 +6,7 @@ import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.EnablePlacement;
 import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.Timeouts;
 import java.util.List;
 
 /**
@@ -14,7 +15,6 @@ import java.util.List;
  */
 public record StartupPolicy(ClusterState state, Metadata metadata, long nowMillis)
     implements Policy {
-  private static final long COLD_START_TIMEOUT_MILLIS = 5_000;
 
   @Override
   public List<Command> planCommands() {
@@ -39,7 +39,7 @@ public record StartupPolicy(ClusterState state, Metadata metadata, long nowMilli
   /** Grows by up to a poll interval per worker while they keep arriving, as on a dense host. */
   private long getColdStartTimeoutMillis() {
     long arrivalMillis = state.budget.getLastChangeMillis() - state.startMillis;
-    return COLD_START_TIMEOUT_MILLIS
+    return Timeouts.RESTART_MILLIS
         + Math.min(
             arrivalMillis,
             state.cluster.getSetting(CoordinatorSettings.POLL_INTERVAL)

@@ -11,6 +11,7 @@ import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
@@ -30,10 +31,9 @@ public final class ShardRegistry {
           "ledger_copy_missing",
           "Start or replace the ledger nodes that are down, or wait until the copy has caught up.");
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardRegistry.class);
-  private static final long COPY_ALARM_MILLIS = 10_000;
 
   /** A single ledger node cannot fail over, so it needs fewer fences. */
-  private static final long SINGLE_NODE_ROUND_MILLIS = 200;
+  private static final long SINGLE_NODE_ROUND_MILLIS = 2 * Timeouts.POLL_MILLIS;
 
   private final LeaderContext context;
   private final ForkDetector forks;
@@ -102,7 +102,7 @@ public final class ShardRegistry {
 
   private void reportMissingCopy(ShardReplicas replicas) {
     String subject = "shard-" + replicas.index;
-    if (replicas.getUnprotectedMillis() < COPY_ALARM_MILLIS || forks.isForked()) {
+    if (replicas.getUnprotectedMillis() < Timeouts.LOSS_MILLIS || forks.isForked()) {
       context.alarms.clearAlarm(COPY_MISSING, subject);
     } else {
       context.alarms.raiseAlarm(

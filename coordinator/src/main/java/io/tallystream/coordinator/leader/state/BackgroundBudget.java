@@ -35,9 +35,6 @@ public final class BackgroundBudget {
   /** The load of a cluster in which many workers have fallen silent at once. */
   static final double UNRESPONSIVE = Double.POSITIVE_INFINITY;
 
-  /** The time in which reports and replicas catch up with a change of the workers. */
-  public static final long SETTLE_MILLIS = Timeouts.SETTLE_MILLIS;
-
   /** After a failure, sites return to their own receivers within this many load windows. */
   private static final int SITE_RETURN_WINDOW_COUNT = 3;
 
@@ -66,7 +63,7 @@ public final class BackgroundBudget {
 
   /** Returns whether no worker has joined, left, failed or returned recently. */
   public boolean isSettled(long nowMillis) {
-    return nowMillis - lastChangeMillis > SETTLE_MILLIS;
+    return nowMillis - lastChangeMillis > Timeouts.SETTLE_MILLIS;
   }
 
   public long getLastChangeMillis() {
@@ -92,12 +89,12 @@ public final class BackgroundBudget {
 
   /** A replay slows its mappers, and speculating against them would add another replay. */
   public void recordRecovery(long nowMillis) {
-    suspendWork(Work.SPECULATION, nowMillis + SETTLE_MILLIS);
+    suspendWork(Work.SPECULATION, nowMillis + Timeouts.SETTLE_MILLIS);
   }
 
   /** A speculative attempt replays too, and its effect on the batches shows only afterwards. */
   public void recordSpeculation(long nowMillis) {
-    suspendWork(Work.SPECULATION, nowMillis + 5 * SETTLE_MILLIS / 2);
+    suspendWork(Work.SPECULATION, nowMillis + 5 * Timeouts.SETTLE_MILLIS / 2);
   }
 
   private void suspendWork(Work work, long resumeMillis) {

@@ -25,9 +25,6 @@ public record FailureDetector(
     LOST
   }
 
-  /** How long a silent worker stays suspected, and the bound of an adaptive task timeout. */
-  public static final long MAX_PAUSE_MILLIS = Timeouts.MAX_PAUSE_MILLIS;
-
   private static final int DELAY_MULTIPLE = 5;
 
   /** A replay scans the lineage but reduces only the lost partitions, and writes no output. */
@@ -76,12 +73,13 @@ public record FailureDetector(
    * itself, and is bounded, since durations include outages.
    */
   long computeTaskTimeoutMillis(long medianBatchMillis) {
-    return Math.max(minTaskTimeoutMillis, Math.min(MAX_PAUSE_MILLIS, 2 * medianBatchMillis));
+    return Math.max(
+        minTaskTimeoutMillis, Math.min(Timeouts.MAX_PAUSE_MILLIS, 2 * medianBatchMillis));
   }
 
   /** Returns the state of a worker that has not been live for {@code unreachableMillis}. */
   Liveness classifyUnreachable(boolean disconnected, long unreachableMillis) {
-    if (!disconnected && unreachableMillis < MAX_PAUSE_MILLIS) {
+    if (!disconnected && unreachableMillis < Timeouts.MAX_PAUSE_MILLIS) {
       return Liveness.SUSPECTED;
     }
     return unreachableMillis < repairDelayMillis ? Liveness.FAILED : Liveness.LOST;

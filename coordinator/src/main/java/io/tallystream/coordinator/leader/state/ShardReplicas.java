@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.state;
 
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ShardHolder;
 import java.util.ArrayList;
@@ -20,32 +21,32 @@ import org.jspecify.annotations.Nullable;
  * is logged; no decision here affects safety. See journal/ledger-failover.md.
  */
 public final class ShardReplicas {
-  public static final long ROUND_MILLIS = 100;
+  public static final long ROUND_MILLIS = Timeouts.POLL_MILLIS;
 
   /** A node that has answered within this many rounds may take over. */
   private static final int ANSWERING_ROUNDS = 2;
 
   /** A copy that is silent for this long is replaced. A restarted process returns sooner. */
-  private static final int LOST_COPY_ROUNDS = 50;
+  private static final int LOST_COPY_ROUNDS = (int) (Timeouts.RESTART_MILLIS / ROUND_MILLIS);
 
   /** A copy that lags the holder by this long no longer delays releases. */
-  static final int MAX_LAG_ROUNDS = 100;
+  static final int MAX_LAG_ROUNDS = (int) (Timeouts.LOSS_MILLIS / ROUND_MILLIS);
 
   /**
    * A shared sink that is slow is slow for every node, so only this long a wait moves the shard.
    */
-  private static final int SHARED_SINK_ROUNDS = 100;
+  private static final int SHARED_SINK_ROUNDS = (int) (Timeouts.LOSS_MILLIS / ROUND_MILLIS);
 
   /** Without a hot copy, the shard is rebuilt from the workers after this long. */
-  private static final int REBUILD_ROUNDS = 300;
+  private static final int REBUILD_ROUNDS = (int) (3 * Timeouts.LOSS_MILLIS / ROUND_MILLIS);
 
   /** How long a shard's first node must be current before it takes over again. */
-  private static final int FAILBACK_ROUNDS = 100;
+  private static final int FAILBACK_ROUNDS = (int) (Timeouts.LOSS_MILLIS / ROUND_MILLIS);
 
   private static final int MAX_FAILBACK_BACKOFF_SHIFT = 6;
 
   /** A node that has just started takes over nothing, because the others may be starting too. */
-  private static final long MIN_UPTIME_MILLIS = 5_000;
+  private static final long MIN_UPTIME_MILLIS = Timeouts.RESTART_MILLIS;
 
   public final int index;
 

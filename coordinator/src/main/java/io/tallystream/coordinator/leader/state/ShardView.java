@@ -1,11 +1,12 @@
 package io.tallystream.coordinator.leader.state;
 
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.ShardStatus;
 
 /** What the leader knows about one ledger shard on one node, which is its holder or a copy. */
 public final class ShardView {
-  private static final long STATUS_TIMEOUT_MILLIS = BackgroundBudget.SETTLE_MILLIS;
+  private static final long STATUS_TIMEOUT_MILLIS = Timeouts.SETTLE_MILLIS;
 
   /** The name of the node. */
   public final String name;

@@ -5,6 +5,7 @@ import io.tallystream.coordinator.leader.state.FailureDetector.Liveness;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Degradation;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.WorkerMember;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistry.class);
 
-  private static final long DELAY_DECAY_MILLIS = BackgroundBudget.SETTLE_MILLIS;
+  private static final long DELAY_DECAY_MILLIS = Timeouts.SETTLE_MILLIS;
 
   /** Keeps one long pause from counting for more than a slow answer. */
   private static final long MAX_DELAY_MILLIS = 500;
