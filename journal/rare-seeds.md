@@ -17,6 +17,7 @@ At `5eb8b31`, 9 of 32,700 new seeds failed. Seeds refer to the sources of the ti
 | 11603039 | The same, after two starts within 10 s. | The second start got no time for its peers to reconnect. | Every start does. |
 | 15601545 | `slow_link` for a coordinator that had been paused. | The leader took the reports of its own silence for a broken link. | It ignores them after a pause. `PartialFaultsTest` |
 | 13400904 | `slow_disk` after the waits had ended. | A repair kept the disk busy for 8 s, and the wait for the load test made it 10. | Time without findings counts only after a failed test. `SuspicionTest` |
+| 16400360 | Manifests and rejects answered 410, in 5 of 1,000 seeds. | A new rule expired the audit trail on a nearly full disk, also one that another process filled for 105 ms. | The estimate of the free space falls by at most 1/32 a commit. Waiting for 128 commits instead let a small disk fill up. `SmallDiskTest` |
 | 7102564 | A request of 270 kB with `max_log_bytes=8202` timed out for ever. | Its later blocks exceeded the replicas' margin, and each retry began with the first block. | A replica accepts the last blocks of a writer whose own log is full. `HttpIngestTest` |
 | none | A stall in which a batch was never launched again had been seen once. | By reading, not by a seed: an attempt behind a release lost its launches, and could then catch up on input that it had. | Its launches start again. `MapPolicyTest` |
 
@@ -42,5 +43,5 @@ Status 413 would have refused requests that 0.1 accepted when the logs had room.
 ## Rules that random seeds do not test
 
 Removing the check of a fence's epoch, or a coordinator's abstention on an old disk, passed 1,000 seeds each: with file sinks, a second rule hides the harm.
-The first needed a new invariant, one holder per epoch, which is what PostgreSQL relies on. Six other planted bugs name a scripted test instead; three of those tests are new.
+The first needed a new invariant, one holder per epoch, which is what PostgreSQL relies on. Seven other planted bugs name a scripted test instead; four of those tests are new.
 Removing the reader's comparison of view numbers also passed 1,000 seeds. No order of events was found in which it matters without a shared sink, so it has no planted bug.

@@ -2,6 +2,7 @@ package io.tallystream.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.simulation.runtime.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,19 @@ class SmallDiskTest {
       List.of("ledger-0", "coordinator-0", "coordinator-1", "coordinator-2");
 
   private static final long CAPACITY_BYTES = 290_000;
+
+  @Test
+  void deletesNothingWhileAnotherProcessBrieflyFillsTheDisk() {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
+    ledger.publishThrough(100);
+    SimulatedDisk disk = ledger.getHost("ledger-0").getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes() + 8_000);
+    ledger.publishThrough(102);
+    disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    ledger.publishThrough(110);
+
+    assertThat(ledger.readBatch(0, 1).value()).isPresent();
+  }
 
   /** The totals, final rows and rejects fit these disks, but not beside all manifests. */
   @Test

@@ -50,6 +50,7 @@ public final class AuditStore implements Closeable {
 
   private final StoreContext context;
   private final long retentionBytes;
+  private final DiskShortage diskShortage;
   private final Resources resources;
   private final IndexLog indexLog;
   private final DataLog expirableLog;
@@ -66,6 +67,7 @@ public final class AuditStore implements Closeable {
       throws IOException {
     this.context = context;
     this.retentionBytes = retentionBytes;
+    diskShortage = new DiskShortage(context.fileBytes());
     this.resources = resources;
     String prefix = "audit-" + shardIndex;
     indexLog = resources.addResource(new IndexLog(context, prefix + "-index"));
@@ -442,7 +444,9 @@ public final class AuditStore implements Closeable {
 
   /** The oldest batches also expire while the disk is nearly full. */
   private long computeRetentionBytes() throws IOException {
-    return context.computeShortageBytes(index.getExpirableBytes()) > 0 ? 0 : retentionBytes;
+    return diskShortage.addSample(context.disk().getUsableBytes(), index.getExpirableBytes())
+        ? 0
+        : retentionBytes;
   }
 
   private ByteSlice readItem(StoredAuditItem item) throws IOException {
