@@ -45,6 +45,30 @@ class AdmissionTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void setsNoLimitWhileLostPartitionsAreRebuilt(long seed) {
+    shape.setBatchIntervalMillis(1_000).setPartitionCount(16);
+    startCluster(seed);
+    simulator.runFor(15_000);
+    Set<Long> limits = new HashSet<>();
+    cluster
+        .getMessageFaults()
+        .addSendListener(
+            message -> limits.add(message.envelope().getWorkerPoll().getInputRateLimit()));
+
+    ActiveFault delay =
+        faults.withholdMessages(
+            message -> message.sender().startsWith("worker") && message.envelope().hasLedger());
+    ActiveFault outage = faults.killNodes(List.of(getWorker(0)));
+    simulator.runFor(2_500);
+    delay.endFault();
+    run.waitForBatches(5);
+
+    assertThat(limits).containsExactly(0L);
+    outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
   void ingestsAtFullRateWithoutLedger(long seed) {
     startOverloadedCluster(seed);
     checkUnlimitedDuring(faults.killNodes(cluster.listNodes(Role.LEDGER)));

@@ -9,6 +9,7 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ public final class AdmissionController {
   private long lastRunMillis;
   private long lastLateMillis = Long.MIN_VALUE / 2;
   private long lastActivityMillis;
+  private long lastCompleteMillis;
   private long lastUnsaturatedMillis;
   private long appliedBatchSum;
   private boolean limiting;
@@ -70,6 +72,7 @@ public final class AdmissionController {
                 + context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS));
     lastRunMillis = context.getMonotonicMillis();
     lastActivityMillis = lastRunMillis;
+    lastCompleteMillis = lastRunMillis;
     lastUnsaturatedMillis = lastRunMillis;
   }
 
@@ -117,6 +120,7 @@ public final class AdmissionController {
       meter.addNextBatch(metadata.countRecords(meter.getLastBatch(), meter.getLastBatch() + 1));
     }
     boolean blocked = detectBlock(nowMillis);
+    blocked |= detectFailover(nowMillis);
     long activeMillis = blocked ? 0 : elapsedMillis;
     meter.recordProgress(activeMillis, state.publication.getPublishedBatch());
     long backlogCount =
@@ -207,6 +211,29 @@ public final class AdmissionController {
         || !state.isLedgerCaughtUp(context.getMonotonicMillis())
         || context.alarms.findJobAlarm().isPresent()
         || nowMillis - lastActivityMillis > BLOCKED_MILLIS;
+  }
+
+  /**
+   * Returns whether a cluster that kept up is rebuilding a minority of its partitions. That delay
+   * says nothing about its capacity, and a limit would only keep the backlog at the sites.
+   */
+  private boolean detectFailover(long nowMillis) {
+    BitSet currentPartitions = new BitSet();
+    for (WorkerView worker : state.workers.getWorkers()) {
+      for (Attempt attempt : worker.attempts.values()) {
+        if (worker.isHealthy() && attempt.hasApplied(state.publication.getPublishedBatch())) {
+          currentPartitions.set(attempt.partition);
+        }
+      }
+    }
+    int missingCount = context.cluster.partitionCount() - currentPartitions.cardinality();
+    if (missingCount == 0) {
+      lastCompleteMillis = nowMillis;
+    }
+    return !limiting
+        && missingCount > 0
+        && missingCount <= context.cluster.partitionCount() / 2
+        && nowMillis - lastCompleteMillis < BLOCKED_MILLIS;
   }
 
   private void assignLimits(double rate, long elapsedMillis) {
