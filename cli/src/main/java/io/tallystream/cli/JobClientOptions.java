@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.cli.audit.LedgerTotals;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.job.JobClient;
 import java.time.Duration;
@@ -27,6 +28,10 @@ final class JobClientOptions {
 
   JobClient createClient() {
     return new JobClient(directoryOption.openRunningCluster().getConfig(), timeout);
+  }
+
+  LedgerTotals createTotalsReader() {
+    return new LedgerTotals(directoryOption.openCluster().getConfig(), timeout);
   }
 
   /** Prints {@code result} with {@code --json}, and otherwise {@code text}. */

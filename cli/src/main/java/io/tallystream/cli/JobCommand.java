@@ -151,7 +151,7 @@ final class JobCommand {
     @Option(
         names = "--retroactive",
         description =
-            "For cycle_days: let a row without an effective_date correct a listed subscriber's day.")
+            "For cycle_days: let a row without an effective_date correct the day of a listed or billed subscriber.")
     private boolean retroactive;
 
     @Override
@@ -171,6 +171,7 @@ final class JobCommand {
           result =
               new CycleDayUpload(
                       client,
+                      options.createTotalsReader(),
                       input
                           .detectFormat()
                           .openReader(input.getContent(), CycleDayUpload.FILE_SCHEMA))

@@ -41,6 +41,9 @@ class PeriodTotalsIT {
           1,1,2,02,2025-02-01T12:00:00Z,4,0
           """);
       waitForRows(cluster, "01 2025-01-01 1", "01 2025-02-01 2", "02 2025-01-15 4");
+      assertThat(mergeUndatedRows(cluster, "03,9\n01,20").errors())
+          .contains("subscriber_id=01 from 1 to 20 without an effective_date");
+      mergeUndatedRows(cluster, "01,1\n02,15\n03,9").requireSuccess();
 
       assertThat(closePeriod(cluster, "9000-01-01").errors()).contains("--before-end");
       assertThat(closePeriod(cluster, "2025-01-01").requireSuccess())
@@ -98,6 +101,12 @@ class PeriodTotalsIT {
           "02 2025-04-20 128");
       assertThat(cluster.runClusterCommand("status").requireSuccess()).contains("Watermark:");
     }
+  }
+
+  private Tally.Result mergeUndatedRows(ClusterFixture cluster, String rows) throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("undated.csv"), "subscriber_id,cycle_day\n" + rows);
+    return runTally("job", "load", "cycle_days", file, "--merge", "-d", cluster.directory);
   }
 
   private void loadCycleDayChange(ClusterFixture cluster, String row) throws IOException {

@@ -6,11 +6,13 @@ import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
+import io.tallystream.engine.DistinctKeys;
 import io.tallystream.formats.RowReader;
 import io.tallystream.metering.CycleDayChanges;
 import io.tallystream.metering.PeriodTotalsJob;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,11 @@ import java.util.TreeMap;
  * PeriodTotalsJob#CYCLE_DAYS}; the others are added to the subscribers' {@link CycleDayChanges}.
  */
 public final class CycleDayUpload {
+  /** Reads the ledger's rows, whose first field is the subscriber. */
+  public interface TotalsReader {
+    void readTotals(LookupTableReader.RowConsumer consumer) throws IOException;
+  }
+
   public static final Schema FILE_SCHEMA =
       PeriodTotalsJob.CYCLE_DAYS
           .getSchema()
@@ -32,6 +39,7 @@ public final class CycleDayUpload {
   private static final int EFFECTIVE_DATE = 2;
 
   private final JobClient client;
+  private final TotalsReader totals;
   private final RowReader file;
   private final Columns undatedRow = new Columns(FILE_SCHEMA, 1);
   private final NavigableMap<Long, NavigableMap<Long, Integer>> changesBySubscriber =
@@ -40,8 +48,9 @@ public final class CycleDayUpload {
   private long rowCount;
 
   /** Creates an upload of {@code file}, which has {@link #FILE_SCHEMA}. */
-  public CycleDayUpload(JobClient client, RowReader file) {
+  public CycleDayUpload(JobClient client, TotalsReader totals, RowReader file) {
     this.client = client;
+    this.totals = totals;
     this.file = file;
   }
 
@@ -53,7 +62,7 @@ public final class CycleDayUpload {
   /**
    * Sends all rows; {@code mode} applies to those without a date.
    *
-   * @param retroactive whether such a row may change a listed subscriber's day
+   * @param retroactive whether such a row may change the day of a listed or billed subscriber
    */
   public LookupTableUpload.Result uploadRows(LookupTableUpload.Mode mode, boolean retroactive)
       throws IOException {
@@ -63,7 +72,7 @@ public final class CycleDayUpload {
     if (undatedRow.getRowCount() > 0 || changesBySubscriber.isEmpty()) {
       version =
           new LookupTableUpload(client, tableName)
-              .uploadRows(new UndatedRows(), mode, retroactive ? null : this::checkSameDay)
+              .uploadRows(new UndatedRows(), mode, retroactive ? null : new SameDayCheck())
               .version();
     }
     if (!changesBySubscriber.isEmpty()) {
@@ -101,19 +110,6 @@ public final class CycleDayUpload {
     }
   }
 
-  private void checkSameDay(Columns presentRows, int presentIndex, int loadedIndex) {
-    long presentDay = Math.max(1, presentRows.getLong(CYCLE_DAY, presentIndex));
-    int loadedDay = Math.max(1, undatedDays.asSlice().array()[loadedIndex]);
-    if (presentDay != loadedDay) {
-      throw new MalformedDataException(
-          "nothing was changed, because the file changes cycle_day of subscriber_id=%s from %d to %d without an effective_date, which would bill late records in a period that the subscriber never had; give the date, or use --retroactive if the listed day was wrong"
-              .formatted(
-                  Digits.decodeDigits(presentRows.getLong(SUBSCRIBER_ID, presentIndex)),
-                  presentDay,
-                  loadedDay));
-    }
-  }
-
   private void addLoadedChanges(Columns rows) {
     int changesField = rows.getSchema().getFieldIndex(CycleDayChanges.CHANGES.name());
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
@@ -122,6 +118,46 @@ public final class CycleDayUpload {
       if (changes != null) {
         CycleDayChanges.parseChanges(rows.getString(changesField, rowIndex))
             .forEach(changes::putIfAbsent);
+      }
+    }
+  }
+
+  /** Refuses an undated row that changes the day by which a subscriber is billed. */
+  private final class SameDayCheck implements LookupTableUpload.ChangeCheck {
+    private final BitSet listedRows = new BitSet();
+
+    @Override
+    public void checkChange(Columns presentRows, int presentIndex, int loadedIndex) {
+      listedRows.set(loadedIndex);
+      checkSameDay(
+          presentRows.getLong(SUBSCRIBER_ID, presentIndex),
+          Math.max(1, presentRows.getLong(CYCLE_DAY, presentIndex)),
+          loadedIndex);
+    }
+
+    /** An unlisted subscriber with totals was billed by day 1. */
+    @Override
+    public void checkAdditions(DistinctKeys loadedKeys) throws IOException {
+      if (listedRows.cardinality() == undatedDays.asSlice().length()) {
+        return;
+      }
+      totals.readTotals(
+          rows -> {
+            int[] loadedIndexes = loadedKeys.findKeys(rows);
+            for (int rowIndex = 0; rowIndex < loadedIndexes.length; rowIndex++) {
+              if (loadedIndexes[rowIndex] >= 0 && !listedRows.get(loadedIndexes[rowIndex])) {
+                checkSameDay(rows.getLong(SUBSCRIBER_ID, rowIndex), 1, loadedIndexes[rowIndex]);
+              }
+            }
+          });
+    }
+
+    private void checkSameDay(long subscriberId, long presentDay, int loadedIndex) {
+      int loadedDay = Math.max(1, undatedDays.asSlice().array()[loadedIndex]);
+      if (presentDay != loadedDay) {
+        throw new MalformedDataException(
+            "nothing was changed, because the file changes cycle_day of subscriber_id=%s from %d to %d without an effective_date, which would bill late records in a period that the subscriber never had; give the date, or use --retroactive if the day so far was wrong"
+                .formatted(Digits.decodeDigits(subscriberId), presentDay, loadedDay));
       }
     }
   }

@@ -38,13 +38,16 @@ public final class LookupTableUpload {
     REPLACE_ALLOWING_SHRINK
   }
 
-  /** Checks the change to a row that the table has already. */
+  /** Checks the changes of a load before they take effect. */
   interface ChangeCheck {
     /**
      * Throws {@link MalformedDataException} if the load's row {@code loadedIndex} may not replace
      * that row.
      */
     void checkChange(Columns presentRows, int presentIndex, int loadedIndex);
+
+    /** Runs after every {@link #checkChange}, and throws if the other rows may not be added. */
+    void checkAdditions(DistinctKeys loadedKeys) throws IOException;
   }
 
   private static final int TARGET_CHUNK_BYTES = 4 << 20;
@@ -134,6 +137,9 @@ public final class LookupTableUpload {
               }
             }
           });
+      if (check != null) {
+        check.checkAdditions(keys);
+      }
     }
   }
 
