@@ -147,6 +147,14 @@ class Cluster:
             if line.startswith(f"tallystream_{name}")
         )
 
+    def find_alarm_codes(self) -> set[str] | None:
+        """Returns None unless a leader answers."""
+        for url in self.list_urls("coordinator"):
+            response = send_request(url + "/v1/status")
+            if response.status == 200 and (status := response.parse_object().get("leader_status")):
+                return {alarm["code"] for alarm in status["alarm_details"]}
+        return None
+
     def find_leader(self) -> str:
         return wait_until("a leader", lambda: self.get_status()["leader"])
 

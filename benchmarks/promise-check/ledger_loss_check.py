@@ -30,8 +30,8 @@ class LedgerLossScenario:
 
         def has_copies() -> bool:
             nonlocal alarm_time
-            alarms = self.cluster.get_status()["alarm_details"]
-            if any(alarm["code"] == "ledger_copy_missing" for alarm in alarms):
+            alarm_codes = self.cluster.find_alarm_codes()
+            if alarm_codes is None or "ledger_copy_missing" in alarm_codes:
                 alarm_time = time.monotonic()
             return time.monotonic() - alarm_time > 12
 
