@@ -31,6 +31,34 @@ class DamageBeyondFaultModelTest extends ScenarioTestBase {
     assertNothingIsPublished();
   }
 
+  @SeededTest
+  void namesPartitionThatNeitherWorkersNorLedgerHave(long seed) {
+    startCluster(seed);
+    run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() > 0);
+    wipeNodes(
+        cluster.listNodes().stream()
+            .filter(node -> node.getSpec().role() != Role.COORDINATOR)
+            .toList());
+    assertThat(waitForAlarm("cannot be rebuilt"))
+        .containsPattern("Partition \\d+ .* checkpoint of batch \\d+ is missing");
+    assertNothingIsPublished();
+  }
+
+  /** The ledger has every partition's state, but not the input of the unpublished batches. */
+  @SeededTest
+  void namesBlocksOfUnpublishedBatchesThatAreLost(long seed) {
+    startCluster(seed);
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.LEDGER));
+    run.waitUntil(
+        "an unpublished batch",
+        () -> run.getHistory().getPlannedBatch() > run.getPublishedBatch() + 2);
+    wipeNodes(cluster.listNodes(Role.WORKER));
+    outage.endFault();
+    assertThat(waitForAlarm("cannot be recomputed"))
+        .containsPattern("Batch \\d+ .* blocks between \\d+ and \\d+ of segment \\w+ are missing");
+    assertNothingIsPublished();
+  }
+
   /** A worker's state cannot supply the rejects and final rows of past batches. */
   @SeededTest
   void namesShardWhoseAuditTrailIsLost(long seed) {
