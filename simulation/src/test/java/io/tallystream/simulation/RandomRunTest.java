@@ -56,6 +56,7 @@ class RandomRunTest {
           "site_refusals_total",
           "site_transfers_total",
           "speculative_attempts_total",
+          "states_restored_total",
           "sync_failure",
           "unsynced_write_at_power_loss",
           "worker_added",

@@ -87,7 +87,7 @@ public final class FileSink implements StateSink {
     files = new SinkFiles(spec, context, options.filePrefix(), resources);
     index = files.index;
     commitLog = files.commitLog;
-    reader = new VersionReader(spec.schemas(), files);
+    reader = new VersionReader(spec.schemas(), files, context.metrics());
     omittedRows = new OmittedRowReader(spec, index, reader);
     minOmittedRowCount =
         (int) Math.max(1, options.compactionMinBytes() / MIN_COMPACTION_BYTES_PER_OMITTED_ROW);

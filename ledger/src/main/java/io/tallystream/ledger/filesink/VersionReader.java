@@ -10,6 +10,7 @@ import io.tallystream.ledger.filesink.LayerStack.Layers;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.protocol.changelog.StateContent;
 import io.tallystream.protocol.changelog.StateReplica;
+import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.table.RowStore;
 import java.io.IOException;
@@ -37,8 +38,13 @@ final class VersionReader {
   private final JobSchemas schemas;
   private final SinkFiles files;
   private final KeyFilter everyKey;
+  private final Metrics.Metric invalidChangelogs;
 
-  VersionReader(JobSchemas schemas, SinkFiles files) {
+  VersionReader(JobSchemas schemas, SinkFiles files, Metrics metrics) {
+    invalidChangelogs =
+        metrics.getMetric(
+            "ledger_invalid_changelogs_total",
+            "Reads of intact changes that did not fit their state or its digest.");
     this.schemas = schemas;
     this.files = files;
     everyKey = new KeyFilter(List.of(), new Columns(schemas.outputSchema(), 0));
@@ -203,10 +209,11 @@ final class VersionReader {
   }
 
   /** Changes that do not fit their state are as useless as damaged ones. */
-  private static <T> T decodeOrFail(StateDecoder<T> decoder) throws IOException {
+  private <T> T decodeOrFail(StateDecoder<T> decoder) throws IOException {
     try {
       return decoder.decodeState();
     } catch (MalformedDataException mismatch) {
+      invalidChangelogs.increment();
       throw new CorruptDataException("invalid changelog: " + mismatch.getMessage());
     }
   }

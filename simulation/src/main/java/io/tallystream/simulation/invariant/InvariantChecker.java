@@ -48,6 +48,7 @@ public final class InvariantChecker {
             new AttemptsAgree(history, cluster.getSchemas(), partitionCount),
             publications,
             new StaleEpochsAreRejected(cluster),
+            new StoredChangelogsApply(cluster),
             new ForksStopTheCluster(cluster),
             new LineageIsRetained(history, partitionCount),
             new RepairRestoresAllCopies(cluster, history),
