@@ -41,6 +41,7 @@ class RandomRunTest {
           "ingest_request_refusals_total",
           "ledger_compactions_total",
           "ledger_duplicate_writes_total",
+          "ledger_failovers_total",
           "ledger_reseeds_total",
           "ledger_stale_epoch_writes_total",
           "load_share_changes_total",

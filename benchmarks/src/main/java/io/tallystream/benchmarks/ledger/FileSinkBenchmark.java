@@ -213,7 +213,8 @@ public final class FileSinkBenchmark {
   private void addUpdates(StateStep.Builder step) {
     Set<Integer> slots = new TreeSet<>();
     while (slots.size() < ROWS_PER_COMMIT) {
-      slots.add((int) ((long) (Math.pow(random.nextDouble(), 2) * KEY_COUNT) * 7_919 % KEY_COUNT));
+      long rank = (long) (Math.pow(random.nextDouble(), 2) * KEY_COUNT);
+      slots.add((int) (rank * 7_919 % KEY_COUNT));
     }
     Columns gaps = new Columns(DecodedStep.GAP_SCHEMA, 0);
     Columns values = new Columns(TableLayouts.getValueSchema(rows.getSchema(), 1), 0);

@@ -93,9 +93,10 @@ public final class AdmissionController {
     return meter.getMeanDelayMillis() / (SATURATED_DELAY_FRACTION * policy.targetDelayMillis());
   }
 
-  /** Returns the time in which the cluster could publish the records that a recovery replays. */
+  /** Returns the time in which the cluster could publish all unreleased records. */
   public long getLineageMillis() {
-    return (long) (1_000 * state.countReplayedRecords(metadata) / getCapacityPerSecond());
+    return (long)
+        (1_000 * metadata.countRecords(0, metadata.getPlannedBatch()) / getCapacityPerSecond());
   }
 
   /** Returns the records per second that the cluster can publish, which is positive. */
