@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.leader.commit.Publisher;
 import io.tallystream.coordinator.leader.scheduling.MapLauncher;
+import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.BalancingProgress.Move;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -19,6 +20,7 @@ import io.tallystream.coordinator.leader.state.Command.PublishBatch;
 import io.tallystream.coordinator.leader.state.Command.RaiseAlarm;
 import io.tallystream.coordinator.leader.state.Command.RedirectAttempt;
 import io.tallystream.coordinator.leader.state.Command.ReleaseBatches;
+import io.tallystream.coordinator.leader.state.Command.ReplaceShortages;
 import io.tallystream.coordinator.leader.state.Command.RestartPublicationWait;
 import io.tallystream.coordinator.leader.state.Command.SetCheckpointCredit;
 import io.tallystream.coordinator.leader.state.Command.SetLoadShare;
@@ -43,6 +45,7 @@ final class CommandExecutor {
   private final ClusterState state;
   private final MapLauncher mapLauncher;
   private final Publisher publisher;
+  private final MemoryGuard memory;
   private final Runnable onIntentLogged;
   private boolean loggingRelease;
 
@@ -51,11 +54,13 @@ final class CommandExecutor {
       ClusterState state,
       MapLauncher mapLauncher,
       Publisher publisher,
+      MemoryGuard memory,
       Runnable onIntentLogged) {
     this.context = context;
     this.state = state;
     this.mapLauncher = mapLauncher;
     this.publisher = publisher;
+    this.memory = memory;
     this.onIntentLogged = onIntentLogged;
   }
 
@@ -111,6 +116,8 @@ final class CommandExecutor {
       publisher.discardCommits(discard.shard(), discard.reseed());
     } else if (command instanceof RestartPublicationWait) {
       state.publication.restartWait(nowMillis);
+    } else if (command instanceof ReplaceShortages replace) {
+      memory.replaceShortages(replace.shortages());
     } else if (command instanceof RaiseAlarm alarm) {
       context.alarms.raiseAlarm(alarm.alarm());
     } else if (command instanceof ClearAlarm alarm) {

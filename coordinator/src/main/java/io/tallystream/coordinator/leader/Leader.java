@@ -36,6 +36,7 @@ import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.scheduling.RecoveryPolicy;
 import io.tallystream.coordinator.leader.scheduling.SpeculationPolicy;
 import io.tallystream.coordinator.leader.scheduling.StartupPolicy;
+import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.shards.ShardRegistry;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.JobAlarms;
@@ -106,8 +107,9 @@ public final class Leader {
     shardRegistry = new ShardRegistry(context, state, forks);
     publisher = new Publisher(context, state);
     mapLauncher = new MapLauncher(context, state);
-    executor = new CommandExecutor(context, state, mapLauncher, publisher, this::reconcile);
-    memory = new MemoryGuard(context, state, executor::executeCommand);
+    memory = new MemoryGuard(context, state);
+    executor = new CommandExecutor(context, state, mapLauncher, publisher, memory, this::reconcile);
+
     index = new IndexGuard(context, state);
     admission = new AdmissionController(context, state);
     health = new HealthTracker(context, state);
@@ -340,7 +342,7 @@ public final class Leader {
       executor.applyPolicy(SiteMovePolicy::new);
       state.balancing.startWindow(state.workers.listEligible(), nowMillis);
     }
-    memory.checkMemory();
+    executor.applyPolicy(StateMemoryPolicy::new);
   }
 
   private void scheduleReconcile() {

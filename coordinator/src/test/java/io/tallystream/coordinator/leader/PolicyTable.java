@@ -15,6 +15,7 @@ import io.tallystream.coordinator.leader.state.Command.PublishBatch;
 import io.tallystream.coordinator.leader.state.Command.RaiseAlarm;
 import io.tallystream.coordinator.leader.state.Command.RedirectAttempt;
 import io.tallystream.coordinator.leader.state.Command.ReleaseBatches;
+import io.tallystream.coordinator.leader.state.Command.ReplaceShortages;
 import io.tallystream.coordinator.leader.state.Command.SetCheckpointCredit;
 import io.tallystream.coordinator.leader.state.Command.SetLoadShare;
 import io.tallystream.coordinator.leader.state.Command.StartAttempt;
@@ -107,6 +108,14 @@ public record PolicyTable(Policy.Factory policy, Supplier<TestCluster> clusterFa
       return "intent " + intent.batch();
     } else if (command instanceof DiscardCommits discard) {
       return discard.reseed() ? "reseed" : "discard";
+    } else if (command instanceof ReplaceShortages replace) {
+      return "shortages "
+          + replace.shortages().stream()
+              .map(
+                  shortage ->
+                      "'%s' %s"
+                          .formatted(shortage.subject(), shortage.refusesInput() ? "full" : "low"))
+              .toList();
     } else if (command instanceof RaiseAlarm alarm) {
       return "raise " + alarm.alarm().getCode();
     } else if (command instanceof ClearAlarm alarm) {

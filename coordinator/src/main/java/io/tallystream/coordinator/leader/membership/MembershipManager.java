@@ -20,6 +20,7 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -133,27 +134,14 @@ public final class MembershipManager {
               () -> checkedVersion = logged.getVersion());
     }
     state.applyMembership(logged, context.getMonotonicMillis());
-    WorkerView drained =
-        state.workers.getWorkers().stream()
-            .filter(
-                worker -> worker.isDraining() && (!worker.isLive() || worker.attempts.isEmpty()))
-            .findFirst()
-            .orElse(null);
-    long version = logged.getVersion();
-    if (drained == null
-        || !state.repair.isDrained()
-        || !state.workers.getWorkers().stream()
-            .allMatch(
-                worker ->
-                    worker.isLive()
-                        ? worker.getReport().getMembershipVersion() == version
-                        : worker.isDraining())) {
+    Optional<WorkerView> drained = DrainPolicy.findDrainedWorker(state, context.metadata);
+    if (drained.isEmpty()) {
       incompleteMillis = context.getMonotonicMillis();
     } else if (context.getMonotonicMillis() - incompleteMillis
             > Timeouts.SETTLE_MILLIS + 4 * state.workers.getPollIntervalMillis()
-        && isStoredByMajority(version)) {
+        && isStoredByMajority(logged.getVersion())) {
       // By then, repair has seen the last replicas that were sent to the worker.
-      appendChange(Members.toMember(drained.node, State.REMOVED));
+      appendChange(Members.toMember(drained.get().node, State.REMOVED));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.scheduling;
 
+import io.tallystream.coordinator.leader.state.Command.Shortage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,9 +23,6 @@ final class MemoryPolicy {
 
   /** A member that is not draining. {@code heapBytes} is 0 if it has not reported. */
   record Worker(String name, String domain, long heapBytes, long stateBytes) {}
-
-  /** A limit that is nearly or fully used. {@code subject} is that of its alarm. */
-  record Shortage(String subject, boolean refusesInput, String cause) {}
 
   private MemoryPolicy() {}
 

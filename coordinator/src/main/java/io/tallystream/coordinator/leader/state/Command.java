@@ -46,6 +46,9 @@ public sealed interface Command {
     TIMEOUT
   }
 
+  /** A memory limit that is nearly or fully used. {@code subject} is that of its alarm. */
+  record Shortage(String subject, boolean refusesInput, String cause) {}
+
   /** Ends the wait for the workers' first reports. */
   record EnablePlacement() implements Command {}
 
@@ -120,6 +123,9 @@ public sealed interface Command {
 
   /** Gives the next batch a new timeout, because it is computed again. */
   record RestartPublicationWait() implements Command {}
+
+  /** Replaces the memory shortages, with their alarms and their refusal of input. */
+  record ReplaceShortages(List<Shortage> shortages) implements Command {}
 
   /** Raises or renews an alarm. */
   record RaiseAlarm(Alarm alarm) implements Command {

@@ -2,8 +2,8 @@ package io.tallystream.coordinator.leader.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.leader.scheduling.MemoryPolicy.Shortage;
 import io.tallystream.coordinator.leader.scheduling.MemoryPolicy.Worker;
+import io.tallystream.coordinator.leader.state.Command.Shortage;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,92 @@
+package io.tallystream.coordinator.leader.scheduling;
+
+import io.tallystream.coordinator.leader.state.CheckpointDirectory.Copy;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.Command;
+import io.tallystream.coordinator.leader.state.Command.CopyCheckpoint;
+import io.tallystream.coordinator.leader.state.Command.ReplaceShortages;
+import io.tallystream.coordinator.leader.state.Command.Shortage;
+import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.Metadata;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Finds where the job's state nearly or fully uses the heaps, and copies the checkpoints of
+ * partitions that fit none of their replicas to workers that have room.
+ */
+public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowMillis)
+    implements Policy {
+  @Override
+  public List<Command> planCommands() {
+    List<MemoryPolicy.Worker> members =
+        state.workers.getWorkers().stream()
+            .filter(worker -> !worker.isDraining())
+            .map(
+                worker ->
+                    new MemoryPolicy.Worker(
+                        worker.name,
+                        worker.domain,
+                        worker.getReport().getMaxHeapBytes(),
+                        worker.isLive() ? state.stateSizes.sumStateBytes(worker) : 0))
+            .toList();
+    List<Command> commands = new ArrayList<>();
+    List<Shortage> shortages = new ArrayList<>();
+    copyUnplacedCheckpoints(commands).ifPresent(shortages::add);
+    shortages.addAll(MemoryPolicy.listShortages(members, state.stateSizes.getTotalBytes()));
+    commands.add(new ReplaceShortages(shortages));
+    return commands;
+  }
+
+  /** Requests copies onto the workers with the most room. Returns a shortage if none has enough. */
+  private Optional<Shortage> copyUnplacedCheckpoints(List<Command> commands) {
+    Map<Integer, Copy> unplacedCopies = new TreeMap<>();
+    AttemptPlacer placer = new AttemptPlacer(state, metadata, nowMillis);
+    for (int partition : Partitions.listSchedulable(state, metadata)) {
+      placer.findCopyWithoutRoom(partition).ifPresent(copy -> unplacedCopies.put(partition, copy));
+    }
+    if (unplacedCopies.isEmpty()) {
+      return Optional.empty();
+    }
+    Map<WorkerView, Long> plannedBytes = new TreeMap<>();
+    state
+        .workers
+        .listEligible()
+        .forEach(worker -> plannedBytes.put(worker, state.stateSizes.sumStateBytes(worker)));
+    Optional<Shortage> shortage = Optional.empty();
+    for (Map.Entry<Integer, Copy> unplaced : unplacedCopies.entrySet()) {
+      long byteCount = state.stateSizes.getStateBytes(unplaced.getKey());
+      Copy source = unplaced.getValue();
+      Optional<WorkerView> target =
+          plannedBytes.entrySet().stream()
+              .filter(
+                  planned ->
+                      MemoryPolicy.canHoldState(
+                          planned.getKey().getReport().getMaxHeapBytes(),
+                          planned.getValue() + byteCount))
+              .min(
+                  Comparator.comparingDouble(
+                      planned ->
+                          (double) planned.getValue()
+                              / planned.getKey().getReport().getMaxHeapBytes()))
+              .map(Map.Entry::getKey);
+      if (target.isEmpty()) {
+        String cause =
+            "No live worker has room for the job's state of partition %d, which takes %d MiB; %s holds its checkpoint."
+                .formatted(unplaced.getKey(), byteCount >> 20, source.replica().name);
+        shortage = Optional.of(new Shortage("partitions", true, cause));
+        continue;
+      }
+      plannedBytes.merge(target.get(), byteCount, Long::sum);
+      if (source.getBatch() > 0 && source.replica() != target.get()) {
+        commands.add(new CopyCheckpoint(source, target.get()));
+      }
+    }
+    return shortage;
+  }
+}
