@@ -14,7 +14,7 @@ import io.tallystream.protocol.site.SiteMessage;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Reads single frames of one block, without decoding the others. Not thread-safe. */
+/** Reads single frames of one block, without decoding the others. Thread-safe. */
 final class BlockFrames {
   private static final int[] NO_ROWS = {};
 
@@ -50,8 +50,17 @@ final class BlockFrames {
     }
   }
 
+  int getBodyBytes() {
+    return bodies.length();
+  }
+
+  /** Returns roughly the heap bytes of the block and of its decoded runs. */
+  long getRetainedBytes() {
+    return bodies.array().length + 64L * offsets.length;
+  }
+
   /** Returns {@code records} as the body of a frame that has only them. */
-  ByteSlice readBody(FrameRange records) {
+  synchronized ByteSlice readBody(FrameRange records) {
     int found = Arrays.binarySearch(recordIndexes, records.recordIndex());
     int run = found >= 0 ? found : -found - 2;
     if (run < 0

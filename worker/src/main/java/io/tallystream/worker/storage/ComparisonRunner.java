@@ -5,11 +5,13 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ComparisonOrder;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.Verdict;
 import io.tallystream.protocol.transport.Priority;
+import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -42,7 +44,20 @@ final class ComparisonRunner {
   }
 
   /** The comparisons whose resends, or whose originals, are in one block. */
-  private record BlockGroup(WorkerStorage.Reader reader, List<Comparison> comparisons) {}
+  private static final class BlockGroup {
+    final BlockKey key;
+    final WorkerStorage.Reader reader;
+    final List<Comparison> comparisons = new ArrayList<>();
+
+    /** From the cache, or set by the task that reads the block. */
+    @Nullable BlockFrames frames;
+
+    BlockGroup(BlockKey key, WorkerStorage.Reader reader, @Nullable BlockFrames frames) {
+      this.key = key;
+      this.reader = reader;
+      this.frames = frames;
+    }
+  }
 
   private interface Step {
     /** Handles one comparison, and returns the bytes that it added to the outgoing message. */
@@ -52,12 +67,25 @@ final class ComparisonRunner {
   private final WorkerContext context;
   private final BlockStore blocks;
   private final Schema schema;
+
+  /** Resends trickle in for seconds after their originals, and each round needs the same blocks. */
+  private final BoundedCache<BlockKey, BlockFrames> frameCache;
+
   private int pendingCount;
 
   ComparisonRunner(WorkerContext context, BlockStore blocks, Schema schema) {
     this.context = context;
     this.blocks = blocks;
     this.schema = schema;
+    frameCache =
+        new BoundedCache<>(
+            context.getScaledSetting(StorageSettings.BLOCK_CACHE_BYTES) / 2,
+            Timeouts.RESTART_MILLIS,
+            BlockFrames::getRetainedBytes);
+    context
+        .getEventLoop()
+        .scheduleRepeating(
+            Timeouts.RESTART_MILLIS, () -> frameCache.evictEntries(context.getMonotonicMillis()));
   }
 
   void forwardResends(String leader, ComparisonOrder order) {
@@ -65,6 +93,7 @@ final class ComparisonRunner {
     submitTask(
         order.getOriginalHolder(),
         Priority.QUERY,
+        groups,
         () -> {
           ComparisonOrder.Builder forwarded = order.toBuilder().setLeader(leader);
           List<FrameRange> resends = new ArrayList<>();
@@ -94,6 +123,7 @@ final class ComparisonRunner {
     submitTask(
         order.getLeader(),
         Priority.CONTROL,
+        groups,
         () -> {
           RecordComparator comparator = new RecordComparator(schema);
           ResendReport.Builder report =
@@ -141,8 +171,8 @@ final class ComparisonRunner {
       groups
           .computeIfAbsent(
               new BlockKey(records.segment(), records.blockIndex()),
-              key -> new BlockGroup(blocks.createReader(key), new ArrayList<>()))
-          .comparisons()
+              key -> new BlockGroup(key, blocks.createReader(key), frameCache.findValue(key)))
+          .comparisons
           .add(comparison);
     }
     return List.copyOf(groups.values());
@@ -152,27 +182,30 @@ final class ComparisonRunner {
     long messageBytes = 0;
     long readBytes = 0;
     for (BlockGroup group : groups) {
-      ByteSlice block;
-      try {
-        block = group.reader().readAll().get(0);
-      } catch (IOException unreadable) {
-        continue;
+      BlockFrames frames = group.frames;
+      if (frames == null) {
+        try {
+          frames = new BlockFrames(schema, group.reader.readAll().get(0));
+        } catch (IOException unreadable) {
+          continue;
+        }
+        group.frames = frames;
       }
-      BlockFrames frames = new BlockFrames(schema, block);
-      for (Comparison comparison : group.comparisons()) {
+      for (Comparison comparison : group.comparisons) {
         messageBytes += step.runStep(comparison, frames.readBody(side.apply(comparison)));
         if (messageBytes >= MAX_MESSAGE_BYTES) {
           return;
         }
       }
-      readBytes += block.length();
+      readBytes += frames.getBodyBytes();
       if (readBytes >= MAX_READ_BYTES) {
         return;
       }
     }
   }
 
-  private void submitTask(String recipient, Priority priority, Callable<Envelope> task) {
+  private void submitTask(
+      String recipient, Priority priority, List<BlockGroup> groups, Callable<Envelope> task) {
     if (pendingCount >= MAX_PENDING_COUNT) {
       return;
     }
@@ -184,11 +217,18 @@ final class ComparisonRunner {
             task,
             envelope -> {
               pendingCount--;
+              groups.forEach(this::cacheFrames);
               context.messenger().sendMessage(recipient, priority, envelope);
             },
             failure -> {
               pendingCount--;
               LOGGER.warn("Comparison of resends failed: {}", failure.toString());
             });
+  }
+
+  private void cacheFrames(BlockGroup group) {
+    if (group.frames != null && frameCache.findValue(group.key) == null) {
+      frameCache.putValue(group.key, group.frames, context.getMonotonicMillis());
+    }
   }
 }
