@@ -61,7 +61,12 @@ public final class TestCluster {
 
   /** Creates a cluster whose workers have yet to report. */
   public TestCluster(int workerCount, int partitionCount, Map<Setting, Integer> settings) {
-    ClusterSpec cluster = createSpec(workerCount, 1, partitionCount, settings);
+    this(createSpec(workerCount, 1, partitionCount, settings));
+  }
+
+  private TestCluster(ClusterSpec cluster) {
+    int workerCount = cluster.getNodes(Role.WORKER).size();
+    int partitionCount = cluster.partitionCount();
     metadata.applyEntry(
         Metadata.encodeEntry(
             MetadataEntry.newBuilder()
@@ -76,8 +81,25 @@ public final class TestCluster {
   /** Returns a cluster of idle workers and a fenced shard that has been quiet for 20 s. */
   public static TestCluster createSettled(
       int workerCount, int partitionCount, Map<Setting, Integer> settings) {
-    TestCluster cluster = new TestCluster(workerCount, partitionCount, settings);
-    IntStream.range(0, workerCount).forEach(index -> cluster.report(index, report -> {}));
+    return createSettled(createSpec(workerCount, 1, partitionCount, settings));
+  }
+
+  /**
+   * As {@link #createSettled}, with the shard in the failure domain of worker {@code workerIndex}.
+   */
+  public static TestCluster createWithLedgerBeside(
+      int workerIndex, int workerCount, int partitionCount) {
+    List<NodeSpec> nodes =
+        new ArrayList<>(createSpec(workerCount, 0, partitionCount, Map.of()).nodes());
+    nodes.add(new NodeSpec("l0", Role.LEDGER, "w" + workerIndex, "l0", 1, 2, 3));
+    return createSettled(new ClusterSpec("test", partitionCount, 1_000, false, nodes, Map.of()))
+        .reportShard(shard -> shard.setStoresState(true));
+  }
+
+  private static TestCluster createSettled(ClusterSpec spec) {
+    TestCluster cluster = new TestCluster(spec);
+    IntStream.range(0, spec.getNodes(Role.WORKER).size())
+        .forEach(index -> cluster.report(index, report -> {}));
     cluster.state.attempts.enablePlacement();
     cluster.advanceTime(20_000).state.publication.recordProgress(cluster.nowMillis);
     return cluster;

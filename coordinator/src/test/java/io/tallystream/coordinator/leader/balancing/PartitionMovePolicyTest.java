@@ -59,4 +59,29 @@ class PartitionMovePolicyTest {
                 cluster.state.balancing.startMove(
                     2, new BalancingProgress.Move(cluster.getWorker(1), 6, 0))));
   }
+
+  /** Three workers with 30 partitions each tolerate a gap of 4.5, of which these moves use 3.6. */
+  @TestFactory
+  Stream<DynamicTest> movesPartitionsBesideTheirHolderWithinBalance() {
+    PolicyTable near =
+        new PolicyTable(
+            PartitionMovePolicy::new,
+            () -> TestCluster.createWithLedgerBeside(2, 3, 90).publishBatches(6));
+    return Stream.of(
+        near.createRow(
+            "even", cluster -> runPartitions(cluster, 30), "move p30 to w2", "move p60 to w2"),
+        near.createRow("at the limit", cluster -> runPartitions(cluster, 32)),
+        near.createRow("overload", cluster -> runPartitions(cluster, 30).setLoad(2.5)));
+  }
+
+  /**
+   * Runs the first {@code nearCount} partitions on w2, and half of the rest on each other worker.
+   */
+  private static TestCluster runPartitions(TestCluster cluster, int nearCount) {
+    for (int partition = 0; partition < 90; partition++) {
+      cluster.runAttempt(
+          partition, partition < nearCount ? 2 : partition < (90 + nearCount) / 2 ? 0 : 1, 6);
+    }
+    return cluster;
+  }
 }

@@ -145,6 +145,33 @@ class RecoveryPolicyTest {
                     .suspectWorkers(0)));
   }
 
+  /** Four workers, four partitions, and the shard beside w2. */
+  @TestFactory
+  Stream<DynamicTest> prefersWorkerBesideLedger() {
+    PolicyTable near =
+        new PolicyTable(RecoveryPolicy::new, () -> TestCluster.createWithLedgerBeside(2, 4, 4));
+    return Stream.of(
+        near.createRow(
+            "first assignment, up to an even share",
+            cluster -> {},
+            "start p0 on w2 from 0, committing after 0: ASSIGNMENT",
+            "start p1 on w0 from 0, committing after 0: ASSIGNMENT",
+            "start p2 on w1 from 0, committing after 0: ASSIGNMENT",
+            "start p3 on w3 from 0, committing after 0: ASSIGNMENT"),
+        near.createRow(
+            "crash, beyond an even share",
+            cluster ->
+                cluster
+                    .publishBatches(6)
+                    .runAttempt(0, 0, 6)
+                    .runAttempt(1, 0, 6)
+                    .runAttempt(2, 2, 6)
+                    .runAttempt(3, 3, 6)
+                    .disconnectWorker(0),
+            "start p0 on w2 from 6 on l0, committing after 5: RECOVERY",
+            "start p1 on w2 from 6 on l0, committing after 5: RECOVERY"));
+  }
+
   private static TestCluster storeStates(TestCluster cluster) {
     return cluster.reportShard(shard -> shard.setStoresState(true));
   }
