@@ -84,11 +84,15 @@ final class BatchSummary {
     filteredCountBySite.forEach(
         (siteId, count) -> output.addFilteredSiteIds(siteId).addFilteredCounts(count[0]));
     Columns rows = rejects;
-    return rows == null
-        ? output
-        : output.setRejects(
-            RowCodec.encodeRows(
-                rows, bytes -> rows.writeRows(0, rows.getRowCount(), compact, bytes)));
+    if (rows == null) {
+      return output;
+    }
+    return output.setRejects(
+        RowCodec.encodeRows(
+            rows,
+            compact
+                ? rows::writeRowsWithRepetitions
+                : bytes -> rows.writeRows(0, rows.getRowCount(), bytes)));
   }
 
   private void addFilteredCount(long siteId, long count) {

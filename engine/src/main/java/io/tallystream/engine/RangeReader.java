@@ -8,6 +8,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Utf8;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.RunList;
@@ -33,6 +34,8 @@ final class RangeReader {
   /** The record index at which each decoded run starts, followed by the end of the last one. */
   private int[] runStarts = new int[1];
 
+  private String latestReason = "";
+  private ByteSlice latestReasonBytes = ByteSlice.EMPTY;
   private int nextBlock;
   private int nextRun;
   private int firstRunOfChunk;
@@ -113,7 +116,11 @@ final class RangeReader {
   /** Appends a record of the unmodified chunk {@code records} to a table of the reject schema. */
   void appendReject(Columns records, int chunkIndex, String reason, Columns rejects) {
     int rowIndex = appendRecord(records, chunkIndex, rejects);
-    rejects.setString(rejects.getSchema().getFieldCount() - 1, rowIndex, reason);
+    if (!reason.equals(latestReason)) {
+      latestReasonBytes = Utf8.encodeText(reason);
+      latestReason = reason;
+    }
+    rejects.setUtf8(rejects.getSchema().getFieldCount() - 1, rowIndex, latestReasonBytes);
   }
 
   /** Appends a record's id and fields to {@code rejects}, and returns its row index. */

@@ -135,8 +135,8 @@ public final class Columns {
   }
 
   /**
-   * Encodes all rows compactly, and stores the text of adjacent cells of the last field, a string,
-   * once if one is a copy of the other. Only {@link #readRows} reads the result.
+   * Encodes all rows compactly, and stores adjacent equal values of the last field, a string, once.
+   * Only {@link #readRows} reads the result.
    */
   public void writeRowsWithRepetitions(ByteWriter output) {
     int lastField = values.length - 1;
@@ -146,7 +146,7 @@ public final class Columns {
     long[] cells = values[lastField];
     long[] codes = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      codes[row] = row > 0 && cells[row] == cells[row - 1] ? 0 : (int) cells[row] + 1L;
+      codes[row] = row > 0 && repeatsPreviousString(cells, row) ? 0 : (int) cells[row] + 1L;
     }
     output.writeByte(REPEATED_STRINGS_MARKER);
     BitPacking.writeColumn(codes, 0, rowCount, true, output);
@@ -226,6 +226,20 @@ public final class Columns {
     } else {
       BitPacking.writeColumn(values[fieldIndex], firstRow, count, compact, output);
     }
+  }
+
+  private boolean repeatsPreviousString(long[] cells, int row) {
+    byte[] heap = stringHeap.asSlice().array();
+    int start = (int) (cells[row] >>> 32);
+    int previousStart = (int) (cells[row - 1] >>> 32);
+    return cells[row] == cells[row - 1]
+        || Arrays.equals(
+            heap,
+            start,
+            start + (int) cells[row],
+            heap,
+            previousStart,
+            previousStart + (int) cells[row - 1]);
   }
 
   private void readRepeatedStrings(int fieldIndex, int firstRow, ByteReader input) {

@@ -196,8 +196,9 @@ final class BatchRecorder {
     int partIndex = 0;
     Columns rejects =
         EncodedRowsCodec.decodeRows(entry.getRows(), spec.schemas().getRejectSchema());
+    ReasonReader reasons = new ReasonReader(rejects);
     for (int row = 0; row < rejects.getRowCount(); row++) {
-      String reason = CorrectionIds.getReason(rejects, row);
+      String reason = reasons.getReason(row);
       if (!PartialRejects.isPart(reason)) {
         boolean reused = CorrectionIds.isReusedId(reason);
         addCount(rejects.getLong(0, row), reused ? Counter.CONFLICTS : Counter.REJECTED, 1);

@@ -136,7 +136,10 @@ final class RejectKeeper {
           pages.addEntry(
               ConflictOriginals.readEntry(entry, schemas)
                   .attachRecords(
-                      entry.toBuilder().setRows(RowCodec.encodeRows(openRows)), openRows));
+                      entry.toBuilder()
+                          .setRows(
+                              RowCodec.encodeRows(openRows, openRows::writeRowsWithRepetitions)),
+                      openRows));
         }
       }
       replaced.setLastBatch(source).addRejectHashes(store.hashRejects(source));

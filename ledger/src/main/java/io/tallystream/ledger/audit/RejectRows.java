@@ -26,6 +26,7 @@ final class RejectRows {
 
   final PartitionRows entry;
   final Columns rows;
+  private final ReasonReader reasons;
   private final AuditState state;
   private final List<RejectFilter> dismissals;
 
@@ -33,6 +34,7 @@ final class RejectRows {
     this.entry = entry;
     this.state = state;
     rows = EncodedRowsCodec.decodeRows(entry.getRows(), rejectSchema);
+    reasons = new ReasonReader(rows);
     dismissals =
         state.listDismissals().stream()
             .filter(filter -> RejectFilters.coversBatch(filter, entry.getBatch()))
@@ -44,7 +46,7 @@ final class RejectRows {
   }
 
   String getReason(int row) {
-    return CorrectionIds.getReason(rows, row);
+    return reasons.getReason(row);
   }
 
   CorrectionIds.CorrectionId deriveCorrectionId(int row) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,8 +89,12 @@ final class LookupServer {
       RangeKey range, Map<ItemKey, RecordLookup.Item> items, List<ByteSlice> blocks) {
     List<int[]> groups = new ArrayList<>();
     for (RecordLookup.Item item : items.values()) {
-      groups.add(
-          IntStream.range(0, item.getRecordIndexesCount()).map(item::getRecordIndexes).toArray());
+      int[] recordIndexes = new int[item.getRecordIndexDeltasCount()];
+      for (int index = 0, recordIndex = 0; index < recordIndexes.length; index++) {
+        recordIndex += item.getRecordIndexDeltas(index);
+        recordIndexes[index] = recordIndex;
+      }
+      groups.add(recordIndexes);
     }
     List<ByteSlice> records = context.job().extractRecordGroups(blocks, groups);
     Map<String, RecordLookup.Builder> answers = new LinkedHashMap<>();

@@ -91,8 +91,10 @@ final class RejectFetcher {
         RecordLookup.Item.newBuilder()
             .setAttempt(attempt.spec.getAttempt())
             .setPartition(attempt.partition);
+    int previousIndex = 0;
     for (int recordIndex : recordIndexes) {
-      item.addRecordIndexes(recordIndex);
+      item.addRecordIndexDeltas(recordIndex - previousIndex);
+      previousIndex = recordIndex;
     }
     return item;
   }
