@@ -21,6 +21,8 @@ final class StatusText {
 
   private static final String RUNNING = "running";
 
+  private static final int MAX_PROBLEM_LINES = 3;
+
   private StatusText() {}
 
   static String formatStatus(LocalClusterStatus status) {
@@ -31,7 +33,7 @@ final class StatusText {
   }
 
   private static String formatSummary(LocalClusterStatus status, JsonNode leader) {
-    if (status.nodes().stream().noneMatch(Node::running)) {
+    if (status.nodes().stream().noneMatch(node -> node.running() || node.problem() != null)) {
       return "The cluster is stopped.";
     }
     List<String> lines = new ArrayList<>();
@@ -43,6 +45,14 @@ final class StatusText {
     lines.add(formatLine("Visible batch", Objects.toString(status.visibleBatch(), "unknown")));
     lines.add(formatLine("Fully replicated", status.fullyReplicated() ? "yes" : "no"));
     status.notes().forEach(note -> lines.add(formatLine("Note", note)));
+    status.nodes().stream()
+        .filter(node -> node.problem() != null)
+        .limit(MAX_PROBLEM_LINES)
+        .forEach(
+            node ->
+                lines.add(
+                    formatLine(
+                        "Note", "Cannot query %s: %s".formatted(node.name(), node.problem()))));
     if (!leader.isMissingNode()) {
       lines.add(
           formatLine(
@@ -102,7 +112,7 @@ final class StatusText {
   private static String describeState(
       Node node, LocalClusterStatus status, Map<String, JsonNode> members) {
     if (!node.running()) {
-      return "stopped";
+      return node.problem() == null ? "stopped" : "no response";
     }
     if (node.role().equals("worker") && !members.isEmpty()) {
       JsonNode member = members.get(node.name());

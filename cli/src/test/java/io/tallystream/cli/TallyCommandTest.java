@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,6 +19,8 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -119,6 +124,45 @@ class TallyCommandTest {
   }
 
   @Test
+  void statusCallsOnlyANodeThatRefusesConnectionsStopped() throws IOException {
+    writeConfig();
+    assertThat(runCommand("cluster", "status", "-d", directory))
+        .contains("The cluster is stopped.");
+
+    NodeSpec node =
+        ClusterConfig.readFile(directory.resolve(LocalCluster.CONFIG_FILE_NAME))
+            .getNode("worker-1");
+    try (ServerSocket silent =
+        new ServerSocket(node.httpPort(), 8, InetAddress.getByName(node.host()))) {
+      assertThat(silent.isBound()).isTrue();
+      assertThat(runCommand("cluster", "status", "-d", directory))
+          .doesNotContain("The cluster is stopped.")
+          .contains("Cannot query worker-1")
+          .containsPattern("worker-0 +stopped")
+          .containsPattern("worker-1 +no response");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 3", "5, 5"})
+  void initChoosesTheCoordinatorCountByTheHosts(int hostCount, int coordinatorCount) {
+    String hosts =
+        IntStream.rangeClosed(1, hostCount)
+            .mapToObj(index -> "127.0.0." + index)
+            .collect(Collectors.joining(","));
+
+    runCommand("cluster", "init", "-d", directory, "--hosts", hosts);
+
+    assertThat(
+            ClusterConfig.readFile(directory.resolve(LocalCluster.CONFIG_FILE_NAME))
+                .spec()
+                .getNodes(Role.COORDINATOR))
+        .extracting(NodeSpec::host)
+        .doesNotHaveDuplicates()
+        .hasSize(coordinatorCount);
+  }
+
+  @Test
   void referenceListsEveryCommand() throws IOException {
     String reference = Files.readString(Path.of("../docs/cli.md"));
     assertThat(listLeafCommands(TallyCommand.createCommandLine()))
@@ -135,6 +179,15 @@ class TallyCommandTest {
     ClusterTemplate template = new ClusterTemplate();
     template.setBasePort(Ports.findFreeRange(template.getPortCount()));
     Files.writeString(directory.resolve(LocalCluster.CONFIG_FILE_NAME), template.formatConfig());
+  }
+
+  private static String runCommand(Object... arguments) {
+    StringWriter output = new StringWriter();
+    TallyCommand.createCommandLine()
+        .setOut(new PrintWriter(output, true))
+        .setErr(new PrintWriter(output, true))
+        .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
+    return output.toString();
   }
 
   private static void assertFails(

@@ -27,6 +27,8 @@ public record LocalClusterStatus(
    *
    * @param domain a worker's logged domain if a leader answers, and otherwise the file's
    * @param running whether its process exists, even if paused
+   * @param problem why a node that is not known to run may run all the same: a timeout or a TLS
+   *     error
    * @param siteAddress a worker's {@code host:port} for the site protocol
    */
   public record Node(
@@ -35,6 +37,7 @@ public record LocalClusterStatus(
       String domain,
       @Nullable Long pid,
       boolean running,
+      @Nullable String problem,
       String dataDirectory,
       String httpUrl,
       @Nullable String siteAddress) {}

@@ -8,14 +8,17 @@ import io.tallystream.runtime.security.AdminSecret;
 import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +46,7 @@ public final class NodeHttpClient {
   private final Principal.Kind credentialKind;
   private final @Nullable Credential credential;
   private final int timeoutMillis;
+  private final Map<String, String> problemsByNode = new ConcurrentHashMap<>();
   private @Nullable SSLSocketFactory socketFactory;
   private final Executor executor =
       Executors.newFixedThreadPool(
@@ -105,13 +109,24 @@ public final class NodeHttpClient {
         .toList();
   }
 
+  /**
+   * Returns why the latest request to {@code node} got no response, unless its host refused the
+   * connection. Only a refusal shows that a node is stopped.
+   */
+  Optional<String> findProblem(NodeSpec node) {
+    return Optional.ofNullable(problemsByNode.get(node.name()));
+  }
+
   /** The timeout excludes the time in the executor's queue. */
   private CompletableFuture<Optional<String>> startQuery(NodeSpec node, String path) {
     CompletableFuture<Optional<String>> body = new CompletableFuture<>();
     executor.execute(
-        () ->
-            body.completeOnTimeout(Optional.empty(), timeoutMillis, TimeUnit.MILLISECONDS)
-                .complete(fetchText(node, path)));
+        () -> {
+          problemsByNode.putIfAbsent(
+              node.name(), "no response within %d ms".formatted(timeoutMillis));
+          body.completeOnTimeout(Optional.empty(), timeoutMillis, TimeUnit.MILLISECONDS)
+              .complete(fetchText(node, path));
+        });
     return body;
   }
 
@@ -156,6 +171,7 @@ public final class NodeHttpClient {
         connection.getOutputStream().write(upload.getBytes(StandardCharsets.UTF_8));
       }
       int statusCode = connection.getResponseCode();
+      problemsByNode.remove(node.name());
       try (InputStream body =
           statusCode < HttpURLConnection.HTTP_BAD_REQUEST
               ? connection.getInputStream()
@@ -165,7 +181,11 @@ public final class NodeHttpClient {
       } finally {
         connection.disconnect();
       }
+    } catch (ConnectException refused) {
+      problemsByNode.remove(node.name());
+      return Optional.empty();
     } catch (IOException unavailable) {
+      problemsByNode.put(node.name(), unavailable.toString());
       return Optional.empty();
     }
   }
