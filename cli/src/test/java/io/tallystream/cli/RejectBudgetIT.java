@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RejectBudgetIT {
   private static final String TOO_LARGE = "9000000000000000000";
-  private static final int REJECT_COUNT = 200;
+  private static final int REJECT_COUNT = 2_000;
 
   @TempDir Path directory;
 
