@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** An outside reader, which queries the HTTP API of random shards throughout a run. */
 public final class LedgerReader {
@@ -125,16 +124,10 @@ public final class LedgerReader {
     }
   }
 
-  /**
-   * A shard may lose the rows of past batches, but manifests and rejects only expire, by the
-   * setting or on a full disk.
-   */
+  /** A shard may lose the rows of past batches, but manifests and rejects only expire. */
   private boolean mayExpire(Kind kind) {
     boolean hasShortRetention =
-        cluster.getSpec().settings().containsKey(LedgerSettings.AUDIT_BYTES.name())
-            || Stream.of(Role.LEDGER, Role.COORDINATOR)
-                .flatMap(role -> cluster.listNodes(role).stream())
-                .anyMatch(node -> node.getHost().getDisk().wasCapacityLimited());
+        cluster.getSpec().settings().containsKey(LedgerSettings.AUDIT_BYTES.name());
     return kind == Kind.ROWS || (kind != Kind.TOTALS && hasShortRetention);
   }
 
