@@ -17,6 +17,7 @@ final class EpollWakeup implements EpollIoHandle {
   private final IoEventLoop loop;
   private final Runnable onReady;
   private @Nullable IoRegistration registration;
+  private boolean enabled;
 
   private EpollWakeup(FileDescriptor epollDescriptor, IoEventLoop loop, Runnable onReady) {
     this.epollDescriptor = epollDescriptor;
@@ -42,19 +43,22 @@ final class EpollWakeup implements EpollIoHandle {
 
   /** Returns false if the kernel refuses; {@code onReady} will then not run. */
   boolean enableWakeup() {
+    // Adding an epoll set to another visits all its sockets, so the registration is kept.
     if (registration == null) {
       registration = loop.register(this).getNow();
-      if (registration != null) {
-        registration.submit(EpollIoOps.EPOLLIN);
-      }
     }
-    return registration != null;
+    if (registration != null && !enabled) {
+      registration.submit(EpollIoOps.EPOLLIN);
+      enabled = true;
+    }
+    return enabled;
   }
 
   void disableWakeup() {
-    if (registration != null) {
-      registration.cancel();
-      registration = null;
+    if (registration != null && enabled) {
+      // NONE would remove the registration.
+      registration.submit(EpollIoOps.EPOLLERR);
+      enabled = false;
     }
   }
 
@@ -72,6 +76,10 @@ final class EpollWakeup implements EpollIoHandle {
   /** The descriptor belongs to its own loop. */
   @Override
   public void close() {
-    disableWakeup();
+    if (registration != null) {
+      registration.cancel();
+      registration = null;
+      enabled = false;
+    }
   }
 }
