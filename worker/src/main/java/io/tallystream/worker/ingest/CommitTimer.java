@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Under steady input, blocks end at fixed wall-clock phases that nearly coincide for neighbours
  * on the replication ring. A worker's own block and the two that it replicates then share one
- * fdatasync. The interval is longer at a high frame rate, unless a sender's rate depends on its
+ * fdatasync. The interval is longer at a moderate frame rate, unless a sender's rate depends on its
  * acknowledgements. Sparse input is committed at once, within a rate limit.
  */
 final class CommitTimer {
@@ -22,6 +22,9 @@ final class CommitTimer {
   private static final int HEAVY_INPUT_FRAME_COUNT = 640;
 
   private static final int MIN_BUSY_FRAMES_PER_SECOND = 500;
+
+  /** Above this, the empty TCP segments that precede late answers cost more than more blocks. */
+  private static final int MAX_BUSY_FRAMES_PER_SECOND = 8_000;
 
   // A token bucket limits immediate commits. Every block takes a token, so steady input empties it.
   private static final int INTERVALS_PER_TOKEN = 2;
@@ -123,7 +126,8 @@ final class CommitTimer {
     if (elapsedMillis >= Timeouts.REPORT_MILLIS) {
       boolean busy =
           !windowHasSynchronousSender
-              && windowFrameCount * 1_000 >= MIN_BUSY_FRAMES_PER_SECOND * elapsedMillis;
+              && windowFrameCount * 1_000 >= MIN_BUSY_FRAMES_PER_SECOND * elapsedMillis
+              && windowFrameCount * 1_000 <= MAX_BUSY_FRAMES_PER_SECOND * elapsedMillis;
       intervalMillis = busy ? intervals.busyBlockMillis() : intervals.blockMillis();
       windowStartMillis += elapsedMillis;
       windowFrameCount = 0;

@@ -52,6 +52,20 @@ class CommitTimerTest {
   }
 
   @Test
+  void usesShortIntervalAgainAbove8000FramesPerSecond() {
+    Feed feed = new Feed(Map.of());
+    List<TestSite> sites = Stream.generate(() -> feed.cluster.connectSite(0)).limit(2_000).toList();
+    Runnable sendEightMore =
+        () -> {
+          for (int index = 0; index < 8; index++) {
+            sites.get((8 * feed.frameCount + index) % sites.size()).sendNextFrame(1);
+          }
+        };
+    feed.measureBlockMillis(1, sendEightMore);
+    assertThat(feed.measureBlockMillis(1, sendEightMore)).isBetween(29L, 31L);
+  }
+
+  @Test
   void keepsConfiguredIntervalAtHighFrameRate() {
     Feed feed = new Feed(Map.of(IngestSettings.BLOCK_INTERVAL_MILLIS, 30));
     assertThat(feed.measureSteadyBlockMillis(1)).isBetween(29L, 31L);
