@@ -99,3 +99,9 @@ A site therefore stays limited until resends have been few for a while. Its own 
 
 Retained originals are not repaired. That would copy up to 40 GiB for each lost worker, to turn a reject into a duplicate only after two more are lost within the hour. With one worker lost, two copies remain, and
 `ReusedIdsTest` requires that no resend is unverified after a power loss and a wiped disk.
+
+## Two costs found later
+
+- **Comparisons read the same blocks again.** With 4% of resends, a profile on 8 cores had a sixth of the workers' CPU in comparisons: each round read and scanned nearly every block of the last seconds.
+  A cache of scanned blocks, kept for 5 s, took the whole cluster from 3.8 to 3.1 cores on one machine, where 0.1 took 3.2. These were single runs, the first on a saturated machine, and the second also skips length classes without decoding them.
+- **A worker's start listed its directory once for every summary file.** That was harmless with a few dozen files, and quadratic once blocks were retained. One simulator run spent over ten minutes in it.

@@ -24,6 +24,10 @@ public interface Disk {
   /** Returns the file names in ascending order. */
   List<String> listFiles() throws IOException;
 
+  default boolean hasFile(String name) throws IOException {
+    return listFiles().contains(name);
+  }
+
   /** Renames atomically, replacing {@code targetName}. Open handles follow the file. */
   void renameFile(String sourceName, String targetName) throws IOException;
 

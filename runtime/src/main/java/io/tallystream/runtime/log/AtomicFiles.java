@@ -43,7 +43,7 @@ public final class AtomicFiles {
    * @throws CorruptDataException if the file is damaged
    */
   public static Optional<ByteSlice> readFile(Disk disk, String name) throws IOException {
-    if (!disk.listFiles().contains(name)) {
+    if (!disk.hasFile(name)) {
       return Optional.empty();
     }
     byte[] bytes;

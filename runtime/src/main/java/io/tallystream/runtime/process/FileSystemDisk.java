@@ -97,6 +97,13 @@ public final class FileSystemDisk implements Disk, Closeable {
   }
 
   @Override
+  public boolean hasFile(String name) throws IOException {
+    // Both checks are false after an I/O error, which the listing then reports.
+    Path file = resolveName(name);
+    return Files.isRegularFile(file) || (!Files.notExists(file) && listFiles().contains(name));
+  }
+
+  @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths

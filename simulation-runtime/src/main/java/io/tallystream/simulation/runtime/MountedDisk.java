@@ -43,6 +43,12 @@ final class MountedDisk implements Disk {
   }
 
   @Override
+  public boolean hasFile(String name) {
+    beginCall();
+    return disk.hasFile(name);
+  }
+
+  @Override
   public List<String> listFiles() {
     beginCall();
     return disk.listFiles();
