@@ -78,7 +78,11 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS);
     }
     if (alarm.contains("has no hot copy")) {
-      return cluster.getSpec().getNodes(Role.LEDGER).size() > 1;
+      return cluster.getSpec().getNodes(Role.LEDGER).size() > 1
+          && (hasOccurred(LINK_FAULTS)
+              || hasOccurred(NODE_FAULTS)
+              || cluster.hasHadFileError()
+              || !cluster.getDamagedDomains().isEmpty());
     }
     if (CLOCK_ALARM_PREFIXES.stream().anyMatch(alarm::startsWith)) {
       // Two errors in opposite directions add up.
