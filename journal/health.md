@@ -63,6 +63,6 @@ change; the other two check that nothing moves.
 
 ## Limits
 
-- A disk that hangs only for reads is not detected.
+- A disk that hangs only for reads is detected once the worker reads it. The first run of that case showed the alarm, but left some acknowledged blocks unplanned for the whole fault, because the leader asked only their writer for their runs. With that fixed, the longest stall was 2.3 s.
 - A ledger node has no load test. After a slow link, unlike a broken one, it takes its shard back at growing intervals.
 - Clusters of hundreds of workers were not run with these faults. There, a wait counts from 4 s, so the stall exceeds 5 s.

@@ -28,6 +28,6 @@ Three workers with 1 GiB heaps on an 8-core VM, one run each, 300,000 records in
 
 **The wrong guess** was that small batches suffice. A batch holds at least one block, whose output alone was three times the limit.
 
-The last figure came from measuring a task that had reached its limit, which underestimates the output. Such a task now counts sixteenfold.
+The last figure came from measuring a task that had reached its limit, which underestimates the output. Such a task now counts sixteenfold, and the repeated file was then all billed.
 
 **Not covered.** A thousandfold jump from one batch to the next rejects valid records, which must be sent again. Computed strings get the feedback but no limit.

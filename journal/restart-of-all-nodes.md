@@ -56,3 +56,5 @@ The second restart of the second row, from log timestamps and metrics polled eve
 
 In a profile of the first 10 s of an overloaded restart, one worker used 3.1 CPU-seconds in the JIT compilers, 3.0 in compute threads (map 1.4, checkpoints 1.1),
 2.1 in its event loop and 0.4 in the collector. First touches of heap pages were 0.8 of these. Cold code and cold memory are what is left; neither was changed.
+
+The yields were later replaced by [a state thread](id-index.md#applying-a-cut), which leaves the main loop free during every cut.
