@@ -21,9 +21,6 @@ record CheckpointPace(double intervalMillis, double recordCount, double maxSpeed
 
   private static final int MAX_INTERVAL_FACTOR = 10;
 
-  /** Without a hot copy, the loss of one disk replays a whole round. */
-  private static final int MAX_INTERVAL_FACTOR_WITHOUT_COPY = 4;
-
   /** A state takes about 40 bytes of heap per key, so this is a round per 7 records of each key. */
   private static final double STATE_BYTES_PER_RECORD = 6;
 
@@ -47,11 +44,7 @@ record CheckpointPace(double intervalMillis, double recordCount, double maxSpeed
     }
     long stateBytes = state.stateSizes.getTotalBytes();
     double factor =
-        Math.min(
-            state.shards.getShards().size() > 1
-                ? MAX_INTERVAL_FACTOR
-                : MAX_INTERVAL_FACTOR_WITHOUT_COPY,
-            Math.max(1, stateBytes / STATE_BYTES_PER_INTERVAL));
+        Math.min(MAX_INTERVAL_FACTOR, Math.max(1, stateBytes / STATE_BYTES_PER_INTERVAL));
     return new CheckpointPace(
         factor * configured.intervalMillis,
         Math.max(configured.recordCount, stateBytes / STATE_BYTES_PER_RECORD),

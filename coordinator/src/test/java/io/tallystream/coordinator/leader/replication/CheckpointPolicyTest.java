@@ -92,9 +92,7 @@ class CheckpointPolicyTest {
         defaults.createRow(
             "medium state", cluster -> reportState(cluster, true, 256), "credit 0.10"),
         defaults.createRow(
-            "large state without a hot copy",
-            cluster -> reportState(cluster, true, 4_096),
-            "credit 0.05"),
+            "large state", cluster -> reportState(cluster, true, 4_096), "credit 0.02"),
         defaults.createRow(
             "another sink", cluster -> reportState(cluster, false, 4_096), "credit 0.20"),
         defaults.createRow(
