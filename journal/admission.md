@@ -88,6 +88,21 @@ With both changes (`93eecef`), the pauses of `overload-pauses.json` gave these f
 
 I expected smaller batches to shorten the stall, which is the pause plus the time of one batch. They did not, so they are not used.
 
+## Capacity and the cold start, against 0.1
+
+The same 7 nodes on 2 CPUs, without pauses, were offered 3, 4, 5 and 6 million records/s for 20 s each. One run for each cell, all exact; million/s visible.
+
+| machine; version | 0.1 | now |
+|---|---|---|
+| C; `93eecef` | 3.0, 4.0, 4.9, 6.0 | 3.0, 3.4, 4.4, 5.0 |
+| B; before `8f9656a`, with recovery from the ledger | 3.0, 3.7, 4.6, 4.9 | 3.3, 4.0, 4.7, 4.4 |
+| C; the same | 3.0, 3.4, 1.7, 5.9, with a stall of 15 s | 3.8, 3.6, 4.8, 4.4 |
+
+So the highest rate is 9 to 25% below 0.1's best 20 s, and it does not collapse. The nodes use 1.8 of the 2 CPUs against 0.1's 1.9, because a bounded backlog leaves some idle time and smaller batches.
+
+**A cold start is slower than in 0.1.** At 350,000 records/s, 0 and 1.1 million records were visible after 15 s on two machines, against 4.2 million for 0.1 on the first. By thread, the seven JVMs' compilers took 0.87 of the 2 CPUs
+(0.79 in 0.1) and the compute threads 0.27 in both. The first batch takes 10 s or more, the controller takes that for the capacity, and the input stays near `min_admission_rate` until small batches take under a second.
+
 ## What failed
 
 - **The estimate fell too slowly.** The simulator, once tasks cost CPU time, made the capacity drop thirtyfold at once. A moving average let in 25 s of work, which became one batch, and its map tasks were
