@@ -73,7 +73,7 @@ final class EpollWakeup implements EpollIoHandle {
     return epollDescriptor;
   }
 
-  /** The descriptor belongs to its own loop. */
+  /** Removes the registration until the next {@link #enableWakeup}; the descriptor stays open. */
   @Override
   public void close() {
     if (registration != null) {

@@ -35,7 +35,12 @@ final class SitePoller {
   private static final long FOLLOW_UP_MILLIS = 10;
 
   /** After this many polls in a row without an event, the next event wakes the main loop. */
-  private static final int MAX_EMPTY_POLLS = 2;
+  private static final int MAX_EMPTY_POLLS = 8;
+
+  /**
+   * After this many polls without a pause, the wake-up is removed, since every event pays for it.
+   */
+  private static final int MAX_BUSY_POLLS = 1_000;
 
   private final SingleThreadIoEventLoop mainLoop;
   private final Set<RawSocket> wakingSockets = new HashSet<>();
@@ -44,6 +49,7 @@ final class SitePoller {
   private @Nullable ManualIoEventLoop polledLoop;
   private @Nullable EpollWakeup wakeup;
   private int emptyPollCount;
+  private int busyPollCount;
   private int maxWakingCount = MAX_WAKING_CONNECTIONS;
   private long intervalMillis;
   private boolean moreInputExpected;
@@ -159,6 +165,7 @@ final class SitePoller {
     boolean moreReady = eventCount >= MAX_EVENTS_PER_POLL;
     emptyPollCount = eventCount > 0 ? 0 : Math.min(MAX_EMPTY_POLLS, emptyPollCount + 1);
     boolean idle = emptyPollCount == MAX_EMPTY_POLLS && wakeup != null && wakeup.enableWakeup();
+    busyPollCount = idle ? 0 : busyPollCount;
     if (!idle && !polledSockets.isEmpty()) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       schedulePoll(loop, moreReady ? 0 : Math.max(0, computeDelayMillis(0) - elapsedMillis));
@@ -167,6 +174,9 @@ final class SitePoller {
 
   private int runPoll(ManualIoEventLoop loop) {
     long startMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    if (wakeup != null && ++busyPollCount == MAX_BUSY_POLLS) {
+      wakeup.close();
+    }
     int eventCount = loop.runNow();
     backlog.recordPoll(
         startMillis, eventCount, eventCount >= MAX_EVENTS_PER_POLL, polledSockets.size());
