@@ -3,6 +3,7 @@ package io.tallystream.engine;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.PlanRange;
@@ -51,8 +52,8 @@ public interface CompiledJob {
   /** Rebuilds a state from the chunks of a full image and of any increments, in order. */
   PartitionState readCheckpoint(List<ByteSlice> chunks);
 
-  /** Rebuilds the state of {@code head} from an image and any later changes of its changelog. */
-  PartitionState readChangelog(PartitionHead head, List<ByteSlice> chunks);
+  /** Returns the state of {@code head}, which takes over the content of {@code replica}. */
+  PartitionState adoptReplica(PartitionHead head, StateReplica replica);
 
   /**
    * Returns the input records at {@code recordIndexes} of a range, in an opaque form for {@link

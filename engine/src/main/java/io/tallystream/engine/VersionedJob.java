@@ -113,10 +113,8 @@ final class VersionedJob implements CompiledJob {
   }
 
   @Override
-  public PartitionState readChangelog(PartitionHead head, List<ByteSlice> chunks) {
-    StateTables state =
-        StateTables.adoptContent(
-            initial, head.partition(), StateReplica.applyChunks(chunks).getContent());
+  public PartitionState adoptReplica(PartitionHead head, StateReplica replica) {
+    StateTables state = StateTables.adoptContent(initial, head.partition(), replica.getContent());
     state.batch = head.batch();
     state.outputHash = head.outputHash();
     return new KeyedPartition(this, state);

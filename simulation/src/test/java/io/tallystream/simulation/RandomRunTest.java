@@ -60,6 +60,7 @@ class RandomRunTest {
           "states_restored_total",
           "sync_failure",
           "unsynced_write_at_power_loss",
+          "warm_states_used_total",
           "worker_added",
           "worker_removed");
 

@@ -24,6 +24,7 @@ import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.changelog.DecodedStep;
+import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.changelog.TableLayouts;
 import io.tallystream.protocol.proto.StateChanges;
 import io.tallystream.protocol.proto.StateShape;
@@ -166,7 +167,9 @@ public final class FileSinkBenchmark {
                 () -> chunks.addAll(sink.readState(batch, 0, partition).orElseThrow().chunks()));
         loadNanos +=
             measureCpuNanos(
-                () -> job.readChangelog(new PartitionHead(partition, batch, 0), chunks));
+                () ->
+                    job.adoptReplica(
+                        new PartitionHead(partition, batch, 0), StateReplica.applyChunks(chunks)));
       }
       long keyCount = (long) KEY_COUNT * spec.partitionCount();
       System.out.printf(

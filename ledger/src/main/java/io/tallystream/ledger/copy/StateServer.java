@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.StateResponse;
 import io.tallystream.protocol.proto.StateSource;
 import io.tallystream.protocol.transport.Requests;
 import java.io.IOException;
+import java.util.Optional;
 
 /**
  * Sends workers the published states from which their attempts start. A published batch is final
@@ -25,17 +26,31 @@ public record StateServer(Sink sink, StorageTasks.Lane tasks) {
   }
 
   private StateResponse readState(StateRequest request) throws IOException {
-    StateResponse.Builder response = StateResponse.newBuilder();
-    if (sink instanceof StateSink states) {
-      StateSource source = request.getSource();
-      states
-          .readState(source.getBatch(), source.getPlanHash(), request.getPartition())
-          .ifPresent(
-              state ->
-                  response
-                      .setOutputHash(state.outputHash())
-                      .addAllChunks(state.chunks().stream().map(ByteStrings::wrapSlice).toList()));
+    if (!(sink instanceof StateSink states)) {
+      return StateResponse.getDefaultInstance();
     }
-    return response.build();
+    StateSource source = request.getSource();
+    StateSource base = request.getBase();
+    Optional<StateSink.PublishedState> state =
+        request.hasBase()
+            ? states.readChanges(
+                base.getBatch(),
+                base.getPlanHash(),
+                source.getBatch(),
+                source.getPlanHash(),
+                request.getPartition())
+            : Optional.empty();
+    if (state.isEmpty()) {
+      state = states.readState(source.getBatch(), source.getPlanHash(), request.getPartition());
+    }
+    return state
+        .map(
+            found ->
+                StateResponse.newBuilder()
+                    .setFound(true)
+                    .setOutputHash(found.outputHash())
+                    .addAllChunks(found.chunks().stream().map(ByteStrings::wrapSlice).toList())
+                    .build())
+        .orElse(StateResponse.getDefaultInstance());
   }
 }

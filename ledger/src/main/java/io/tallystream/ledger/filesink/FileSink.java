@@ -327,6 +327,39 @@ public final class FileSink implements StateSink {
                     hashes.outputHashes().get(spec.getLocalIndex(partition)), chunks));
   }
 
+  @Override
+  public Optional<PublishedState> readChanges(
+      long baseBatch, long basePlanHash, long batch, long planHash, int partition)
+      throws IOException {
+    SinkIndex.Hashes hashes;
+    Optional<List<Layer>> deltas;
+    synchronized (index) {
+      SinkIndex.Hashes base = index.recentHashes.get(baseBatch);
+      hashes = index.recentHashes.get(batch);
+      if (base == null
+          || hashes == null
+          || base.planHash() != basePlanHash
+          || hashes.planHash() != planHash
+          || baseBatch > batch) {
+        return Optional.empty();
+      }
+      deltas = index.getPartition(partition).findStateDeltas(baseBatch, batch);
+    }
+    if (deltas.isEmpty()) {
+      return Optional.empty();
+    }
+    List<ByteSlice> changes = new ArrayList<>();
+    try {
+      for (Layer delta : deltas.get()) {
+        changes.add(commitLog.readBytes(delta.rows));
+      }
+    } catch (CorruptDataException compactedOrDamaged) {
+      return Optional.empty(); // A read of the whole state tells which.
+    }
+    return Optional.of(
+        new PublishedState(hashes.outputHashes().get(spec.getLocalIndex(partition)), changes));
+  }
+
   /** Deriving rows is slow, so none are omitted while the history has a batch that was followed. */
   @Override
   public int getMinOmittedRowCount() {

@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.StoredSnapshot;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -71,6 +72,19 @@ final class LayerStack {
 
   Layers getLayers(long batch) {
     return new Layers(chunks, deltas.stream().takeWhile(delta -> delta.batch <= batch).toList());
+  }
+
+  /** Puts the deltas after {@code baseBatch} up to {@code batch} before those in {@code target}. */
+  void prependDeltas(long baseBatch, long batch, Deque<Layer> target) {
+    for (Iterator<Layer> newestFirst = deltas.descendingIterator(); newestFirst.hasNext(); ) {
+      Layer delta = newestFirst.next();
+      if (delta.batch <= baseBatch) {
+        return;
+      }
+      if (delta.batch <= batch) {
+        target.addFirst(delta);
+      }
+    }
   }
 
   /** Returns the first file of the commit log that the deltas need. */

@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.StoredSnapshot;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -83,6 +84,24 @@ final class PartitionIndex {
         .reduce((older, newer) -> newer)
         .map(stack -> stack.getLayers(Long.MAX_VALUE))
         .orElse(LayerStack.Layers.NONE);
+  }
+
+  /** Returns the state's deltas after {@code baseBatch} up to {@code batch}, if none is gone. */
+  Optional<List<Layer>> findStateDeltas(long baseBatch, long batch) {
+    Deque<Layer> found = new ArrayDeque<>();
+    state.prependDeltas(baseBatch, batch, found);
+    long imageBatch = state.getSnapshot().getBatch();
+    if (imageBatch > baseBatch) {
+      // The last retired state serves only if it ends where the present image begins.
+      LayerStack retired = retiredStates.peekLast();
+      if (retired == null
+          || retired.getSnapshot().getBatch() > baseBatch
+          || retired.deltas.getLast().batch != imageBatch) {
+        return Optional.empty();
+      }
+      retired.prependDeltas(baseBatch, batch, found);
+    }
+    return Optional.of(List.copyOf(found));
   }
 
   /** Returns what the retired states add to the size of the history. */

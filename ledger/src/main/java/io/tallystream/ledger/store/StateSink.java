@@ -44,6 +44,14 @@ public interface StateSink extends Sink {
   /** Returns a state, or empty unless the sink has recently published that batch and plan. */
   Optional<PublishedState> readState(long batch, long planHash, int partition) throws IOException;
 
+  /**
+   * As {@link #readState}, but returns only the changes after {@code baseBatch}. It is empty too if
+   * the sink no longer has those, or had another plan then.
+   */
+  Optional<PublishedState> readChanges(
+      long baseBatch, long basePlanHash, long batch, long planHash, int partition)
+      throws IOException;
+
   /** Returns the fewest changed rows that a commit should omit. */
   int getMinOmittedRowCount();
 }

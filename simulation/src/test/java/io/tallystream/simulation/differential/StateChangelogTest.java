@@ -80,6 +80,9 @@ class StateChangelogTest {
       assertThat(run.sink.readState(1, getPlanHash(1), 0)).isPresent();
       assertThat(run.sink.readState(1, getPlanHash(2), 0)).isEmpty();
       assertThat(run.sink.readState(3, getPlanHash(3), 0)).isEmpty();
+      assertThat(run.sink.readChanges(1, getPlanHash(1), 2, getPlanHash(2), 0)).isPresent();
+      assertThat(run.sink.readChanges(1, getPlanHash(7), 2, getPlanHash(2), 0)).isEmpty();
+      assertThat(run.sink.readChanges(2, getPlanHash(2), 1, getPlanHash(1), 0)).isEmpty();
       run.sink.discardCommits(TOKEN, true);
       assertThat(run.sink.readState(2, getPlanHash(2), 0)).isEmpty();
     }
@@ -150,6 +153,8 @@ class StateChangelogTest {
     final List<PartitionState> restoredStates = new ArrayList<>();
     final List<Map<List<Object>, List<Object>>> totals = new ArrayList<>();
     final Map<Long, List<List<Object>>> changedRowsByBatch = new HashMap<>();
+    final Map<Integer, StateReplica> warmStates = new HashMap<>();
+    final Map<Integer, Long> warmBatches = new HashMap<>();
     FileSink sink;
     long batch;
 
@@ -270,13 +275,32 @@ class StateChangelogTest {
         assertThat(stored.isPresent()).isEqualTo(batch > version1BatchCount);
         if (stored.isPresent()) {
           PartitionState restored =
-              scenario.job.readChangelog(
+              scenario.job.adoptReplica(
                   new PartitionHead(partition, batch, stored.get().outputHash()),
-                  stored.get().chunks());
+                  StateReplica.applyChunks(stored.get().chunks()));
           assertThat(encodeImage(restored)).isEqualTo(encodeImage(lineageStates.get(partition)));
           restoredStates.set(partition, restored);
+          updateWarmState(partition, stored.get().chunks());
         }
       }
+    }
+
+    /**
+     * Brings a replica that lags by some batches up to date, as a worker does beside a hot copy.
+     */
+    private void updateWarmState(int partition, List<ByteSlice> image) throws IOException {
+      if (random.nextInt(3) > 0) {
+        return;
+      }
+      long baseBatch = warmBatches.getOrDefault(partition, -1L);
+      StateReplica replica = warmStates.computeIfAbsent(partition, absent -> new StateReplica());
+      sink.readChanges(baseBatch, getPlanHash(baseBatch), batch, getPlanHash(batch), partition)
+          .map(StateSink.PublishedState::chunks)
+          .orElse(image)
+          .forEach(chunk -> replica.applyChanges(chunk, null));
+      warmBatches.put(partition, batch);
+      assertThat(replica.getContent().listImageSteps())
+          .isEqualTo(StateReplica.applyChunks(image).getContent().listImageSteps());
     }
 
     private BatchHeader.Builder createHeader() {

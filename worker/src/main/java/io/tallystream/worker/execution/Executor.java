@@ -50,6 +50,7 @@ public final class Executor {
   private final MapRunner mapRunner;
   private final ReduceRunner reduceRunner;
   private final LedgerWriter ledgerWriter;
+  private final WarmStates warmStates;
   private final StateFetcher stateFetcher;
   private final RejectFetcher rejectFetcher;
   private final JobSampler jobSampler;
@@ -83,7 +84,8 @@ public final class Executor {
     rejectFetcher =
         new RejectFetcher(
             attempts, context.environment().getComputeExecutor(), this::scheduleAdvance);
-    stateFetcher = new StateFetcher(context, attempts, this::scheduleAdvance);
+    warmStates = new WarmStates(context, attempts, this::scheduleAdvance);
+    stateFetcher = new StateFetcher(context, attempts, warmStates, this::scheduleAdvance);
     jobSampler = new JobSampler(context, worker, screener, this::sendUnaskedReport);
   }
 
@@ -195,6 +197,9 @@ public final class Executor {
       if (attempt != null) {
         attempt.checkpoints.requestCheckpoint(order.getHoldersList());
       }
+    }
+    if (!poll.getBrief()) {
+      warmStates.applyOrders(poll.getWarmStatesList());
     }
     if (poll.getBrief()) {
       sendToLeader(WorkerReport.newBuilder().setBrief(true));

@@ -1,12 +1,13 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.protocol.proto.StateResponse;
+import io.tallystream.protocol.proto.StateSource;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import java.util.HashSet;
@@ -25,13 +26,14 @@ import org.slf4j.LoggerFactory;
 final class StateFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateFetcher.class);
 
-  /** Bounds the memory of states that have been requested and are not yet loaded. */
+  /** Bounds the memory of whole states that have been requested and are not yet loaded. */
   private static final int MAX_CONCURRENT_FETCHES = 8;
 
-  private record Fetch(String node, Requests.Call call) {}
+  private record Fetch(String node, Requests.Call call, boolean warm) {}
 
   private final ExecutorContext context;
   private final AttemptSet attempts;
+  private final WarmStates warmStates;
   private final Runnable onProgress;
   private final Map<PartitionAttempt, Fetch> fetches = new LinkedHashMap<>();
 
@@ -39,7 +41,9 @@ final class StateFetcher {
   private final Set<PartitionAttempt> unansweredAttempts = new HashSet<>();
 
   /** {@code onProgress} runs after every load. */
-  StateFetcher(ExecutorContext context, AttemptSet attempts, Runnable onProgress) {
+  StateFetcher(
+      ExecutorContext context, AttemptSet attempts, WarmStates warmStates, Runnable onProgress) {
+    this.warmStates = warmStates;
     this.context = context;
     this.attempts = attempts;
     this.onProgress = onProgress;
@@ -57,10 +61,13 @@ final class StateFetcher {
         Objects.requireNonNull(fetches.remove(attempt)).call().cancelRequest();
       }
     }
+    long coldCount = fetches.values().stream().filter(fetch -> !fetch.warm()).count();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       if (needsState(attempt)
-          && fetches.size() < MAX_CONCURRENT_FETCHES
-          && !fetches.containsKey(attempt)) {
+          && !fetches.containsKey(attempt)
+          && !warmStates.isApplying(attempt.partition)
+          && (warmStates.findBase(attempt.partition).isPresent()
+              || coldCount++ < MAX_CONCURRENT_FETCHES)) {
         sendRequest(attempt, chooseNode(attempt));
       }
     }
@@ -85,6 +92,7 @@ final class StateFetcher {
         StateRequest.newBuilder()
             .setPartition(attempt.partition)
             .setSource(attempt.spec.getStateSource());
+    warmStates.findBase(attempt.partition).ifPresent(request::setBase);
     Requests.Call call =
         context
             .messenger()
@@ -100,34 +108,43 @@ final class StateFetcher {
                         ? Requests.Deadline.LONG
                         : Requests.Deadline.SHORT),
                 Envelope.newBuilder().setStateRequest(request),
-                response -> handleResponse(attempt, response.getStateResponse()),
+                response -> handleResponse(attempt, request.getBase(), response.getStateResponse()),
                 () -> {
                   fetches.remove(attempt);
                   unansweredAttempts.add(attempt);
                 });
-    fetches.put(attempt, new Fetch(node, call));
+    fetches.put(attempt, new Fetch(node, call, request.hasBase()));
   }
 
-  private void handleResponse(PartitionAttempt attempt, StateResponse response) {
-    if (needsState(attempt) && response.getChunksCount() > 0) {
-      loadState(attempt, response);
+  private void handleResponse(PartitionAttempt attempt, StateSource base, StateResponse response) {
+    if (needsState(attempt) && response.getFound()) {
+      loadState(attempt, warmStates.takeReplica(attempt.partition, base), response);
     } else {
       attempt.sourceFailed = true;
       onProgress.run();
     }
   }
 
-  private void loadState(PartitionAttempt attempt, StateResponse response) {
+  private void loadState(PartitionAttempt attempt, StateReplica replica, StateResponse response) {
     PartitionHead head =
         new PartitionHead(
             attempt.partition, attempt.spec.getStateSource().getBatch(), response.getOutputHash());
-    List<ByteSlice> chunks = response.getChunksList().stream().map(ByteStrings::toSlice).toList();
+    if (replica.hasContent()) {
+      context
+          .getMetric("warm_states_used_total", "Attempts whose worker had kept their state ready.")
+          .increment();
+    }
     attempt.startTask(PartitionAttempt.Task.LOAD);
     context
         .environment()
         .getComputeExecutor()
         .submitTask(
-            () -> context.job().readChangelog(head, chunks),
+            () -> {
+              response
+                  .getChunksList()
+                  .forEach(chunk -> replica.applyChanges(ByteStrings.toSlice(chunk), null));
+              return context.job().adoptReplica(head, replica);
+            },
             state -> {
               attempt.finishTask();
               attempt.setLoadedState(state);

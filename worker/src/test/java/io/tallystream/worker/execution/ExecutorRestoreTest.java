@@ -32,11 +32,11 @@ class ExecutorRestoreTest {
         .getWorker(0)
         .jobOverrides
         .replaceMethod(
-            "readChangelog",
+            "adoptReplica",
             arguments -> JobCompiler.compileJob(ExecutorCluster.JOB, 2).createState(0));
     cluster.runBatch(1, 5);
     assertThat(cluster.pollWorker(0).getAttempts(0).getLoading()).isTrue();
-    answerRequest(StateResponse.newBuilder().addChunks(ByteString.copyFromUtf8("state")));
+    answerRequest(StateResponse.newBuilder().setFound(true));
     assertThat(cluster.listTotals(1)).containsOnly(5L);
   }
 
@@ -45,6 +45,7 @@ class ExecutorRestoreTest {
   void reportsAbsentOrUndecodableState(int chunkCount) {
     answerRequest(
         StateResponse.newBuilder()
+            .setFound(chunkCount > 0)
             .addAllChunks(Collections.nCopies(chunkCount, ByteString.copyFromUtf8("damaged"))));
     assertThat(cluster.pollWorker(0).getAttempts(0).getSourceFailed()).isTrue();
   }

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.polling;
 
 import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.scheduling.WarmStatePlanner;
 import io.tallystream.coordinator.leader.shards.RefusedSiteUnion;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
@@ -37,6 +38,7 @@ public final class WorkerPoller {
   private final LeaderContext context;
   private final ClusterState state;
   private final RefusedSiteUnion refusedSites;
+  private final WarmStatePlanner warmStates;
   private final List<CommandSource> sources;
   private final Map<WorkerView, Long> sentAssignmentVersions = new HashMap<>();
   private final Set<WorkerView> awaitedWorkers = new TreeSet<>();
@@ -55,6 +57,7 @@ public final class WorkerPoller {
     this.context = context;
     this.state = state;
     this.refusedSites = refusedSites;
+    warmStates = new WarmStatePlanner(state, context.metadata);
   }
 
   public long getLastFullRoundMillis() {
@@ -181,6 +184,7 @@ public final class WorkerPoller {
     StorageOrders.Builder storage = context.outbox.takeStorageCommands(worker.name);
     if (worker.isLive()) {
       addDeletions(worker, storage);
+      poll.addAllWarmStates(warmStates.planOrders(worker));
       refusedSites.updateResendLimit(
           context.metadata, state.workers.getWorkers().size(), context.getMonotonicMillis());
       refusedSites.addToPoll(worker.getReport(), poll);

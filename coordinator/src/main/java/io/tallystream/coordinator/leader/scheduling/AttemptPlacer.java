@@ -37,6 +37,7 @@ public final class AttemptPlacer {
   private final long nowMillis;
   private final Map<WorkerView, List<Integer>> placedPartitionsByWorker = new HashMap<>();
   private final long maxAttemptCount;
+  private final boolean recovering;
   private final LedgerDomains ledgerDomains;
 
   /** A worker takes attempts for being near the ledger only up to this number. */
@@ -52,10 +53,10 @@ public final class AttemptPlacer {
     int liveCount = state.workers.getWorkers().size() - state.workers.countUnreachable();
     maxAttemptCount = 4 + (long) (MAX_SHARE * attemptCount / Math.max(1, liveCount));
     ledgerDomains = new LedgerDomains(state);
+    recovering = state.workers.countUnreachable() > 0;
     // A lost machine's states take seconds over one link, so its hot copy's machine takes them all.
     maxNearAttemptCount =
-        (state.workers.countUnreachable() > 0 ? 2 : 1)
-            * (long) Math.ceil(attemptCount / Math.max(1, liveCount));
+        (recovering ? 2 : 1) * (long) Math.ceil(attemptCount / Math.max(1, liveCount));
   }
 
   /**
@@ -163,10 +164,10 @@ public final class AttemptPlacer {
     }
     for (int index = 0; index < sources.size(); index++) {
       if (ledgerDomains.isBeside(worker, sources.get(index).getNode())) {
-        return index;
+        return 2 * index + (ledgerDomains.isSuccessor(worker, partition) || !recovering ? 0 : 1);
       }
     }
-    return ledgerDomains.isHome(worker, partition) ? sources.size() : Integer.MAX_VALUE;
+    return ledgerDomains.isHome(worker, partition) ? 2 * sources.size() : Integer.MAX_VALUE;
   }
 
   private Comparator<Copy> getPreference(int partition, List<StateSource> sources) {

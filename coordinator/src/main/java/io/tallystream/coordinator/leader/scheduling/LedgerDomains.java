@@ -10,12 +10,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The failure domains of the ledger nodes. Commits and states that stay in one use no link. */
 public final class LedgerDomains {
   private final Map<String, String> domainsByNode = new HashMap<>();
+
+  private final Map<String, List<WorkerView>> workersByDomain;
 
   /** By shard index. */
   private final List<String> homeDomains = new ArrayList<>();
@@ -23,15 +24,14 @@ public final class LedgerDomains {
   public LedgerDomains(ClusterState state) {
     List<NodeSpec> nodes = state.cluster.getNodes(Role.LEDGER);
     nodes.forEach(node -> domainsByNode.put(node.name(), node.domain()));
-    Set<String> workerDomains =
+    workersByDomain =
         state.workers.listEligible().stream()
-            .map(worker -> worker.domain)
-            .collect(Collectors.toSet());
+            .collect(Collectors.groupingBy(worker -> worker.domain));
     for (ShardView holder : state.shards.getShards()) {
       // A shard returns to its first node later than that machine's worker takes partitions.
       String firstDomain = nodes.get(holder.index).domain();
       homeDomains.add(
-          workerDomains.contains(firstDomain)
+          workersByDomain.containsKey(firstDomain)
               ? firstDomain
               : domainsByNode.getOrDefault(holder.name, ""));
     }
@@ -45,6 +45,12 @@ public final class LedgerDomains {
 
   public boolean isAnyHome(WorkerView worker) {
     return homeDomains.contains(worker.domain);
+  }
+
+  /** Returns whether, of the workers in its domain, {@code worker} keeps {@code partition} warm. */
+  boolean isSuccessor(WorkerView worker, int partition) {
+    List<WorkerView> peers = workersByDomain.getOrDefault(worker.domain, List.of());
+    return !peers.isEmpty() && peers.get(partition / homeDomains.size() % peers.size()) == worker;
   }
 
   boolean isBeside(WorkerView worker, String ledgerNode) {

@@ -27,10 +27,14 @@ public final class StateSources {
    */
   public static List<StateSource> listSources(
       ClusterState state, Metadata metadata, int partition) {
-    ShardView holder = state.shards.getShard(partition);
-    if (!holder.isFenced()
-        || holder.getStatus().getReseeding()
-        || state.attempts.getSourceFailureCount(partition) >= MAX_FAILURE_COUNT) {
+    return state.attempts.getSourceFailureCount(partition) >= MAX_FAILURE_COUNT
+        ? List.of()
+        : listShardSources(state, metadata, state.shards.getShard(partition));
+  }
+
+  static List<StateSource> listShardSources(
+      ClusterState state, Metadata metadata, ShardView holder) {
+    if (!holder.isFenced() || holder.getStatus().getReseeding()) {
       return List.of();
     }
     List<ShardView> views =

@@ -1,0 +1,77 @@
+package io.tallystream.coordinator.leader.scheduling;
+
+import io.tallystream.coordinator.leader.state.Attempt;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.StateSource;
+import io.tallystream.protocol.proto.WarmStateOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Tells the workers beside a hot copy which states to keep ready: those of the partitions that
+ * would be lost together with the shard's holder. See journal/state-changelog.md.
+ */
+public final class WarmStatePlanner {
+  /** Warm states must leave this factor of room, so that they never bring a heap near its limit. */
+  private static final double MEMORY_MARGIN = 1.5;
+
+  private final ClusterState state;
+  private final Metadata metadata;
+  private final Set<String> ledgerDomains;
+
+  public WarmStatePlanner(ClusterState state, Metadata metadata) {
+    this.state = state;
+    this.metadata = metadata;
+    ledgerDomains =
+        state.cluster.getNodes(Role.LEDGER).stream()
+            .map(NodeSpec::domain)
+            .collect(Collectors.toSet());
+  }
+
+  public List<WarmStateOrder> planOrders(WorkerView worker) {
+    if (!ledgerDomains.contains(worker.domain) || !worker.isEligible()) {
+      return List.of();
+    }
+    LedgerDomains domains = new LedgerDomains(state);
+    List<WarmStateOrder> orders = new ArrayList<>();
+    long byteCount = state.stateSizes.sumStateBytes(worker);
+    int shardCount = state.shards.getShards().size();
+    for (ShardView holder : state.shards.getShards()) {
+      Optional<StateSource> copy =
+          StateSources.listShardSources(state, metadata, holder).stream()
+              .filter(
+                  source ->
+                      domains.isBeside(worker, source.getNode())
+                          && !domains.isBeside(worker, holder.name))
+              .findFirst();
+      WarmStateOrder.Builder order = WarmStateOrder.newBuilder();
+      for (int partition = holder.index;
+          copy.isPresent() && partition < state.cluster.partitionCount();
+          partition += shardCount) {
+        List<Attempt> attempts = state.attempts.getAttempts(partition);
+        long nextByteCount = byteCount + state.stateSizes.getStateBytes(partition);
+        if (!attempts.isEmpty()
+            && domains.isBeside(attempts.get(0).worker, holder.name)
+            && domains.isSuccessor(worker, partition)
+            && !worker.attempts.containsKey(partition)
+            && MemoryPolicy.canAdmitWithState(
+                worker.getReport().getMaxHeapBytes(), (long) (MEMORY_MARGIN * nextByteCount))) {
+          order.addPartitions(partition);
+          byteCount = nextByteCount;
+        }
+      }
+      if (order.getPartitionsCount() > 0) {
+        orders.add(order.setSource(copy.orElseThrow()).build());
+      }
+    }
+    return orders;
+  }
+}
