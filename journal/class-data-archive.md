@@ -40,3 +40,11 @@ two cores.
 A process id alone is not enough: ids are reused, and a killed node stays a zombie in a container without an init process.
 A node counts as running only if its command line has a marker with the node name and cluster id. A killed JVM loses its
 command line before it closes its sockets, so a restart first waits for the ports.
+
+## Methods that were never compiled
+
+One build cost 3 to 9% more CPU than its predecessor, also on threads whose code had not changed. In a profile, protobuf's `MessageSchema.writeTo` ran in the interpreter in all twelve
+JVMs, for 2.6% of all samples. A second installation of the same build compiled it. The first guess, repeated deoptimization, did not fit the compilation logs.
+
+This matches JDK-8306460, which JDK 21 fixes: a method that is in the compiler's queue when the training run exits is archived with its "queued" flag, and no JVM that maps the archive ever queues it again. Which
+methods are hit depends on the timing of one run per installation. The training run now uses `-Xint`. On a busy machine it took 22 s instead of 17; `-Xbatch` took 19 s, but other threads can still be in the queue at exit.
