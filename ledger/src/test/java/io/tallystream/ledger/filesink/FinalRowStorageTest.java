@@ -1,0 +1,120 @@
+package io.tallystream.ledger.filesink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.Commit;
+import io.tallystream.api.sink.CommitSummary;
+import io.tallystream.api.sink.KeyFilter;
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.api.sink.Retention;
+import io.tallystream.api.sink.SinkManifest;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.api.sink.WriteToken;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.StateCommit;
+import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.changelog.TableLayouts;
+import io.tallystream.protocol.proto.StateChanges;
+import io.tallystream.protocol.proto.StateShape;
+import io.tallystream.protocol.proto.StateStep;
+import io.tallystream.runtime.Metrics;
+import io.tallystream.runtime.process.FileSystemDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Final rows beside a state, in a sink without row history, which merges after every batch. */
+class FinalRowStorageTest {
+  private static final Schema SCHEMA = Schema.of(Field.ofInteger("key"), Field.ofInteger("total"));
+  private static final WriteToken TOKEN = new WriteToken(0, 0);
+  private static final int ROWS_PER_BATCH = 4_096;
+  private static final int BATCH_COUNT = 20;
+
+  @TempDir private Path directory;
+  private final Random random = new Random(1);
+  private long batchBytes;
+
+  @Test
+  void writesRowsOfDistinctKeysOnce() throws IOException {
+    assertThat(publishFinalRows(/* distinct= */ true)).isEqualTo(BATCH_COUNT * ROWS_PER_BATCH);
+
+    assertThat(measureSnapshotLog())
+        .isBetween((BATCH_COUNT - 2) * batchBytes * 9 / 10, BATCH_COUNT * batchBytes * 11 / 10);
+  }
+
+  @Test
+  void keepsOnlyLatestRowOfRepeatedKeys() throws IOException {
+    assertThat(publishFinalRows(/* distinct= */ false)).isEqualTo(ROWS_PER_BATCH);
+  }
+
+  /** Returns the number of totals at the end. */
+  private int publishFinalRows(boolean distinct) throws IOException {
+    SinkSpec spec = new SinkSpec("cluster", 0, 1, 1, new JobSchemas(SCHEMA, SCHEMA, 1, 1));
+    // The log has one file, which therefore keeps all that was written.
+    try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory);
+        FileSink sink =
+            FileSink.openSink(
+                spec,
+                new StoreContext(disk, new Metrics(), 1 << 30, 1),
+                new FileSink.Options(600, 1 << 20))) {
+      for (long batch = 1; batch <= BATCH_COUNT; batch++) {
+        sink.commitStates(
+            TOKEN, List.of(createCommit(batch, distinct ? batch * ROWS_PER_BATCH : 0)));
+        sink.publishBatch(
+            TOKEN,
+            batch,
+            batch,
+            new SinkManifest(ByteSlice.EMPTY, 0, PackedRows.EMPTY, 0, 0, 0, 0));
+        while (sink.compactStorage(new Retention(batch, batch, batch, 0))) {}
+      }
+      return sink
+          .readTotals(BATCH_COUNT, 0, new KeyFilter(List.of(), new Columns(SCHEMA, 0)))
+          .orElseThrow()
+          .stream()
+          .mapToInt(PackedRows::rowCount)
+          .sum();
+    }
+  }
+
+  private StateCommit createCommit(long batch, long firstKey) {
+    Columns rows = new Columns(SCHEMA, 0);
+    for (int index = 0; index < ROWS_PER_BATCH; index++) {
+      EncodedRowsCodec.appendValues(rows, firstKey + index, random.nextLong(1L << 40));
+    }
+    PackedRows finalRows = PackedRows.encodeRows(rows);
+    batchBytes = finalRows.bytes().length();
+    StateStep.Builder reset =
+        StateStep.newBuilder()
+            .setReset(StateShape.newBuilder().setLayout(TableLayouts.describeSchema(SCHEMA, 1)));
+    return new StateCommit(
+        new Commit(
+            new CommitSummary(new PartitionHead(0, batch, batch), ByteSlice.EMPTY),
+            PackedRows.EMPTY,
+            finalRows,
+            PackedRows.EMPTY),
+        batch == 1
+            ? ByteSlice.wrap(StateChanges.newBuilder().addSteps(reset).build().toByteArray())
+            : ByteSlice.EMPTY,
+        false);
+  }
+
+  private long measureSnapshotLog() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(file -> file.getFileName().toString().startsWith("sink-snapshots"))
+          .mapToLong(file -> file.toFile().length())
+          .sum();
+    }
+  }
+}
