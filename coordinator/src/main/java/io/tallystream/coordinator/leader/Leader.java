@@ -343,6 +343,7 @@ public final class Leader {
       state.balancing.startWindow(state.workers.listEligible(), nowMillis);
     }
     executor.applyPolicy(StateMemoryPolicy::new);
+    publisher.reportSampleMismatch();
   }
 
   private void scheduleReconcile() {

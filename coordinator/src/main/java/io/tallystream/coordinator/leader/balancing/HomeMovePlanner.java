@@ -3,12 +3,14 @@ package io.tallystream.coordinator.leader.balancing;
 import io.tallystream.coordinator.leader.scheduling.LedgerDomains;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.WorkerView;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 
 /**
  * Chooses partitions that can move beside their shard's holder without unbalancing the workers.
@@ -24,14 +26,20 @@ record HomeMovePlanner(
     double maxGap) {
   /** Returns the target of each of at most {@code maxCount} attempts. */
   Map<Attempt, WorkerView> chooseMoves(BiPredicate<Attempt, WorkerView> isMovable, int maxCount) {
-    List<WorkerView> homes = workers.stream().filter(domains::isAnyHome).toList();
+    List<WorkerView> homes =
+        workers.stream()
+            .filter(domains::isAnyHome)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Comparator<WorkerView> byLoad = Comparator.comparingDouble(this::getLoad);
+    homes.sort(byLoad);
     Map<Attempt, WorkerView> moves = new LinkedHashMap<>();
+
     for (WorkerView source : workers) {
       for (Attempt attempt : source.attempts.values()) {
         if (moves.size() < maxCount && !domains.isHome(source, attempt.partition)) {
           homes.stream()
               .filter(worker -> domains.isHome(worker, attempt.partition))
-              .min(Comparator.comparingDouble(this::getLoad))
+              .findFirst()
               .filter(
                   target ->
                       keepsBalance(source, target, weights[attempt.partition])
@@ -41,6 +49,7 @@ record HomeMovePlanner(
                     loads.merge(source, -weights[attempt.partition], Double::sum);
                     loads.merge(target, weights[attempt.partition], Double::sum);
                     moves.put(attempt, target);
+                    homes.sort(byLoad);
                   });
         }
       }

@@ -99,12 +99,16 @@ public final class Publisher {
       publication.recordCommit(leastBatch + 1, nowMillis);
       state.timelines.recordStage(leastBatch + 1, Timelines.Stage.COMMITTED, nowMillis);
     }
-    long nextBatch = publication.getPublishedBatch() + 1;
+    return true;
+  }
+
+  /** Raises the alarm of a worker whose sample of the next batch's job version differed. */
+  public void reportSampleMismatch() {
+    long nextBatch = state.publication.getPublishedBatch() + 1;
     SampleGate.findMismatch(
             metadata.hasPlan(nextBatch) ? metadata.getHeader(nextBatch) : metadata.getLastHeader(),
             listSampleStatuses())
         .ifPresent(context.alarms::raiseAlarm);
-    return true;
   }
 
   /** Logs the intent once the job's samples allow it; {@code onProgress} runs afterwards. */

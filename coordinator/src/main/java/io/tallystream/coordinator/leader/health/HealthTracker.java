@@ -45,6 +45,7 @@ public final class HealthTracker {
   /** Longer than a brief fault keeps a node degraded. */
   private static final long ALARM_DELAY_MILLIS = Timeouts.LOSS_MILLIS;
 
+  private static final int EVALUATIONS_PER_SLOW_WAIT = 10;
   private static final int MIN_TEST_PEER_COUNT = 4;
 
   /** What is known of one node. */
@@ -81,7 +82,7 @@ public final class HealthTracker {
   private final LeaderContext context;
   private final ClusterState state;
   private final long slowMillis;
-  private final Map<String, Node> nodesByName = new TreeMap<>();
+  private final Map<String, Node> nodesByName = new LinkedHashMap<>();
 
   /** When each link to a coordinator was last reported as silent. */
   private final Map<Link, Long> silenceReports = new LinkedHashMap<>();
@@ -122,7 +123,7 @@ public final class HealthTracker {
 
   public void evaluateIfDue() {
     long nowMillis = context.getMonotonicMillis();
-    if (nowMillis - lastRunMillis < Timeouts.POLL_MILLIS) {
+    if (nowMillis - lastRunMillis < slowMillis / EVALUATIONS_PER_SLOW_WAIT) {
       return;
     }
     if (nowMillis - lastRunMillis > slowMillis / 2) {

@@ -102,7 +102,7 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
    */
   private void gatherRange(Round round, long batch, BlockInterval range) {
     SegmentView segment = state.blocks.getSegment(range);
-    if (!segment.listLiveReplicas(range.getStart(), range.getEnd()).isEmpty()) {
+    if (segment.hasLiveReplica(range.getStart(), range.getEnd())) {
       return;
     }
     round.complete = false;

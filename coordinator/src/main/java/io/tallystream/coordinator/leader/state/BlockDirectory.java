@@ -45,6 +45,16 @@ public final class BlockDirectory {
       return WorkerView.selectSources(listReplicas(start, end));
     }
 
+    /** Returns whether {@link #listLiveReplicas} is not empty, without building it. */
+    public boolean hasLiveReplica(long start, long end) {
+      for (Map.Entry<WorkerView, IntervalSet> held : blocksByReplica.entrySet()) {
+        if (held.getKey().live && held.getValue().containsInterval(start, end)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     /** Returns the held blocks that are not in {@code excluded}, split wherever replicas change. */
     public List<Span> listSpans(IntervalSet excluded) {
       TreeSet<Long> boundaries = new TreeSet<>();
