@@ -22,6 +22,7 @@ from verifier import find_violations, list_manifest_ids
 
 SITE_COUNT = 8
 REUSED_ID_COUNT = 12
+FORK_OBSERVATION_S = 10
 
 
 class RecordedRun:
@@ -168,7 +169,8 @@ def wipe_coordinators(run: RecordedRun) -> Iterator[str]:
     site.deliver_records([site.create_record() for _ in range(100)], is_retried=False)
     wait_until("an alarm", lambda: "history has forked" in cluster.require_success("status"))
     last_batch = max(run.history.manifests)
-    for _ in range(30):
+    deadline = time.monotonic() + FORK_OBSERVATION_S
+    while time.monotonic() < deadline:
         for reader in run.readers:
             reader.read_new_batches()
             reader.read_totals()

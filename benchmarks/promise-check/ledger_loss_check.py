@@ -14,7 +14,7 @@ from cluster import wait_until
 from fault_check import REUSED_ID_COUNT, RecordedRun, create_cluster
 from history import MAX_INT64
 
-MIN_SHARD_COUNT = 4
+MIN_SHARD_COUNT = 5
 
 
 class LedgerLossScenario:
@@ -79,6 +79,7 @@ class LedgerLossScenario:
 
     def inject_faults(self) -> Iterator[str]:
         run = self.run
+        worker_names = self.cluster.list_names("worker")
         with run.run_clients():
             self.wait_for_hot_copies()
             for index, name in enumerate(self.readers_by_name):
@@ -88,21 +89,18 @@ class LedgerLossScenario:
             # A failover keeps the row history, so the readers still accept no 410.
             self.lose_nodes([self.random.choice(list(self.readers_by_name))], [])
             self.wait_for_hot_copies()
-            while len(self.readers_by_name) > 1:
-                names = list(self.readers_by_name)
-                index = self.random.randrange(len(names))
-                if len(names) == 3 and self.random.random() < 0.5:
-                    # Two adjacent nodes have a shard and its copy, which the workers must rebuild.
-                    run.history.last_lost_batch = MAX_INT64
-                    self.lose_nodes([names[index - 1], names[index]], [])
-                else:
-                    worker_name = self.random.choice(self.cluster.list_names("worker"))
-                    self.lose_nodes([names[index]], [self.cluster.find_leader(), worker_name])
-                if len(self.readers_by_name) > 1:
-                    self.wait_for_hot_copies()
+            while len(self.readers_by_name) > 3:
+                self.lose_nodes(
+                    [self.random.choice(list(self.readers_by_name))],
+                    [self.cluster.find_leader(), self.random.choice(worker_names)],
+                )
+                self.wait_for_hot_copies()
+            # Two of three nodes have some shard and its copy, which the workers must rebuild.
+            run.history.last_lost_batch = MAX_INT64
+            self.lose_nodes(self.random.sample(list(self.readers_by_name), 2), [])
         run.wait_for_records()
         # Every worker then restores its partitions, and the probes expose a wrong state.
-        restarted_names = [*self.cluster.list_names("worker"), *self.readers_by_name]
+        restarted_names = [*worker_names, *self.readers_by_name]
         self.destroy_nodes([], restarted_names)
         run.send_probes()
         if exited_names := [
