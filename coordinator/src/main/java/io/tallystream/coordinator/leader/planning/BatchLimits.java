@@ -54,7 +54,7 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
    * Their shuffles and commits overlap, so the links carry an even load; see journal/peak-rate.md.
    */
   boolean splitsInterval(long intervalRecordCount) {
-    return 3 * intervalRecordCount > 2 * recordCount;
+    return 2 * intervalRecordCount > recordCount;
   }
 
   private static long sumShares(long[] heapBytes, long heapBytesPerUnit, long maxUnitsPerWorker) {

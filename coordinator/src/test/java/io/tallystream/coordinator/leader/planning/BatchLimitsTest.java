@@ -31,10 +31,10 @@ class BatchLimitsTest {
   }
 
   @Test
-  void splitsAnIntervalFromTwoMillionRecordsPerWorker() {
+  void splitsAnIntervalWithOverHalfOfTheBatchLimit() {
     BatchLimits limits = BatchLimits.computeLimits(0, 0, new long[] {1L << 34, 1L << 34});
-    assertThat(limits.splitsInterval(4_000_000)).isFalse();
-    assertThat(limits.splitsInterval(4_000_001)).isTrue();
+    assertThat(limits.splitsInterval(3_000_000)).isFalse();
+    assertThat(limits.splitsInterval(3_000_001)).isTrue();
   }
 
   @Test
