@@ -162,6 +162,20 @@ class TallyCommandTest {
         .hasSize(coordinatorCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"--workers=3, 12", "--partitions=9, 8", "--set=ledger_shards_per_node=1, 4"})
+  void initGivesEachLedgerNodeOneShardForEachOtherHost(String option, int shardCount) {
+    String hosts = "127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4";
+
+    runCommand("cluster", "init", "-d", directory, "--hosts", hosts, option);
+
+    assertThat(
+            ClusterConfig.readFile(directory.resolve(LocalCluster.CONFIG_FILE_NAME))
+                .spec()
+                .getShardCount())
+        .isEqualTo(shardCount);
+  }
+
   @Test
   void referenceListsEveryCommand() throws IOException {
     String reference = Files.readString(Path.of("../docs/cli.md"));

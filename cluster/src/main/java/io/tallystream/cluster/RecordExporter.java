@@ -113,9 +113,7 @@ public final class RecordExporter {
       RowWriter ids = TextFormat.CSV.openWriter(idsFile, AuditSchemas.RUNS);
       Set<HistoryMark> marksWithIds = new HashSet<>();
       long publishedBatch = metadata.getIntentBatch();
-      for (int shardIndex = 0;
-          shardIndex < config.spec().getNodes(Role.LEDGER).size();
-          shardIndex++) {
+      for (int shardIndex = 0; shardIndex < config.spec().getShardCount(); shardIndex++) {
         Set<HistoryMark> marksWithRejects = new HashSet<>();
         StoredAudit.Visitor visitor =
             (mark, runs, entries) -> {

@@ -64,7 +64,7 @@ public final class ArchiveHost {
     this.messenger = messenger;
     repairs = new RepairSender(cluster, nodeName, messenger);
     executor = environment.createSerialExecutor(nodeName + "-archive");
-    for (int index = 0; index < cluster.getNodes(Role.LEDGER).size(); index++) {
+    for (int index = 0; index < cluster.getShardCount(); index++) {
       archivesByShard.put(index, new Archive(index));
     }
   }
@@ -161,7 +161,7 @@ public final class ArchiveHost {
     if (archive.store == null) {
       archive.store =
           AuditStore.openStore(
-              context, archive.shardIndex, cluster.getSetting(LedgerSettings.AUDIT_BYTES));
+              context, archive.shardIndex, cluster.getSettingPerShard(LedgerSettings.AUDIT_BYTES));
     }
     return archive.store;
   }

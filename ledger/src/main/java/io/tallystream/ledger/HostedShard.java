@@ -58,7 +58,7 @@ final class HostedShard {
     environment = node.environment();
     sharesSink = node.externalSinks() != null && spec.shardCount() > 1;
     boolean ownIndex =
-        node.cluster().getNodes(Role.LEDGER).get(spec.shardIndex()).equals(node.node());
+        node.cluster().getNodes(Role.LEDGER).indexOf(node.node()) == spec.shardIndex();
     sinkPrefix = ownIndex ? FileSink.DEFAULT_PREFIX : "shard-" + spec.shardIndex();
   }
 

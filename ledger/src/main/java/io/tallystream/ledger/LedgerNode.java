@@ -44,10 +44,14 @@ public final class LedgerNode {
       Sink.@Nullable Factory externalSinks) {
     List<String> nodeNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
     List<SinkSpec> specs = new ArrayList<>();
-    for (int index = 0; index < nodeNames.size(); index++) {
+    for (int index = 0; index < cluster.getShardCount(); index++) {
       specs.add(
           new SinkSpec(
-              cluster.clusterId(), index, nodeNames.size(), cluster.partitionCount(), schemas));
+              cluster.clusterId(),
+              index,
+              cluster.getShardCount(),
+              cluster.partitionCount(),
+              schemas));
     }
     requests = messenger.getRequests();
     router = new QueryRouter(environment, cluster, nodeName, messenger, this::executeQuery);

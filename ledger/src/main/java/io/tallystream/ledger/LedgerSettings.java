@@ -6,7 +6,10 @@ import io.tallystream.protocol.config.Setting;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
 
-/** The tuning parameters of ledger shards and their archives. Sizes are per shard. */
+/**
+ * The tuning parameters of ledger shards and their archives. The shards that a node holds divide
+ * the size of its history, manifests, rejects and write queue.
+ */
 public final class LedgerSettings {
   public static final Setting HISTORY_BYTES =
       new Setting(
@@ -79,6 +82,7 @@ public final class LedgerSettings {
 
   public static final List<Setting> ALL =
       List.of(
+          ClusterSpec.SHARDS_PER_NODE,
           HISTORY_BYTES,
           AUDIT_BYTES,
           REJECT_BYTES,

@@ -84,7 +84,7 @@ final class ShardSession {
     sink = storage.sink();
     auditTrail = storage.auditTrail();
     this.onPublished = onPublished;
-    historyBytes = cluster.getSetting(LedgerSettings.HISTORY_BYTES);
+    historyBytes = cluster.getSettingPerShard(LedgerSettings.HISTORY_BYTES);
     tasks = new StorageTasks(failure -> finishSession(() -> onEnded.accept(failure)));
     compactionTasks = tasks.createLane(context.compactionExecutor());
     auditTasks = tasks.createLane(context.auditExecutor());

@@ -31,7 +31,9 @@ record ShardStorage(
           AuditStore store =
               resources.addResource(
                   AuditStore.openStore(
-                      context, spec.shardIndex(), cluster.getSetting(LedgerSettings.AUDIT_BYTES)));
+                      context,
+                      spec.shardIndex(),
+                      cluster.getSettingPerShard(LedgerSettings.AUDIT_BYTES)));
           AuditTrail trail =
               new AuditTrail(
                   spec,
@@ -41,7 +43,7 @@ record ShardStorage(
                       node.node().name(),
                       cluster.getSetting(LedgerSettings.AUDIT_CHECKPOINT_BATCHES),
                       (int) cluster.getSetting(LedgerSettings.PAGE_BYTES),
-                      cluster.getSetting(LedgerSettings.REJECT_BYTES)));
+                      cluster.getSettingPerShard(LedgerSettings.REJECT_BYTES)));
           // A Fence that carries no nonce has 0.
           long startNonce = context.randomSeed() | 1;
           ContractEnforcer enforcer =

@@ -1,7 +1,6 @@
 package io.tallystream.protocol;
 
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.ShardHolder;
 
@@ -9,9 +8,7 @@ import io.tallystream.protocol.proto.ShardHolder;
 public final class LedgerViews {
   private LedgerViews() {}
 
-  /**
-   * Returns the holder of the shard {@code shardIndex}, which at first is the node of that index.
-   */
+  /** Returns the holder of the shard {@code shardIndex}. */
   public static ShardHolder getHolder(LedgerView view, ClusterSpec cluster, int shardIndex) {
     for (ShardHolder holder : view.getHoldersList()) {
       if (holder.getShardIndex() == shardIndex) {
@@ -20,7 +17,7 @@ public final class LedgerViews {
     }
     return ShardHolder.newBuilder()
         .setShardIndex(shardIndex)
-        .setNode(cluster.getNodes(Role.LEDGER).get(shardIndex).name())
+        .setNode(cluster.getFirstHolder(shardIndex).name())
         .build();
   }
 

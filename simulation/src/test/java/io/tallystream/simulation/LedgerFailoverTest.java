@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.LedgerViews;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.Envelope;
@@ -87,6 +88,18 @@ class LedgerFailoverTest extends ScenarioTestBase {
 
     assertThat(simulator.getNowMillis() - electionMillis).isLessThan(MAX_TAKEOVER_MILLIS);
     outage.endFault();
+    finishWithCompleteChanges();
+  }
+
+  @SeededTest
+  void spreadsTheShardsOfLostNodeOverAllOthers(long seed) {
+    shape.setPartitionCount(13).putSetting(ClusterSpec.SHARDS_PER_NODE, 3);
+    startProtectedCluster(seed, 4);
+
+    destroyNodeAndAwaitCopies();
+
+    assertThat(Stream.of(0, 4, 8).map(this::getHolderName))
+        .containsExactly("ledger-1", "ledger-2", "ledger-3");
     finishWithCompleteChanges();
   }
 

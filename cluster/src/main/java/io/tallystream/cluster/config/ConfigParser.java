@@ -89,6 +89,11 @@ final class ConfigParser {
             parseNodes(root.getConfigList("nodes")),
             parseSettings(file, root));
     SpecValidator.validateSpec(spec);
+    if (root.hasPath("ledger") && spec.getSetting(ClusterSpec.SHARDS_PER_NODE) > 1) {
+      throw new ConfigurationException(
+          "ledger_shards_per_node=%d must be 1 with ledger.url, since a database has no hot copies"
+              .formatted(spec.getSetting(ClusterSpec.SHARDS_PER_NODE)));
+    }
     return new ClusterConfig(
         file,
         spec,

@@ -102,7 +102,7 @@ public final class WriteQueue {
     view = writer.initialView();
     lastFenceMillis = eventLoop.getMonotonicMillis();
     nextGroupMillis = eventLoop.getMonotonicMillis();
-    maxQueuedBytes = cluster.getSetting(LedgerSettings.WRITE_QUEUE_BYTES);
+    maxQueuedBytes = cluster.getSettingPerShard(LedgerSettings.WRITE_QUEUE_BYTES);
     groupIntervalMillis = cluster.getSetting(LedgerSettings.GROUP_COMMIT_MILLIS);
     refusedRequests =
         environment

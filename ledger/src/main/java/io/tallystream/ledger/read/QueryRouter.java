@@ -57,6 +57,7 @@ public final class QueryRouter {
   private final ClusterSpec cluster;
   private final ViewConfirmer views;
   private final List<String> nodeNames;
+  private final int shardCount;
   private final BiConsumer<ShardQuery, Consumer<ShardResult>> localExecutor;
   private final Set<OutgoingQuery> outgoingQueries = new LinkedHashSet<>();
   private int servedQueryCount;
@@ -74,6 +75,7 @@ public final class QueryRouter {
     this.cluster = cluster;
     views = new ViewConfirmer(environment, cluster, messenger, this::redirectQueries);
     nodeNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+    shardCount = cluster.getShardCount();
     if (nodeNames.size() > 1) {
       eventLoop.scheduleRepeating(VIEW_CHECK_MILLIS / 2, this::checkView);
     }
@@ -109,7 +111,7 @@ public final class QueryRouter {
   }
 
   int getShardCount() {
-    return nodeNames.size();
+    return shardCount;
   }
 
   /** See {@link ViewConfirmer#confirmView}. A single ledger node needs no confirmation. */

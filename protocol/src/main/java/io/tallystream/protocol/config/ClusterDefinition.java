@@ -24,6 +24,10 @@ public record ClusterDefinition(SortedMap<String, String> values) {
     SortedMap<String, String> values = new TreeMap<>(spec.jobDefinition());
     values.put("partitions", Integer.toString(spec.partitionCount()));
     values.put("ledger_shards", listNames(spec, Role.LEDGER).toString());
+    long shardsPerNode = spec.getSetting(ClusterSpec.SHARDS_PER_NODE);
+    if (shardsPerNode > 1) {
+      values.put(ClusterSpec.SHARDS_PER_NODE.name(), Long.toString(shardsPerNode));
+    }
     values.put("coordinators", new TreeSet<>(listNames(spec, Role.COORDINATOR)).toString());
     return new ClusterDefinition(values);
   }

@@ -7,7 +7,7 @@ import java.util.Optional;
 /**
  * A cluster's configuration.
  *
- * @param nodes every node; the ledger nodes are the shards, in order
+ * @param nodes every node; the ledger nodes are the first holders of the shards, in turn
  * @param singleCopy whether one synced copy counts as durable, for a cluster with one domain
  * @param settings the values of {@link Setting}s that differ from their defaults, by name
  * @param jobDefinition the job's part of the {@link ClusterDefinition}; empty outside a node
@@ -22,6 +22,14 @@ public record ClusterSpec(
     Map<String, String> jobDefinition) {
   /** The number of copies that replication and repair aim for. */
   public static final int TARGET_COPY_COUNT = 3;
+
+  public static final Setting SHARDS_PER_NODE =
+      new Setting(
+          "ledger_shards_per_node",
+          1,
+          1,
+          16,
+          "Shards that each ledger node holds, whose hot copies are on different nodes. It cannot change. `cluster init` sets it; see the ledger's manual.");
 
   /** The identity is a file name, whose length is limited. */
   private static final int MAX_IDENTITY_JOB_LENGTH = 40;
@@ -63,6 +71,22 @@ public record ClusterSpec(
     return nodes.stream().filter(node -> node.role() == role).toList();
   }
 
+  public int getShardCount() {
+    return getNodes(Role.LEDGER).size() * (int) getSetting(SHARDS_PER_NODE);
+  }
+
+  /** Returns the ledger node that holds the shard {@code shardIndex} while no node has failed. */
+  public NodeSpec getFirstHolder(int shardIndex) {
+    List<NodeSpec> ledgerNodes = getNodes(Role.LEDGER);
+    return ledgerNodes.get(shardIndex % ledgerNodes.size());
+  }
+
+  /** Returns one shard's part of {@code setting}, a size for all shards of a node. */
+  public long getSettingPerShard(Setting setting) {
+    long shardsPerNode = getSetting(SHARDS_PER_NODE);
+    return (getSetting(setting) + shardsPerNode - 1) / shardsPerNode;
+  }
+
   public Optional<NodeSpec> findNode(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
@@ -84,7 +108,7 @@ public record ClusterSpec(
         ".",
         clusterId,
         "partitions-" + partitionCount,
-        "shards-" + getNodes(Role.LEDGER).size(),
+        "shards-" + getShardCount(),
         "job-" + jobName.substring(Math.max(0, jobName.length() - MAX_IDENTITY_JOB_LENGTH)));
   }
 

@@ -37,6 +37,9 @@ public final class ClusterShape {
     shape.partitionCount = (int) simulator.drawLogUniform(shape.shardCount, 12);
     shape.batchIntervalMillis = simulator.drawChance(0.03) ? 1_000 : random.nextLong(50, 300);
     SettingRanges.drawSettings(simulator, shape::putSetting);
+    if (shape.shardCount == 3 && shape.partitionCount >= 6) {
+      shape.putSetting(ClusterSpec.SHARDS_PER_NODE, 2);
+    }
     shape.externalSink = shape.shardCount == 1 && simulator.drawChance(0.5);
     return shape;
   }

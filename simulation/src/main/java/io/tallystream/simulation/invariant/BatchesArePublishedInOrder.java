@@ -1,7 +1,6 @@
 package io.tallystream.simulation.invariant;
 
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
@@ -24,7 +23,7 @@ final class BatchesArePublishedInOrder implements Invariant {
 
   BatchesArePublishedInOrder(BatchHistory history, ClusterSpec spec) {
     this.history = history;
-    for (int index = 0; index < spec.getNodes(Role.LEDGER).size(); index++) {
+    for (int index = 0; index < spec.getShardCount(); index++) {
       publishedBatchByShard.put(index, 0L);
     }
   }

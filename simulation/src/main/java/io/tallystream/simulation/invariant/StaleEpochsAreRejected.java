@@ -1,7 +1,6 @@
 package io.tallystream.simulation.invariant;
 
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.CommitResult;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.Envelope;
@@ -141,7 +140,7 @@ final class StaleEpochsAreRejected implements Invariant {
   }
 
   private int getShardIndex(int partition) {
-    return ClusterSpec.getShardIndex(partition, cluster.getSpec().getNodes(Role.LEDGER).size());
+    return ClusterSpec.getShardIndex(partition, cluster.getSpec().getShardCount());
   }
 
   private Shard getShard(String name, int shardIndex) {

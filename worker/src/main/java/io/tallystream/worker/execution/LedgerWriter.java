@@ -61,9 +61,13 @@ final class LedgerWriter {
     context.messenger().addCreditListener(onAnswer);
     this.context = context;
     this.attempts = attempts;
-    shardCount = cluster.getNodes(Role.LEDGER).size();
+    shardCount = cluster.getShardCount();
     long queueBytes = cluster.getSetting(MessengerSettings.MAX_QUEUED_BYTES);
-    long shareBytes = 2 * queueBytes * shardCount / cluster.getNodes(Role.WORKER).size();
+    long shareBytes =
+        2
+            * queueBytes
+            * cluster.getNodes(Role.LEDGER).size()
+            / cluster.getNodes(Role.WORKER).size();
     windowBytes = Math.max(1, Math.min(queueBytes / 4, shareBytes));
   }
 

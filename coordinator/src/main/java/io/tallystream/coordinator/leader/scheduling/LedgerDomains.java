@@ -29,7 +29,7 @@ public final class LedgerDomains {
             .collect(Collectors.groupingBy(worker -> worker.domain));
     for (ShardView holder : state.shards.getShards()) {
       // A shard returns to its first node later than that machine's worker takes partitions.
-      String firstDomain = nodes.get(holder.index).domain();
+      String firstDomain = nodes.get(holder.index % nodes.size()).domain();
       homeDomains.add(
           workersByDomain.containsKey(firstDomain)
               ? firstDomain

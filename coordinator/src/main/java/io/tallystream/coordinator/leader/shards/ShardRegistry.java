@@ -55,7 +55,7 @@ public final class ShardRegistry {
     shards = state.shards;
     replicaSets = shards.getReplicaSets();
     nodeNames = context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
-    refusedSites = new RefusedSiteUnion(nodeNames.size());
+    refusedSites = new RefusedSiteUnion(replicaSets.size());
   }
 
   public RefusedSiteUnion getRefusedSites() {
@@ -140,7 +140,7 @@ public final class ShardRegistry {
   /** Returns whether {@code status} shows that a holder or copy has just been fenced. */
   public boolean handleStatus(String name, ShardStatus status) {
     int index = status.getShardIndex();
-    if (index < 0 || index >= nodeNames.size() || !nodeNames.contains(name)) {
+    if (index < 0 || index >= replicaSets.size() || !nodeNames.contains(name)) {
       return false;
     }
     ShardReplicas replicas = replicaSets.get(index);
@@ -212,7 +212,7 @@ public final class ShardRegistry {
   }
 
   private String describeReplica(ShardView shard) {
-    return shard.name.equals(nodeNames.get(shard.index))
+    return nodeNames.indexOf(shard.name) == shard.index
         ? shard.name
         : "shard %d on %s".formatted(shard.index, shard.name);
   }

@@ -6,6 +6,7 @@ import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ShardHolder;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ public final class ShardReplicas {
 
   public final int index;
 
-  /** The ledger nodes in the order of preference, which starts with the node of this index. */
+  /** The ledger nodes in the order of preference, which starts with the first holder. */
   private final List<NodeSpec> nodes = new ArrayList<>();
 
   private final long failoverRounds;
@@ -71,9 +72,10 @@ public final class ShardReplicas {
 
   ShardReplicas(List<NodeSpec> ledgerNodes, ShardHolder assignment, long failoverMillis) {
     index = assignment.getShardIndex();
-    for (int offset = 0; offset < ledgerNodes.size(); offset++) {
-      nodes.add(ledgerNodes.get((index + offset) % ledgerNodes.size()));
-    }
+    nodes.addAll(ledgerNodes);
+    Collections.rotate(nodes, -index);
+    // Each further shard of a node has another successor, so that its loss loads them equally.
+    Collections.rotate(nodes.subList(1, nodes.size()), -(index / nodes.size()));
     failoverRounds = failoverMillis / ROUND_MILLIS;
     this.assignment = assignment;
     holder = getView(assignment.getNode());

@@ -23,7 +23,7 @@ public final class ShardTable {
     this.cluster = cluster;
     this.metadata = metadata;
     List<NodeSpec> nodes = cluster.getNodes(Role.LEDGER);
-    for (int index = 0; index < nodes.size(); index++) {
+    for (int index = 0; index < cluster.getShardCount(); index++) {
       replicaSets.add(
           new ShardReplicas(
               nodes,
