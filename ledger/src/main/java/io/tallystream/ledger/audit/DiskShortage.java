@@ -10,19 +10,21 @@ final class DiskShortage {
   /** The estimate falls by at most one part in this many for each sample. */
   private static final int DECAY_DIVISOR = 32;
 
+  private static final long UNSAMPLED = -1;
+
   private final long reserveBytes;
-  private long estimatedFreeBytes;
+  private long estimatedFreeBytes = UNSAMPLED;
 
   DiskShortage(long fileBytes) {
     reserveBytes = RESERVED_FILE_COUNT * fileBytes;
-    // A store is also opened again after a write has failed on a full disk.
-    estimatedFreeBytes = 2 * reserveBytes;
   }
 
   /** Returns whether the free space has fallen below both the reserve and {@code trailBytes}. */
   boolean addSample(long usableBytes, long trailBytes) {
-    estimatedFreeBytes =
-        Math.max(usableBytes, estimatedFreeBytes - estimatedFreeBytes / DECAY_DIVISOR);
-    return estimatedFreeBytes < Math.min(trailBytes, reserveBytes);
+    long requiredBytes = Math.min(trailBytes, reserveBytes);
+    // A store is also opened again after a write has failed on a full disk.
+    long previousBytes = estimatedFreeBytes == UNSAMPLED ? 2 * requiredBytes : estimatedFreeBytes;
+    estimatedFreeBytes = Math.max(usableBytes, previousBytes - previousBytes / DECAY_DIVISOR);
+    return estimatedFreeBytes < requiredBytes;
   }
 }
