@@ -1,7 +1,11 @@
 package io.tallystream.coordinator.metadata;
 
 import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.ResendCost;
 import io.tallystream.protocol.proto.BlockInterval;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A set of records by their position in blocks, stored as disjoint ranges. */
 public final class FrameRangeSet {
   private final NavigableSet<FrameRange> ranges = new TreeSet<>();
+  private final Long2LongOpenHashMap costsBySite = new Long2LongOpenHashMap();
   private long recordCount;
 
   public int getRangeCount() {
@@ -20,6 +25,11 @@ public final class FrameRangeSet {
 
   public long getRecordCount() {
     return recordCount;
+  }
+
+  /** Returns a read-only view of the {@link ResendCost} of each site that has ranges. */
+  public Long2LongMap getCostsBySite() {
+    return Long2LongMaps.unmodifiable(costsBySite);
   }
 
   /** Returns a read-only view, ordered by position. */
@@ -42,6 +52,7 @@ public final class FrameRangeSet {
   public void addRange(FrameRange range) {
     ranges.add(range);
     recordCount += range.count();
+    costsBySite.addTo(range.siteId(), ResendCost.computeCost(1, range.count()));
   }
 
   /** Returns whether {@code part}, with its ids, is part of one range of the set. */
@@ -56,14 +67,18 @@ public final class FrameRangeSet {
       return false;
     }
     ranges.remove(enclosing);
-    recordCount -= part.count();
+    recordCount -= enclosing.count();
+    long cost = ResendCost.computeCost(1, enclosing.count());
+    if (costsBySite.addTo(enclosing.siteId(), -cost) == cost) {
+      costsBySite.remove(enclosing.siteId());
+    }
     int offset = part.recordIndex() - enclosing.recordIndex();
     if (offset > 0) {
-      ranges.add(enclosing.sliceRecords(0, offset));
+      addRange(enclosing.sliceRecords(0, offset));
     }
     int remainingCount = enclosing.getEndIndex() - part.getEndIndex();
     if (remainingCount > 0) {
-      ranges.add(enclosing.sliceRecords(offset + part.count(), remainingCount));
+      addRange(enclosing.sliceRecords(offset + part.count(), remainingCount));
     }
     return true;
   }

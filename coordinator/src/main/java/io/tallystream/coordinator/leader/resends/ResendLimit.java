@@ -1,11 +1,10 @@
 package io.tallystream.coordinator.leader.resends;
 
 import io.tallystream.coordinator.metadata.FrameRangeSet;
-import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.ResendCost;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.RefusedSites;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -61,10 +60,7 @@ public final class ResendLimit {
   }
 
   private void addLargestSites(FrameRangeSet pending, long cost) {
-    Long2LongOpenHashMap costsBySite = new Long2LongOpenHashMap();
-    for (FrameRange records : pending.getRanges()) {
-      costsBySite.addTo(records.siteId(), ResendCost.computeCost(1, records.count()));
-    }
+    Long2LongMap costsBySite = pending.getCostsBySite();
     long[] largestFirst = costsBySite.keySet().toLongArray();
     Arrays.sort(largestFirst);
     LongArrays.mergeSort(

@@ -93,13 +93,13 @@ public final class ResendVerifier {
   }
 
   public VerdictQueue.Selection selectVerdicts() {
-    verdicts.removeCommitted();
+    verdicts.removeCommitted(countDecidedRecords());
     return verdicts.selectVerdicts();
   }
 
   /** Called when an allocation has been applied, or its outcome is unknown. */
   public void handleAllocation() {
-    verdicts.removeCommitted();
+    verdicts.removeCommitted(countDecidedRecords());
     updateMetrics();
     advanceRound();
   }
@@ -294,6 +294,12 @@ public final class ResendVerifier {
     if (!finished.progressed) {
       nextRoundMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
     }
+  }
+
+  private long countDecidedRecords() {
+    return excluded.getDuplicateCount()
+        + excluded.getConflictCount()
+        + excluded.getUnverifiedCount();
   }
 
   private void updateMetrics() {

@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Verdict;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ public final class VerdictQueue {
   private final FrameRangeSet decided = new FrameRangeSet();
   private final Map<FrameRange, Verdict> verdicts = new LinkedHashMap<>();
   private long byteCount;
+  private long committedCount;
 
   VerdictQueue(FrameRangeSet pending) {
     this.pending = pending;
@@ -66,19 +68,26 @@ public final class VerdictQueue {
     return true;
   }
 
-  /** Drops the verdicts that an allocation has committed. */
-  void removeCommitted() {
-    verdicts
-        .entrySet()
-        .removeIf(
-            entry -> {
-              if (pending.containsRange(entry.getKey())) {
-                return false;
-              }
-              decided.removeRange(entry.getKey());
-              byteCount -= entry.getValue().getSerializedSize();
-              return true;
-            });
+  /**
+   * Drops the verdicts that have been committed, given the cluster's total of decided records. They
+   * are normally the oldest, so the search ends early.
+   */
+  void removeCommitted(long newCommittedCount) {
+    long remainingCount = newCommittedCount - committedCount;
+    committedCount = newCommittedCount;
+    Iterator<Map.Entry<FrameRange, Verdict>> entries = verdicts.entrySet().iterator();
+    while (remainingCount > 0 && entries.hasNext()) {
+      Map.Entry<FrameRange, Verdict> entry = entries.next();
+      if (!pending.containsRange(entry.getKey())) {
+        // A verdict of an earlier epoch may have decided only a part.
+        for (FrameRange committed : pending.listAbsent(entry.getKey())) {
+          remainingCount -= committed.count();
+        }
+        decided.removeRange(entry.getKey());
+        byteCount -= entry.getValue().getSerializedSize();
+        entries.remove();
+      }
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.RefusedSites;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ResendLimitTest {
@@ -41,6 +42,20 @@ class ResendLimitTest {
     addFrames(7, 200, 65_536);
     limit.applyLimit(pending, 1, 4, 0, sites);
     assertThat(sites.getResendingSiteIdsList()).containsExactly(7L);
+  }
+
+  @Test
+  void countsOnlyWhatIsStillPendingOfASite() {
+    addFrames(5, 200, 65_536);
+    List.copyOf(pending.getRanges())
+        .forEach(frame -> pending.removeRange(frame.sliceRecords(1, 65_534)));
+    addFrames(7, 200, 65_536);
+
+    limit.applyLimit(pending, 1, 4, 0, sites);
+
+    assertThat(sites.getResendingSiteIdsList()).containsExactly(7L);
+    List.copyOf(pending.getRanges()).forEach(pending::removeRange);
+    assertThat(pending.getCostsBySite()).isEmpty();
   }
 
   private void addFrames(long siteId, int frameCount, int recordCount) {
