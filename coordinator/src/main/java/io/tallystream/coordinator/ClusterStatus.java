@@ -21,7 +21,7 @@ public record ClusterStatus(
    * @param pendingRecordCount stored records, resends included, that the leader knows of and that
    *     are not published
    * @param lineageBatchCount the unreleased batches: the most that a recovery would replay
-   * @param checkpointAgeMillis the time since the cut of the first of those batches
+   * @param checkpointAgeMillis the time since the allocation of the first of those batches
    * @param waitingFor one sentence that says what the next batch needs
    * @param alarms the cause and next step of each of {@code alarmDetails}, as text
    * @param batches the latest batches of this epoch, oldest first
@@ -56,8 +56,8 @@ public record ClusterStatus(
       int logUsagePercent) {}
 
   /**
-   * When a batch passed each stage, in milliseconds after its cut; -1 if it has not. The map and
-   * reduce stages end when the slowest worker says so.
+   * When a batch passed each stage, in milliseconds after its allocation; -1 if it has not. The map
+   * and reduce stages end when the slowest worker says so.
    *
    * @param retryCount map tasks that were launched again
    * @param speculativeAttemptCount attempts started beside another one while this batch was next

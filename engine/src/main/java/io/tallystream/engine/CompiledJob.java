@@ -33,9 +33,9 @@ public interface CompiledJob {
    * Runs the map stage on one range.
    *
    * @param blocks the range's encoded blocks, in order
-   * @param partitions the partitions whose sections are needed
-   * @return by partition, an opaque section that does not depend on {@code partitions}; {@link
-   *     ByteSlice#EMPTY} where there is nothing to send or the partition was not requested
+   * @param partitions the partitions whose shuffle blocks are needed
+   * @return by partition, an opaque shuffle block that does not depend on {@code partitions};
+   *     {@link ByteSlice#EMPTY} where there is nothing to send or the partition was not requested
    */
   ByteSlice[] mapRange(
       BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet partitions);

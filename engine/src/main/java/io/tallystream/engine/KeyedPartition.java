@@ -52,21 +52,21 @@ final class KeyedPartition implements PartitionState {
   }
 
   @Override
-  public ReduceResult applyBatch(BatchHeader header, List<ByteSlice> sections) {
-    return reduceBatch(header, sections, OutputForm.ROWS);
+  public ReduceResult applyBatch(BatchHeader header, List<ByteSlice> shuffleBlocks) {
+    return reduceBatch(header, shuffleBlocks, OutputForm.ROWS);
   }
 
   @Override
   public ReduceResult applyBatchWithChanges(
-      BatchHeader header, List<ByteSlice> sections, int minOmittedRowCount) {
+      BatchHeader header, List<ByteSlice> shuffleBlocks, int minOmittedRowCount) {
     return PlanRules.forHeader(header) == PlanRules.VERSION_1
-        ? applyBatch(header, sections)
-        : reduceBatch(header, sections, OutputForm.withChanges(minOmittedRowCount));
+        ? applyBatch(header, shuffleBlocks)
+        : reduceBatch(header, shuffleBlocks, OutputForm.withChanges(minOmittedRowCount));
   }
 
   @Override
-  public void replayBatch(BatchHeader header, List<ByteSlice> sections) {
-    reduceBatch(header, sections, OutputForm.NONE);
+  public void replayBatch(BatchHeader header, List<ByteSlice> shuffleBlocks) {
+    reduceBatch(header, shuffleBlocks, OutputForm.NONE);
   }
 
   @Override
@@ -139,8 +139,9 @@ final class KeyedPartition implements PartitionState {
     return chunks;
   }
 
-  private ReduceResult reduceBatch(BatchHeader header, List<ByteSlice> sections, OutputForm form) {
-    if (header.getBatch() != state.batch + 1 || sections.size() != header.getRangeCount()) {
+  private ReduceResult reduceBatch(
+      BatchHeader header, List<ByteSlice> shuffleBlocks, OutputForm form) {
+    if (header.getBatch() != state.batch + 1 || shuffleBlocks.size() != header.getRangeCount()) {
       throw new IllegalArgumentException(
           "partition=%d expected batch=%d with %d sections, got batch=%d with %d"
               .formatted(
@@ -148,14 +149,14 @@ final class KeyedPartition implements PartitionState {
                   state.batch + 1,
                   header.getRangeCount(),
                   header.getBatch(),
-                  sections.size()));
+                  shuffleBlocks.size()));
     }
     PendingOutput output =
         job.callWithProgram(
             header,
             program ->
                 program.reduceTasks.callWithInstance(
-                    task -> task.reduceBatch(state, header, sections, form)));
+                    task -> task.reduceBatch(state, header, shuffleBlocks, form)));
     return header.hasFirstPlanHash() ? coverPlanHash(output, header) : output;
   }
 

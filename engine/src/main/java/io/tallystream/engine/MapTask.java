@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The map stage, with buffers that are reused from range to range. Not thread-safe.
  *
- * <p>A range's control totals and rejects travel in the section of its home partition. Unless that
- * one is requested, records of other partitions are dropped as early as possible.
+ * <p>A range's control totals and rejects travel in the shuffle block of its home partition. Unless
+ * that one is requested, records of other partitions are dropped as early as possible.
  */
 final class MapTask implements OperatorContext {
-  /** For a plan without a limit. It keeps a section below the size of an array. */
+  /** For a plan without a limit. It keeps a shuffle block below the size of an array. */
   private static final long DEFAULT_OUTPUT_LIMIT_BYTES = 512 << 20;
 
   /** The most records that one run of a chain with a flatMap starts with. */
@@ -41,7 +41,7 @@ final class MapTask implements OperatorContext {
   private final RowBatch input;
   private final RangeReader reader = new RangeReader();
   private final Rejections rejections = new Rejections();
-  private final SectionWriter sectionWriter;
+  private final ShuffleBlockWriter shuffleBlockWriter;
   private final int eventTimeField;
 
   /** Present if a record's partition is known before any function has run. */
@@ -76,7 +76,7 @@ final class MapTask implements OperatorContext {
     input = chain.getInput();
     original = new RowBatch(program.schemas.inputSchema());
     unsliced = new RowBatch(program.schemas.inputSchema());
-    sectionWriter = new SectionWriter(program, chain.getOutput());
+    shuffleBlockWriter = new ShuffleBlockWriter(program, chain.getOutput());
     eventTimeField = program.schemas.inputSchema().findEventTimeIndex();
     ranks = program.partitionsByInputFields ? new RecordRanks(program) : null;
     outputPartitionFields =
@@ -133,7 +133,7 @@ final class MapTask implements OperatorContext {
     if (ranks != null) {
       ranks.startRange();
     }
-    sectionWriter.startRange(getPlanRules(), range.getRecordCount(), ranks);
+    shuffleBlockWriter.startRange(getPlanRules(), range.getRecordCount(), ranks);
     reader.openRange(blocks);
     while (reader.readRecords(input.getColumns())) {
       input.resetOrigins();
@@ -159,7 +159,7 @@ final class MapTask implements OperatorContext {
                   range.getRecordCount()));
     }
     reader.openRange(List.of());
-    return sectionWriter.writeSections(requestedPartitions, homePartition, summary);
+    return shuffleBlockWriter.writeShuffleBlocks(requestedPartitions, homePartition, summary);
   }
 
   private int getHomePartition(BatchHeader header, PlanRange range) {
@@ -201,7 +201,7 @@ final class MapTask implements OperatorContext {
     runChain(range, origin -> {});
   }
 
-  /** Runs the chain on the input, and passes its rows to the section writer. */
+  /** Runs the chain on the input, and passes its rows to the shuffle block writer. */
   private void runChain(PlanRange range, IntConsumer filteredOrigins) {
     if (!program.expandsRecords) {
       chain.run(this, rejections, filteredOrigins);
@@ -220,7 +220,7 @@ final class MapTask implements OperatorContext {
       // A step before the flatMap may have rejected a record that was then deferred.
       input.retainRows(rowIndex -> !rejections.isRejected(input.getOrigins()[rowIndex]));
       firstDeferredOrigin = Integer.MAX_VALUE;
-      rowAllowance = sectionWriter.computeRowAllowance(limitBytes, range.getRecordCount());
+      rowAllowance = shuffleBlockWriter.computeRowAllowance(limitBytes, range.getRecordCount());
       chain.run(
           this,
           rejections,
@@ -240,7 +240,7 @@ final class MapTask implements OperatorContext {
 
   private void appendOutput() {
     computeOutputPartitions();
-    sectionWriter.appendRows(partitions, reader);
+    shuffleBlockWriter.appendRows(partitions, reader);
   }
 
   private void removeExcludedRecords(PlanRange range, BatchSummary summary) {

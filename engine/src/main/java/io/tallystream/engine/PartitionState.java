@@ -20,9 +20,9 @@ public interface PartitionState {
   /**
    * Applies batch {@code getBatch() + 1}.
    *
-   * @param sections this partition's section of every range, by range index
+   * @param shuffleBlocks this partition's shuffle block of every range, by range index
    */
-  ReduceResult applyBatch(BatchHeader header, List<ByteSlice> sections);
+  ReduceResult applyBatch(BatchHeader header, List<ByteSlice> shuffleBlocks);
 
   /**
    * As {@link #applyBatch}, for a sink that stores the state. Unless release 0.1 planned the batch,
@@ -30,10 +30,10 @@ public interface PartitionState {
    * of the state and at least {@code minOmittedRowCount}.
    */
   ReduceResult applyBatchWithChanges(
-      BatchHeader header, List<ByteSlice> sections, int minOmittedRowCount);
+      BatchHeader header, List<ByteSlice> shuffleBlocks, int minOmittedRowCount);
 
   /** Changes the state as {@link #applyBatch} does, for a batch whose output is not needed. */
-  void replayBatch(BatchHeader header, List<ByteSlice> sections);
+  void replayBatch(BatchHeader header, List<ByteSlice> shuffleBlocks);
 
   /** Returns an image of the state as one or more chunks of at most about 4 MiB. */
   List<ByteSlice> writeCheckpoint();

@@ -87,19 +87,22 @@ final class Program {
     reduceTasks.callWithInstance(task -> task);
   }
 
-  /** Returns whether a section says, for each row, to how many partitions its record went. */
+  /** Returns whether a shuffle block says, for each row, to how many partitions its record went. */
   boolean shufflesSplits(PlanRules rules) {
     return expandsRecords && rules != PlanRules.VERSION_1;
   }
 
-  /** Returns whether a section has site ids, by which reducers count what they filter or split. */
+  /**
+   * Returns whether a shuffle block has site ids, by which reducers count what they filter or
+   * split.
+   */
   boolean shufflesSiteIds(PlanRules rules) {
     return expandsRecords ? shufflesSplits(rules) : filtersAfterShuffle;
   }
 
   /**
-   * Returns whether sections may identify records by {@link RecordRanks}. A reducer that calls
-   * functions needs record indexes, to name a poison record.
+   * Returns whether shuffle blocks may identify records by {@link RecordRanks}. A reducer that
+   * calls functions needs record indexes, to name a poison record.
    */
   boolean shufflesRanks(PlanRules rules) {
     return rules != PlanRules.VERSION_1

@@ -7,9 +7,9 @@ import java.util.Arrays;
 
 /**
  * Identifies a record by its rank among those records of its range that have the same partition,
- * whether or not they reach the shuffle. A row's rank is its index in its section plus the records
- * dropped before it, so a section needs only that count, which is nearly always 0. A record index
- * would take a fifth of the section. Not thread-safe.
+ * whether or not they reach the shuffle. A row's rank is its index in its shuffle block plus the
+ * records dropped before it, so a shuffle block needs only that count, which is nearly always 0. A
+ * record index would take a fifth of the shuffle block. Not thread-safe.
  *
  * <p>A <em>reference</em> combines a rank and a partition in a negative integer, which reducers use
  * in place of the record index.

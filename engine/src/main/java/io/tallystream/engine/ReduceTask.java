@@ -30,7 +30,7 @@ final class ReduceTask {
   /** The most rows of one record, and the most records of a range with ranks. */
   static final int MAX_EQUAL_ROW_COUNT = 1 << 20;
 
-  /** Sections are decoded until a chunk has this many rows, whose state fits the L2 cache. */
+  /** Shuffle blocks are decoded until a chunk has this many rows, whose state fits the L2 cache. */
   private static final int TARGET_CHUNK_ROWS = 1024;
 
   /** Sliding windows multiply rows, so a chunk is applied in slices that yield about this many. */
@@ -63,7 +63,7 @@ final class ReduceTask {
   }
 
   PendingOutput reduceBatch(
-      StateTables state, BatchHeader header, List<ByteSlice> sections, OutputForm form) {
+      StateTables state, BatchHeader header, List<ByteSlice> shuffleBlocks, OutputForm form) {
     ChangeRecorder recorder = changes.getRecorder();
     if (form.hasChanges()) {
       recorder.startBatch(state);
@@ -71,10 +71,10 @@ final class ReduceTask {
     recorder.recordLookupChanges(state.updateLookups(program, header));
     Reduction reduction = new Reduction(state, header);
     changes.startBatch(state, reduction, reduction.expiry);
-    for (int rangeIndex = 0; rangeIndex < sections.size(); rangeIndex++) {
-      ByteSlice section = sections.get(rangeIndex);
-      if (section.length() > 0) {
-        reduction.readSection(rangeIndex, section);
+    for (int rangeIndex = 0; rangeIndex < shuffleBlocks.size(); rangeIndex++) {
+      ByteSlice shuffleBlock = shuffleBlocks.get(rangeIndex);
+      if (shuffleBlock.length() > 0) {
+        reduction.readShuffleBlock(rangeIndex, shuffleBlock);
       }
       if (input.getRowCount() >= TARGET_CHUNK_ROWS) {
         reduction.reduceChunk();
@@ -159,16 +159,16 @@ final class ReduceTask {
       return state.getLookupTable(name);
     }
 
-    /** Appends a section, in the layout of {@link SectionWriter}, to the chunk. */
-    void readSection(int rangeIndex, ByteSlice section) {
-      ByteReader reader = new ByteReader(section);
+    /** Appends a shuffle block, in the layout of {@link ShuffleBlockWriter}, to the chunk. */
+    void readShuffleBlock(int rangeIndex, ByteSlice shuffleBlock) {
+      ByteReader reader = new ByteReader(shuffleBlock);
       while (readPiece(rangeIndex, reader) > 0 && hasSplits && reader.getRemaining() > 0) {
         if (input.getRowCount() >= TARGET_CHUNK_ROWS) {
           reduceChunk();
         }
       }
-      ByteSlice encodedRows = section.slice(0, section.length() - reader.getRemaining());
-      summary.shuffleChecksum -= SectionWriter.computeChecksum(state.partition, encodedRows);
+      ByteSlice encodedRows = shuffleBlock.slice(0, shuffleBlock.length() - reader.getRemaining());
+      summary.shuffleChecksum -= ShuffleBlockWriter.computeChecksum(state.partition, encodedRows);
       if (reader.getRemaining() > 0) {
         ByteSlice encodedSummary = reader.readSlice(reader.getRemaining());
         summary.addSummary(ByteStrings.parseMessage(PartitionOutput.parser(), encodedSummary));

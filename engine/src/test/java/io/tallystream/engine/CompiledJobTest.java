@@ -121,10 +121,10 @@ class CompiledJobTest {
     List<ControlTotals> totals = new ArrayList<>();
     for (int partition = 0; partition < 2; partition++) {
       TestRange range = createRange(100, 10 + partition);
-      ByteSlice section = job.mapRange(header, range.plan(), range.blocks(), both)[partition];
+      ByteSlice shuffleBlock = job.mapRange(header, range.plan(), range.blocks(), both)[partition];
       totals.add(
           job.createState(partition)
-              .applyBatch(header, List.of(section))
+              .applyBatch(header, List.of(shuffleBlock))
               .completeOutput(Map.of())
               .getTotals());
     }

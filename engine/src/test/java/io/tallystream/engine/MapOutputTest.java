@@ -39,7 +39,7 @@ class MapOutputTest {
       new Columns(new JobSchemas(INPUT, INPUT, 1, 1).getRejectSchema(), 0);
   private long bufferedRowCount;
   private long maxBufferedRowCount;
-  private long sectionByteCount;
+  private long shuffleBlockByteCount;
 
   private final CompiledJob job =
       JobCompiler.compileJob(
@@ -79,7 +79,7 @@ class MapOutputTest {
   void rejectsOnlyRecordsAboveTheirShareOnceTheRangeHasReachedItsLimit() {
     runBatch(4_000, index -> index % 2 == 0 ? 10_000 : 20, 1 << 20);
 
-    assertThat(sectionByteCount).isBetween(1L << 20, 3L << 20);
+    assertThat(shuffleBlockByteCount).isBetween(1L << 20, 3L << 20);
     assertThat(rejects.getRowCount()).isBetween(1_800, 1_999);
     for (int row = 0; row < rejects.getRowCount(); row++) {
       assertThat(rejects.getLong(3, row)).isEqualTo(10_000);
@@ -88,23 +88,23 @@ class MapOutputTest {
     assertThat(sumCounts()).isEqualTo(2_000 * 20 + (2_000L - rejects.getRowCount()) * 10_000);
   }
 
-  /** Also checks that a replay of one partition gets the same section. */
+  /** Also checks that a replay of one partition gets the same shuffle block. */
   private void runBatch(int recordCount, IntToLongFunction value, long outputLimitBytes) {
     Columns records = new Columns(INPUT, recordCount);
     records.addRows(recordCount);
     Arrays.setAll(records.getColumn(0), value);
     TestRange range = TestRange.encodeRange(0, 1, 0, records, recordCount);
     PlanRange plan = range.plan().toBuilder().setOutputLimitBytes(outputLimitBytes).build();
-    ByteSlice[] sections =
+    ByteSlice[] shuffleBlocks =
         job.mapRange(HEADER, plan, range.blocks(), BitSet.valueOf(new long[] {7}));
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       BitSet one = BitSet.valueOf(new long[] {1L << partition});
       assertThat(job.mapRange(HEADER, plan, range.blocks(), one)[partition].asByteBuffer())
-          .isEqualTo(sections[partition].asByteBuffer());
-      sectionByteCount += sections[partition].length();
+          .isEqualTo(shuffleBlocks[partition].asByteBuffer());
+      shuffleBlockByteCount += shuffleBlocks[partition].length();
       PartitionOutput output =
           job.createState(partition)
-              .applyBatch(HEADER, List.of(sections[partition]))
+              .applyBatch(HEADER, List.of(shuffleBlocks[partition]))
               .completeOutput(Map.of());
       RowCodec.appendRows(output.getRejects(), rejects);
       outputs.add(output);

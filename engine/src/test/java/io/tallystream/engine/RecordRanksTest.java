@@ -46,17 +46,17 @@ class RecordRanksTest {
   }
 
   @Test
-  void sectionSpendsNoBytesOnRecordIndexes() {
+  void shuffleBlockSpendsNoBytesOnRecordIndexes() {
     Columns records = new Columns(INPUT, 0);
     records.addRows(10_000);
     Arrays.setAll(records.getColumn(1), index -> 1 + index % 256);
     TestRange range = TestRange.encodeRange(0, 1, 0, records, 50);
 
-    ByteSlice section =
+    ByteSlice shuffleBlock =
         compileJob(1)
             .mapRange(HEADER, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))[0];
 
-    assertThat(section.length()).isBetween(10_000, 10_100);
+    assertThat(shuffleBlock.length()).isBetween(10_000, 10_100);
   }
 
   private static void checkRejectedSequences(int partitionCount, int recordCount) {
@@ -82,12 +82,12 @@ class RecordRanksTest {
     CompiledJob job = compileJob(partitionCount);
     BitSet partitions = new BitSet();
     partitions.set(0, partitionCount);
-    ByteSlice[] sections = job.mapRange(HEADER, range.plan(), range.blocks(), partitions);
+    ByteSlice[] shuffleBlocks = job.mapRange(HEADER, range.plan(), range.blocks(), partitions);
 
     Columns rejects = new Columns(new JobSchemas(INPUT, INPUT, 1, 1).getRejectSchema(), 0);
     for (int partition = 0; partition < partitionCount; partition++) {
       ReduceResult result =
-          job.createState(partition).applyBatch(HEADER, List.of(sections[partition]));
+          job.createState(partition).applyBatch(HEADER, List.of(shuffleBlocks[partition]));
       int[] rejected = result.getRejectedRecordIndexes().get(0);
       if (rejected != null) {
         PartitionOutput output =

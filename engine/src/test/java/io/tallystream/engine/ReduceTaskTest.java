@@ -34,7 +34,7 @@ class ReduceTaskTest {
   private static final Field TIME = Field.ofTimestamp("time");
   private static final Schema INPUT = Schema.of(KEY, TIME);
 
-  /** A copy of the section for each of the 60 windows would take over 1 GB. */
+  /** A copy of the shuffle block for each of the 60 windows would take over 1 GB. */
   @Test
   void reducesSlidingWindowsInBoundedMemory() {
     CompiledJob job =
@@ -52,13 +52,13 @@ class ReduceTaskTest {
     TestRange range = TestRange.encodeRange(0, 1, 0, records, 1_000);
     BatchHeader header =
         BatchHeader.newBuilder().setBatch(1).setRangeCount(1).setPlanVersion(2).build();
-    ByteSlice section =
+    ByteSlice shuffleBlock =
         job.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))[0];
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     PartitionOutput output =
-        job.createState(0).applyBatch(header, List.of(section)).completeOutput(Map.of());
+        job.createState(0).applyBatch(header, List.of(shuffleBlock)).completeOutput(Map.of());
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(64 << 20);
     Columns rows = new Columns(Schema.of(KEY, Window.START, Field.ofInteger("count")), 0);

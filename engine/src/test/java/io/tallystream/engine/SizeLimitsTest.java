@@ -46,7 +46,7 @@ class SizeLimitsTest {
             reason == null ? List.of(JobTester.createRow(7, firstCount * secondCount)) : List.of());
   }
 
-  /** Up to the limit, equal records take no bits in their section. */
+  /** Up to the limit, equal records take no bits in their shuffle block. */
   @ParameterizedTest
   @ValueSource(ints = {ReduceTask.MAX_EQUAL_ROW_COUNT, ReduceTask.MAX_EQUAL_ROW_COUNT + 1})
   void reducesARangeOfEqualRecords(int recordCount) {

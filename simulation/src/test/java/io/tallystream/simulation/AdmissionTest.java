@@ -119,7 +119,7 @@ class AdmissionTest extends ScenarioTestBase {
         .getMessageFaults()
         .addSendListener(
             message -> {
-              if (message.envelope().hasSlice()
+              if (message.envelope().hasShuffleMessage()
                   && !message.recipient().equals(getWorker(0).getSpec().name())) {
                 undelivered.add(message.envelope());
               }

@@ -21,10 +21,10 @@ import io.tallystream.metering.UsageTotalsJob;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.AllocatedRange;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BlockInterval;
-import io.tallystream.protocol.proto.CutRange;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.runtime.Checksums;
@@ -79,7 +79,7 @@ class DecoderFuzzTest {
   }
 
   @Test
-  void fuzzesMapSections() {
+  void fuzzesMapShuffleBlocks() {
     fuzzDecoder(
         mapBlock(block, RECORD_COUNT),
         input -> job.createState(0).applyBatch(HEADER, List.of(input)));
@@ -137,13 +137,13 @@ class DecoderFuzzTest {
 
   @Test
   void fuzzesMetadataEntries() {
-    fuzzDecoder(createCutEntry(), input -> new Metadata().applyEntry(input));
+    fuzzDecoder(createAllocationEntry(), input -> new Metadata().applyEntry(input));
   }
 
   @Test
   void fuzzesMetadataSnapshots() {
     Metadata metadata = new Metadata();
-    metadata.applyEntry(createCutEntry());
+    metadata.applyEntry(createAllocationEntry());
     List<ByteSlice> chunks = metadata.captureSnapshot().get();
     for (ByteSlice chunk : chunks) {
       fuzzDecoder(
@@ -156,15 +156,15 @@ class DecoderFuzzTest {
     }
   }
 
-  private ByteSlice createCutEntry() {
+  private ByteSlice createAllocationEntry() {
     ByteString runs = ByteStrings.wrapSlice(Block.decodeBlock(block).encodedRuns());
-    CutRange.Builder range =
-        CutRange.newBuilder()
+    AllocatedRange.Builder range =
+        AllocatedRange.newBuilder()
             .setBlocks(BlockInterval.newBuilder().setEnd(2))
             .addBlockRuns(runs)
             .addBlockRuns(runs);
     return Metadata.encodeEntry(
-        MetadataEntry.newBuilder().setCut(BatchCut.newBuilder().addRanges(range)));
+        MetadataEntry.newBuilder().setAllocation(BatchAllocation.newBuilder().addRanges(range)));
   }
 
   private ByteSlice mapBlock(ByteSlice encoded, int recordCount) {

@@ -17,7 +17,8 @@ class MessageSizeTest extends ScenarioTestBase {
   @SeededTest
   void boundsSliceByRangeBytes(long seed) {
     shape.putSetting(CoordinatorSettings.MAX_RANGE_BYTES, LIMIT_BYTES);
-    assertThat(measureLargestMessage(seed, BodyCase.SLICE, 0)).isBetween(1, 2 * LIMIT_BYTES);
+    assertThat(measureLargestMessage(seed, BodyCase.SHUFFLE_MESSAGE, 0))
+        .isBetween(1, 2 * LIMIT_BYTES);
   }
 
   @SeededTest
@@ -32,7 +33,8 @@ class MessageSizeTest extends ScenarioTestBase {
   @SeededTest
   void sendsLargeSliceInChunks(long seed) {
     shape.putSetting(MessengerSettings.MAX_QUEUED_BYTES, LIMIT_BYTES);
-    assertThat(measureLargestMessage(seed, BodyCase.SLICE, 0)).isGreaterThan(4 * LIMIT_BYTES);
+    assertThat(measureLargestMessage(seed, BodyCase.SHUFFLE_MESSAGE, 0))
+        .isGreaterThan(4 * LIMIT_BYTES);
     assertThat(getCount("messenger_chunked_messages_total")).isPositive();
   }
 

@@ -30,7 +30,7 @@ class RelayTest extends ScenarioTestBase {
         .getMessageFaults()
         .addSendListener(
             message -> {
-              if (message.envelope().hasSlice() || message.envelope().hasRelaySlice()) {
+              if (message.envelope().hasShuffleMessage() || message.envelope().hasRelayMessage()) {
                 sizes.accept(message.envelope().getSerializedSize());
               }
             });

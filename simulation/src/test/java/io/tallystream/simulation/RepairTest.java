@@ -230,7 +230,7 @@ class RepairTest extends ScenarioTestBase {
         .putSetting(CoordinatorSettings.RELAY_WORKER_COUNT, 4);
     startCluster(seed);
     for (int round = 0; round < 4; round++) {
-      String relay = waitForMessage(message -> message.envelope().hasRelaySlice()).recipient();
+      String relay = waitForMessage(message -> message.envelope().hasRelayMessage()).recipient();
       List<SimulatedNode> victim = List.of(cluster.getNode(relay));
       ActiveFault outage = round % 2 == 0 ? faults.killNodes(victim) : faults.cutPower(victim);
       run.waitForBatches(6);
@@ -251,7 +251,8 @@ class RepairTest extends ScenarioTestBase {
     run.waitForBatches(100);
     MessageFaults.Interceptor dropSlices =
         message ->
-            message.envelope().hasSlice() && message.sender().equals(getWorker(1).toString());
+            message.envelope().hasShuffleMessage()
+                && message.sender().equals(getWorker(1).toString());
     cluster.getMessageFaults().addInterceptor(dropSlices);
     faults.killNodes(List.of(getWorker(0))).endFault();
     simulator.runFor(1_000);

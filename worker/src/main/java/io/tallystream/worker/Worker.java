@@ -5,7 +5,7 @@ import io.tallystream.engine.JobSandbox;
 import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.execution.Executor;
@@ -46,7 +46,7 @@ public final class Worker {
     storage.serveComparisons(job.getInputSchema());
     context
         .roster()
-        .start(() -> storage.applyOrders(StorageOrders.getDefaultInstance()).getBlocksList());
+        .start(() -> storage.applyCommands(StorageCommands.getDefaultInstance()).getBlocksList());
     Receiver receiver = new Receiver(context, storage.getBlockLog(), job::expandsRecords);
     WorkerHealth health = storage.startHealthReports();
     SiteRedirector steering = new SiteRedirector(context, health::isDegraded);
@@ -61,8 +61,8 @@ public final class Worker {
   }
 
   /** Returns why this worker refuses all input now, if it does. */
-  public Optional<String> findInputObstacle() {
-    return receiver.findObstacle();
+  public Optional<String> findInputRefusalReason() {
+    return receiver.findRefusalReason();
   }
 
   /** Adds {@code POST /v1/records} and the executor's routes to {@code routes}. */

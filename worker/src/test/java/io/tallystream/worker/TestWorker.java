@@ -8,8 +8,8 @@ import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
-import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
@@ -81,16 +81,17 @@ public final class TestWorker {
     return host.callOnEventLoop(() -> action.apply(storage));
   }
 
-  public StorageInventory applyOrders(StorageOrders.Builder orders) {
-    return callStorage(target -> target.applyOrders(orders.build()));
+  public StorageInventory applyCommands(StorageCommands.Builder commands) {
+    return callStorage(target -> target.applyCommands(commands.build()));
   }
 
   public StorageInventory getInventory() {
-    return applyOrders(StorageOrders.newBuilder());
+    return applyCommands(StorageCommands.newBuilder());
   }
 
   public void releaseAllBlocks() {
-    applyOrders(StorageOrders.newBuilder().addAllReleasedBlocks(getInventory().getBlocksList()));
+    applyCommands(
+        StorageCommands.newBuilder().addAllReleasedBlocks(getInventory().getBlocksList()));
   }
 
   public long getMetric(String name) {

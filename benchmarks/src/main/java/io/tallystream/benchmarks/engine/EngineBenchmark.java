@@ -95,10 +95,10 @@ public final class EngineBenchmark {
     if (replay) {
       mapRanges("map of 1/8 partitions, ns/record", header, ranges, RECOVERY_SHARE, recordCount);
     }
-    List<ByteSlice[]> sections = mapRanges("map, ns/record", header, ranges, 1, recordCount);
+    List<ByteSlice[]> shuffleBlocks = mapRanges("map, ns/record", header, ranges, 1, recordCount);
     List<List<ByteSlice>> inputs =
         IntStream.range(0, states.size())
-            .mapToObj(partition -> sections.stream().map(array -> array[partition]).toList())
+            .mapToObj(partition -> shuffleBlocks.stream().map(array -> array[partition]).toList())
             .toList();
     long rowCount = 0;
     long outputBytes = 0;
@@ -134,12 +134,12 @@ public final class EngineBenchmark {
     BitSet partitions = new BitSet();
     IntStream.range(0, states.size()).filter(index -> index % stride == 0).forEach(partitions::set);
     long startNanos = THREADS.getCurrentThreadCpuTime();
-    List<ByteSlice[]> sections =
+    List<ByteSlice[]> shuffleBlocks =
         ranges.stream()
             .map(range -> job.mapRange(header, range.plan(), range.blocks(), partitions))
             .toList();
     addSample(sampleName, THREADS.getCurrentThreadCpuTime() - startNanos, recordCount);
-    return sections;
+    return shuffleBlocks;
   }
 
   private void runCheckpoint(PartitionState state) {

@@ -112,7 +112,7 @@ public final class FaultInjector {
         return;
       }
       if (fault.hasFlag(Flag.MID_BATCH)) {
-        waitForCut();
+        waitForAllocation();
       }
       long startMillis = clock.getMillis();
       applyFault(id, fault, nodes);
@@ -250,7 +250,7 @@ public final class FaultInjector {
   }
 
   /** Returns just after the leader has planned a batch, or after two intervals without one. */
-  private void waitForCut() throws InterruptedException {
+  private void waitForAllocation() throws InterruptedException {
     Optional<NodeSpec> leader = findLeader();
     if (leader.isPresent()) {
       long deadlineMillis = clock.getMillis() + 2 * spec.batchIntervalMillis();

@@ -70,8 +70,9 @@ public final class StageSampler {
           timelinesByBatch.values().stream()
               .filter(
                   timeline -> {
-                    long cutMillis = timeline.path("cut_time_millis").asLong() - startEpochMillis;
-                    return cutMillis >= startMillis && cutMillis < endMillis;
+                    long allocationMillis =
+                        timeline.path("cut_time_millis").asLong() - startEpochMillis;
+                    return allocationMillis >= startMillis && allocationMillis < endMillis;
                   })
               .mapToLong(timeline -> timeline.path(stage + "_millis").asLong())
               .filter(millis -> millis >= 0)

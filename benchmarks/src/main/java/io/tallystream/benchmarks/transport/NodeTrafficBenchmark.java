@@ -5,7 +5,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.security.CredentialStore;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.Slice;
+import io.tallystream.protocol.proto.ShuffleMessage;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.process.ProcessEnvironment;
@@ -26,9 +26,9 @@ public final class NodeTrafficBenchmark {
   public static void main(String[] arguments) throws InterruptedException {
     ClusterConfig config = ClusterConfig.readFile(Path.of(arguments[0]));
     int messageBytes = Integer.parseInt(arguments[1]);
-    Slice.Builder slice =
-        Slice.newBuilder().setSections(ByteString.copyFrom(new byte[messageBytes]));
-    Envelope envelope = Envelope.newBuilder().setSlice(slice).build();
+    ShuffleMessage.Builder slice =
+        ShuffleMessage.newBuilder().setShuffleBlocks(ByteString.copyFrom(new byte[messageBytes]));
+    Envelope envelope = Envelope.newBuilder().setShuffleMessage(slice).build();
     AtomicLong messageCount = new AtomicLong();
     startPeer(config, "worker-0", envelope, messageCount);
     startPeer(config, "worker-1", envelope, messageCount).run();

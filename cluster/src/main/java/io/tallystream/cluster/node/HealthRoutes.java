@@ -25,7 +25,7 @@ final class HealthRoutes {
     addRoute(
         context,
         "/ready",
-        () -> readiness.findObstacle().map(HttpResponse::createUnavailable).orElse(healthy));
+        () -> readiness.findRefusalReason().map(HttpResponse::createUnavailable).orElse(healthy));
   }
 
   private static void addRoute(NodeContext context, String path, Supplier<HttpResponse> response) {

@@ -6,5 +6,5 @@ import java.util.Optional;
 @FunctionalInterface
 public interface Readiness {
   /** Returns why the node is not ready, or nothing if it is. */
-  Optional<String> findObstacle();
+  Optional<String> findRefusalReason();
 }

@@ -53,10 +53,10 @@ final class RoleAssembly {
     JobRoutes.addRoutes(context, coordinator);
     HistoryRoutes.addRoutes(context, coordinator);
     TimeRoutes.addRoutes(context, coordinator);
-    return () -> findLogObstacle(coordinator.getStatus().log());
+    return () -> findLogRefusalReason(coordinator.getStatus().log());
   }
 
-  private static Optional<String> findLogObstacle(MetadataLog.Status log) {
+  private static Optional<String> findLogRefusalReason(MetadataLog.Status log) {
     if (!log.caughtUp()) {
       return Optional.of(
           "the metadata log is catching up; awaited members: " + log.awaitedMembers());
@@ -79,7 +79,7 @@ final class RoleAssembly {
                 context.config().job(),
                 spec.getSetting(ExecutionSettings.FUNCTION_TIMEOUT_MILLIS)));
     worker.addRoutes(context.routes());
-    return worker::findInputObstacle;
+    return worker::findInputRefusalReason;
   }
 
   private static Readiness startLedgerShard(NodeContext context) {

@@ -32,9 +32,9 @@ import io.tallystream.coordinator.leader.state.Command.StopReason;
 import io.tallystream.coordinator.leader.state.Command.TakeCheckpoint;
 import io.tallystream.coordinator.leader.state.Command.TransferSites;
 import io.tallystream.coordinator.leader.state.Policy;
-import io.tallystream.protocol.proto.BlockCopyOrder;
-import io.tallystream.protocol.proto.CheckpointCopyOrder;
-import io.tallystream.protocol.proto.CheckpointOrder;
+import io.tallystream.protocol.proto.BlockCopyCommand;
+import io.tallystream.protocol.proto.CheckpointCommand;
+import io.tallystream.protocol.proto.CheckpointCopyCommand;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Release;
 import io.tallystream.protocol.proto.SiteTransfer;
@@ -167,10 +167,10 @@ final class CommandExecutor {
     context
         .outbox
         .getPoll(attempt.worker.name)
-        .addCheckpointOrders(
-            CheckpointOrder.newBuilder()
+        .addCheckpointCommands(
+            CheckpointCommand.newBuilder()
                 .setPartition(attempt.partition)
-                .addAllHolders(command.replicas().stream().map(replica -> replica.name).toList()));
+                .addAllReplicas(command.replicas().stream().map(replica -> replica.name).toList()));
     state.checkpointProgress.recordRequest(attempt.partition, nowMillis);
   }
 
@@ -189,7 +189,7 @@ final class CommandExecutor {
         .outbox
         .getStorageCommands(copy.target().name)
         .addBlockCopies(
-            BlockCopyOrder.newBuilder().setBlocks(copy.blocks()).setSource(copy.source().name));
+            BlockCopyCommand.newBuilder().setBlocks(copy.blocks()).setSource(copy.source().name));
     countEvent("block_copy_orders_total", "Commands to copy blocks that lack a copy.");
   }
 
@@ -198,7 +198,7 @@ final class CommandExecutor {
         .outbox
         .getStorageCommands(copy.target().name)
         .addCheckpointCopies(
-            CheckpointCopyOrder.newBuilder()
+            CheckpointCopyCommand.newBuilder()
                 .setCheckpoint(copy.source().checkpoint())
                 .setSource(copy.source().replica().name));
     countEvent("checkpoint_copy_orders_total", "Commands to copy a checkpoint to another worker.");

@@ -234,7 +234,7 @@ public final class Leader {
       return;
     }
     health.handleReport(worker, report);
-    if (report.getBrief()) {
+    if (report.getHeartbeat()) {
       state.workers.acceptHeartbeat(worker, report, context.getMonotonicMillis());
       return;
     }

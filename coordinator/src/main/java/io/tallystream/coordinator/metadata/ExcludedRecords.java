@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The records that plans excluded because their ids were taken. Each is pending until a later cut
- * carries its verdict; see journal/duplicate-proof.md.
+ * The records that plans excluded because their ids were taken. Each is pending until a later
+ * allocation carries its verdict; see journal/duplicate-proof.md.
  */
 public final class ExcludedRecords {
   private static final int MAX_PENDING_RANGE_COUNT = 1 << 20;
@@ -64,7 +64,10 @@ public final class ExcludedRecords {
     return unverifiedCount;
   }
 
-  /** Returns how many more pending ranges fit in memory, which bounds the runs of the next cut. */
+  /**
+   * Returns how many more pending ranges fit in memory, which bounds the runs of the next
+   * allocation.
+   */
   public int getFreeRangeCount() {
     return Math.max(0, MAX_PENDING_RANGE_COUNT - pending.getRangeCount());
   }

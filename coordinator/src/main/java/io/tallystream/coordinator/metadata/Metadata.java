@@ -9,7 +9,7 @@ import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.Members;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -78,10 +78,10 @@ public final class Metadata {
   private int replanCount;
   private IndexSize indexSize = new IndexSize(0, 0);
 
-  /** Set from {@link #prepareEntry} until the cut is applied. */
+  /** Set from {@link #prepareEntry} until the allocation is applied. */
   private @Nullable PlanBuilder preparedPlan;
 
-  /** The watermark for a cut of release 0.1, which has no times. */
+  /** The watermark for an allocation of release 0.1, which has no times. */
   private OptionalLong watermarkMillis = OptionalLong.empty();
 
   public static ByteSlice encodeEntry(MetadataEntry.Builder entry) {
@@ -94,20 +94,27 @@ public final class Metadata {
         && ByteStrings.parseMessage(MetadataEntry.parser(), encoded).hasShardHolder();
   }
 
-  /** Returns the slow part of applying a cut, which must finish before {@link #applyEntry}. */
+  /**
+   * Returns the slow part of applying an allocation, which must finish before {@link #applyEntry}.
+   */
   public Optional<Runnable> prepareEntry(ByteSlice encoded) {
     MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
     checkVersion(entry.getFormatVersion());
-    if (!entry.hasCut() || !history.isNextEntry(entry) || !isNextCut(entry.getCut())) {
+    if (!entry.hasAllocation()
+        || !history.isNextEntry(entry)
+        || !isNextAllocation(entry.getAllocation())) {
       return Optional.empty();
     }
     PlanBuilder builder = new PlanBuilder(sequenceIndex, entry.getFormatVersion() == 1);
     preparedPlan = builder;
-    return Optional.of(() -> indexCut(entry.getCut(), entry.getFormatVersion(), builder));
+    return Optional.of(
+        () -> indexAllocation(entry.getAllocation(), entry.getFormatVersion(), builder));
   }
 
-  /** Returns whether a cut is being prepared, so that the index and times must not be read. */
-  public boolean isPreparingCut() {
+  /**
+   * Returns whether an allocation is being prepared, so that the index and times must not be read.
+   */
+  public boolean isPreparingAllocation() {
     return preparedPlan != null;
   }
 
@@ -121,7 +128,8 @@ public final class Metadata {
       return;
     }
     switch (entry.getBodyCase()) {
-      case CUT -> applyCut(entry.getCut(), entry.getFormatVersion(), computeHash(encoded));
+      case ALLOCATION ->
+          applyAllocation(entry.getAllocation(), entry.getFormatVersion(), computeHash(encoded));
       case REPLAN -> applyReplan(entry.getReplan(), computeHash(encoded));
       case PUBLISH_INTENT -> applyIntent(entry);
       case RELEASE -> applyRelease(entry.getRelease());
@@ -244,8 +252,8 @@ public final class Metadata {
   }
 
   /**
-   * Returns how many of {@code count} ids from {@code firstSequence} committed cuts have accepted.
-   * It may wait for a preparation, so call it off the main loop.
+   * Returns how many of {@code count} ids from {@code firstSequence} committed allocations have
+   * accepted. It may wait for a preparation, so call it off the main loop.
    */
   public long countAcceptedIds(long siteId, long streamId, long firstSequence, long count) {
     synchronized (sequenceIndex) {
@@ -365,19 +373,20 @@ public final class Metadata {
     return metadata;
   }
 
-  private boolean isNextCut(BatchCut cut) {
-    return cut.getPreviousPlanHash() == getLastHeader().getPlanHash();
+  private boolean isNextAllocation(BatchAllocation allocation) {
+    return allocation.getPreviousPlanHash() == getLastHeader().getPlanHash();
   }
 
-  private void indexCut(BatchCut cut, int formatVersion, PlanBuilder builder) {
+  private void indexAllocation(BatchAllocation allocation, int formatVersion, PlanBuilder builder) {
     synchronized (sequenceIndex) {
-      builder.planRanges(cut);
+      builder.planRanges(allocation);
       if (formatVersion > 1) {
         sequenceIndex.packIdsIfDue();
       }
     }
-    if (cut.hasTimes()) {
-      streamTimes.addBatch(cut.getCutTimeMillis(), cut.getTimes(), builder.getAcceptedRuns());
+    if (allocation.hasTimes()) {
+      streamTimes.addBatch(
+          allocation.getCutTimeMillis(), allocation.getTimes(), builder.getAcceptedRuns());
     }
   }
 
@@ -386,13 +395,13 @@ public final class Metadata {
   }
 
   private void checkNotPreparing() {
-    if (isPreparingCut()) {
+    if (isPreparingAllocation()) {
       throw new IllegalStateException(
           "the cut of batch=%d is being prepared".formatted(getPlannedBatch() + 1));
     }
   }
 
-  private void applyCut(BatchCut cut, int formatVersion, long planHash) {
+  private void applyAllocation(BatchAllocation allocation, int formatVersion, long planHash) {
     PlanBuilder builder = preparedPlan;
     if (builder == null) {
       return;
@@ -402,30 +411,31 @@ public final class Metadata {
     BatchHeader.Builder header =
         BatchHeader.newBuilder()
             .setBatch(previous.getBatch() + 1)
-            .setCutTimeMillis(Math.max(previous.getCutTimeMillis(), cut.getCutTimeMillis()))
-            .setRangeCount(cut.getRangesCount())
+            .setCutTimeMillis(Math.max(previous.getCutTimeMillis(), allocation.getCutTimeMillis()))
+            .setRangeCount(allocation.getRangesCount())
             .setPlanHash(planHash);
     if (formatVersion > 1) {
       header.setPlanVersion(formatVersion);
     }
     history.addBatch(header, previous.getPlanHash());
-    if (cut.hasTimes()) {
-      header.setCutTimeMillis(cut.getCutTimeMillis()).setTimes(cut.getTimes());
+    if (allocation.hasTimes()) {
+      header.setCutTimeMillis(allocation.getCutTimeMillis()).setTimes(allocation.getTimes());
       watermarkMillis =
-          cut.hasWatermarkMillis()
-              ? OptionalLong.of(cut.getWatermarkMillis())
+          allocation.hasWatermarkMillis()
+              ? OptionalLong.of(allocation.getWatermarkMillis())
               : OptionalLong.empty();
     }
     watermarkMillis.ifPresent(header::setWatermarkMillis);
-    cut.getCommandsList().forEach(command -> planCommand(command, header));
+    allocation.getCommandsList().forEach(command -> planCommand(command, header));
     jobRegistry.completeHeader(header);
 
     retainPlan(
-        ByteSlice.wrap(builder.buildPlan(cut, header.build(), excludedRecords).toByteArray()));
-    cut.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
+        ByteSlice.wrap(
+            builder.buildPlan(allocation, header.build(), excludedRecords).toByteArray()));
+    allocation.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
     updateIndexSize();
     long eventTimeMillis = Math.min(builder.getMaxAcceptedEventTime(), header.getCutTimeMillis());
-    if (!cut.hasTimes() && eventTimeMillis > watermarkMillis.orElse(Long.MIN_VALUE)) {
+    if (!allocation.hasTimes() && eventTimeMillis > watermarkMillis.orElse(Long.MIN_VALUE)) {
       watermarkMillis = OptionalLong.of(eventTimeMillis);
     }
   }

@@ -6,10 +6,10 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.AllocatedRange;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
-import io.tallystream.protocol.proto.CutRange;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PlanRange;
@@ -17,8 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Derives one plan from a cut. The first step adds its runs to the sequence index and excludes the
- * known ids; it touches nothing else, so that it can run on the state thread.
+ * Derives one plan from an allocation. The first step adds its runs to the sequence index and
+ * excludes the known ids; it touches nothing else, so that it can run on the state thread.
  */
 final class PlanBuilder implements SequenceIndex.RunVisitor {
   private final SequenceIndex index;
@@ -53,33 +53,37 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     return acceptedRuns;
   }
 
-  void planRanges(BatchCut cut) {
-    for (CutRange cutRange : cut.getRangesList()) {
-      plan.addRanges(planRange(cutRange).setRangeIndex(plan.getRangesCount()));
+  void planRanges(BatchAllocation allocation) {
+    for (AllocatedRange allocatedRange : allocation.getRangesList()) {
+      plan.addRanges(planRange(allocatedRange).setRangeIndex(plan.getRangesCount()));
     }
     manifest.setAcceptedRuns(acceptedRuns.encodeRuns()).setRecordCount(acceptedCount);
   }
 
-  /** Completes the plan after {@link #planRanges}, with the exclusions and the cut's verdicts. */
-  BatchPlan buildPlan(BatchCut cut, BatchHeader header, ExcludedRecords excludedRecords) {
+  /**
+   * Completes the plan after {@link #planRanges}, with the exclusions and the allocation's
+   * verdicts.
+   */
+  BatchPlan buildPlan(
+      BatchAllocation allocation, BatchHeader header, ExcludedRecords excludedRecords) {
     exclusions.forEach(records -> excludedRecords.addExclusion(records, header));
     manifest.setHeader(header);
     if (version1) {
       manifest.setExcludedRuns(excludedRuns.encodeRuns()).setDuplicateCount(excludedCount);
     } else {
-      VerdictPlanner.planVerdicts(cut.getVerdictsList(), excludedRecords, manifest, plan);
+      VerdictPlanner.planVerdicts(allocation.getVerdictsList(), excludedRecords, manifest, plan);
     }
     return plan.setManifest(manifest).build();
   }
 
-  private PlanRange.Builder planRange(CutRange cutRange) {
+  private PlanRange.Builder planRange(AllocatedRange allocatedRange) {
     range =
         PlanRange.newBuilder()
-            .setBlocks(cutRange.getBlocks())
-            .setOutputLimitBytes(cutRange.getOutputLimitBytes());
+            .setBlocks(allocatedRange.getBlocks())
+            .setOutputLimitBytes(allocatedRange.getOutputLimitBytes());
     rangeRecordCount = 0;
-    blockIndex = cutRange.getBlocks().getStart();
-    for (ByteString encodedRuns : cutRange.getBlockRunsList()) {
+    blockIndex = allocatedRange.getBlocks().getStart();
+    for (ByteString encodedRuns : allocatedRange.getBlockRunsList()) {
       blockStartIndex = rangeRecordCount;
       blockRuns.clear();
       blockRuns.readRuns(new ByteReader(ByteStrings.toSlice(encodedRuns)));

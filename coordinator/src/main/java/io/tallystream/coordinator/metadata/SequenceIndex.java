@@ -191,8 +191,8 @@ public final class SequenceIndex {
   }
 
   /**
-   * Returns a function that estimates the work of inserting each block of one cut, in intervals
-   * that are added or overlapped. A run that continues its stream counts nothing.
+   * Returns a function that estimates the work of inserting each block of one allocation, in
+   * intervals that are added or overlapped. A run that continues its stream counts nothing.
    */
   public ToLongFunction<RunList> createWorkEstimator() {
     Int2LongMap lastSequencesByRow = new Int2LongOpenHashMap();

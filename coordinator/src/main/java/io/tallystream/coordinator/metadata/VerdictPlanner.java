@@ -17,7 +17,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Adds the verdicts of a cut to its plan: counts to the manifest, and a range per rejecting block.
+ * Adds the verdicts of an allocation to its plan: counts to the manifest, and a range per rejecting
+ * block.
  */
 final class VerdictPlanner {
   private VerdictPlanner() {}

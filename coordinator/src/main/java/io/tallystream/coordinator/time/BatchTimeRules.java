@@ -2,7 +2,7 @@ package io.tallystream.coordinator.time;
 
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.TimeZoneRules;
@@ -14,7 +14,10 @@ import java.time.ZoneId;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** Derives the times of a cut from those of the previous batch. Every method is a pure function. */
+/**
+ * Derives the times of an allocation from those of the previous batch. Every method is a pure
+ * function.
+ */
 public final class BatchTimeRules {
   /** The most of a past stall that still counts once the cluster has caught up. */
   private static final long MAX_PAST_STALL_MILLIS = Duration.ofDays(1).toMillis();
@@ -27,12 +30,12 @@ public final class BatchTimeRules {
   }
 
   /**
-   * Returns a cut with its plan time, its times and the watermark of {@code previous}.
+   * Returns an allocation with its plan time, its times and the watermark of {@code previous}.
    *
    * @param waitMillis the longest time for which one of its records may have waited, if known
    * @param acceptClocks whether to set plan time to the agreed time, which {@code clock} must have
    */
-  public static BatchCut.Builder createCut(
+  public static BatchAllocation.Builder createAllocation(
       BatchHeader previous,
       PlanClock.Reading clock,
       long expiryTimeMillis,
@@ -41,7 +44,8 @@ public final class BatchTimeRules {
       boolean acceptClocks) {
     long planTimeMillis =
         acceptClocks ? clock.agreedMillis().orElseThrow() : clock.planTimeMillis();
-    BatchCut.Builder cut = BatchCut.newBuilder().setCutTimeMillis(planTimeMillis);
+    BatchAllocation.Builder allocation =
+        BatchAllocation.newBuilder().setCutTimeMillis(planTimeMillis);
     long earliestMillis =
         Math.min(planTimeMillis, clock.earliestClockMillis()) - waitMillis.orElse(0);
     if (previous.getBatch() > 0) {
@@ -58,13 +62,13 @@ public final class BatchTimeRules {
       times.setAcceptBatch(previous.getBatch() + 1);
     }
     if (previous.hasWatermarkMillis()) {
-      cut.setWatermarkMillis(Math.min(previous.getWatermarkMillis(), planTimeMillis));
+      allocation.setWatermarkMillis(Math.min(previous.getWatermarkMillis(), planTimeMillis));
       if (previous.getWatermarkMillis() > planTimeMillis) {
         // The windows that have started may have final rows, which a new row would replace.
         times.setReopenedFromMillis(planTimeMillis);
       }
     }
-    return cut.setTimes(EventTimeLimits.applyOptions(times, options));
+    return allocation.setTimes(EventTimeLimits.applyOptions(times, options));
   }
 
   /**

@@ -32,29 +32,29 @@ public final class InputProgress {
     }
   }
 
-  /** A watermark from records that were all received before {@code cutMillis}. */
-  private record PendingWatermark(long cutMillis, long watermarkMillis) {}
+  /** A watermark from records that were all received before {@code allocationMillis}. */
+  private record PendingWatermark(long allocationMillis, long watermarkMillis) {}
 
   private final long batchIntervalMillis;
   private final Deque<Backlog> backlogs = new ArrayDeque<>();
   private final Deque<PendingWatermark> pendingWatermarks = new ArrayDeque<>();
   private OptionalLong watermarkMillis = OptionalLong.empty();
   private long plannedUntilMillis = UNKNOWN_MILLIS;
-  private long previousCutMillis;
+  private long previousAllocationMillis;
   private long runningMillis;
 
   public InputProgress(long batchIntervalMillis, long nowMillis) {
     this.batchIntervalMillis = batchIntervalMillis;
-    previousCutMillis = nowMillis;
+    previousAllocationMillis = nowMillis;
   }
 
   /**
-   * Starts a cut, which may turn out empty.
+   * Starts an allocation, which may turn out empty.
    *
-   * @param unplanned the reported blocks that no earlier cut holds
+   * @param unplanned the reported blocks that no earlier allocation holds
    * @param reportedUntilMillis each block acknowledged before this time has been reported
    */
-  public void startCut(
+  public void startAllocation(
       long nowMillis, Map<SegmentId, Unplanned> unplanned, OptionalLong reportedUntilMillis) {
     reportedUntilMillis.ifPresent(time -> addBounded(backlogs, new Backlog(time, unplanned)));
     // A block of a later backlog may be absent only because its holders have become unreachable.
@@ -64,21 +64,25 @@ public final class InputProgress {
       plannedUntilMillis = Math.max(plannedUntilMillis, backlogs.removeFirst().timeMillis);
     }
     if (isCaughtUp(nowMillis)) {
-      runningMillis += Math.min(nowMillis - previousCutMillis, 2 * batchIntervalMillis);
+      runningMillis += Math.min(nowMillis - previousAllocationMillis, 2 * batchIntervalMillis);
     }
   }
 
-  /** Queues the watermark that the earlier cuts allow, until their concurrent input is planned. */
+  /**
+   * Queues the watermark that the earlier allocations allow, until their concurrent input is
+   * planned.
+   */
   public void proposeWatermark(long proposedMillis) {
-    addBounded(pendingWatermarks, new PendingWatermark(previousCutMillis, proposedMillis));
+    addBounded(pendingWatermarks, new PendingWatermark(previousAllocationMillis, proposedMillis));
     while (!pendingWatermarks.isEmpty()
-        && pendingWatermarks.getFirst().cutMillis - CONCURRENCY_MILLIS <= plannedUntilMillis) {
+        && pendingWatermarks.getFirst().allocationMillis - CONCURRENCY_MILLIS
+            <= plannedUntilMillis) {
       watermarkMillis = OptionalLong.of(pendingWatermarks.removeFirst().watermarkMillis);
     }
   }
 
-  public void finishCut(long nowMillis) {
-    previousCutMillis = nowMillis;
+  public void finishAllocation(long nowMillis) {
+    previousAllocationMillis = nowMillis;
   }
 
   /** Drops the watermarks from before a reset of plan time. */
@@ -92,12 +96,12 @@ public final class InputProgress {
     return watermarkMillis;
   }
 
-  /** Returns for how long this leader has cut batches without a backlog. */
+  /** Returns for how long this leader has allocated batches without a backlog. */
   public long getRunningMillis() {
     return runningMillis;
   }
 
-  /** Returns the longest time for which an acknowledged record may have awaited its cut. */
+  /** Returns the longest time for which an acknowledged record may have awaited its allocation. */
   public OptionalLong findWaitMillis(long nowMillis) {
     return plannedUntilMillis == UNKNOWN_MILLIS
         ? OptionalLong.empty()
@@ -115,7 +119,9 @@ public final class InputProgress {
     return Math.min(nowMillis - plannedUntilMillis, getMaxCaughtUpMillis());
   }
 
-  /** A block that is being replicated at one cut is in the next, which the one after it sees. */
+  /**
+   * A block that is being replicated at one allocation is in the next, which the one after it sees.
+   */
   private long getMaxCaughtUpMillis() {
     return 3 * batchIntervalMillis + 5 * CONCURRENCY_MILLIS;
   }

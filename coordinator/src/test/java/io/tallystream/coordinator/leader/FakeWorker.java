@@ -13,15 +13,15 @@ import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
-import io.tallystream.protocol.proto.ComparisonOrder;
+import io.tallystream.protocol.proto.ComparisonCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Envelope.BodyCase;
 import io.tallystream.protocol.proto.HealthReport;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.RunPage;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
-import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.proto.Verdict;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -81,7 +81,7 @@ final class FakeWorker {
                   BodyCase.BATCH_LAUNCH,
                   BodyCase.RECORD_LOOKUP,
                   BodyCase.COPY_QUERY,
-                  BodyCase.COMPARISON_ORDER)) {
+                  BodyCase.COMPARISON_COMMAND)) {
             messenger.setHandler(type, this::handleMessage);
           }
         });
@@ -120,12 +120,12 @@ final class FakeWorker {
           ResendReport.newBuilder()
               .setRequestId(envelope.getCopyQuery().getRequestId())
               .setCopies(FrameRange.encodeRanges(copies)));
-    } else if (envelope.hasComparisonOrder()) {
-      compareResends(envelope.getComparisonOrder());
+    } else if (envelope.hasComparisonCommand()) {
+      compareResends(envelope.getComparisonCommand());
     }
   }
 
-  private void compareResends(ComparisonOrder command) {
+  private void compareResends(ComparisonCommand command) {
     ResendReport.Builder report = ResendReport.newBuilder().setRequestId(command.getRequestId());
     Iterator<FrameRange> originals = FrameRange.decodeRanges(command.getOriginals()).iterator();
     for (FrameRange resend : FrameRange.decodeRanges(command.getResends())) {
@@ -155,9 +155,9 @@ final class FakeWorker {
     if (poll.hasAssignment()) {
       applyAssignment(poll.getAssignment());
     }
-    poll.getCheckpointOrdersList()
+    poll.getCheckpointCommandsList()
         .forEach(
-            command -> replicasByPartition.put(command.getPartition(), command.getHoldersList()));
+            command -> replicasByPartition.put(command.getPartition(), command.getReplicasList()));
     replicasByPartition
         .entrySet()
         .removeIf(entry -> storeCheckpoint(entry.getKey(), entry.getValue()));
@@ -167,7 +167,7 @@ final class FakeWorker {
             .setEpoch(poll.getEpoch())
             .setPollNumber(poll.getPollNumber())
             .setIncarnation(incarnation)
-            .setBrief(poll.getBrief())
+            .setHeartbeat(poll.getHeartbeat())
             .setReportNumber(++reportCount)
             .setAssignmentVersion(assignmentVersion)
             .setMembershipVersion(membershipVersion)
@@ -237,7 +237,7 @@ final class FakeWorker {
     return header == null;
   }
 
-  private StorageInventory applyStorageCommands(StorageOrders commands) {
+  private StorageInventory applyStorageCommands(StorageCommands commands) {
     commands
         .getReleasedBlocksList()
         .forEach(released -> blocks.removeInterval(released.getStart(), released.getEnd()));

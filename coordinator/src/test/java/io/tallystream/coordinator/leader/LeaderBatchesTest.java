@@ -95,7 +95,8 @@ class LeaderBatchesTest {
     List<Boolean> heartbeats =
         cluster
             .getWorker(0)
-            .listReceived(Envelope::hasWorkerPoll, envelope -> envelope.getWorkerPoll().getBrief());
+            .listReceived(
+                Envelope::hasWorkerPoll, envelope -> envelope.getWorkerPoll().getHeartbeat());
     assertThat(Collections.frequency(heartbeats, true))
         .isGreaterThan(3 * Collections.frequency(heartbeats, false));
   }

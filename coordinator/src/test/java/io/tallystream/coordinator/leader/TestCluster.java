@@ -17,12 +17,12 @@ import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
-import io.tallystream.protocol.proto.CutRange;
 import io.tallystream.protocol.proto.Degradation;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
@@ -168,11 +168,11 @@ public final class TestCluster {
       runs.addRun(1, 1, block * RECORDS_PER_BATCH, RECORDS_PER_BATCH, 0);
       appendEntry(
           MetadataEntry.newBuilder()
-              .setCut(
-                  BatchCut.newBuilder()
+              .setAllocation(
+                  BatchAllocation.newBuilder()
                       .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
                       .addRanges(
-                          CutRange.newBuilder()
+                          AllocatedRange.newBuilder()
                               .setBlocks(createBlocks(block, block + 1))
                               .addBlockRuns(runs.encodeRuns()))));
     }

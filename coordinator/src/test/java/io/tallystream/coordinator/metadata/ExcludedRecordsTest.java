@@ -6,9 +6,9 @@ import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.AllocatedRange;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchPlan;
-import io.tallystream.protocol.proto.CutRange;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.MetadataEntry;
@@ -136,22 +136,22 @@ class ExcludedRecordsTest {
   private void planFrame(FrameRange frame) {
     RunList runs = new RunList();
     runs.addRun(frame.siteId(), frame.streamId(), frame.firstSequence(), frame.count(), 0);
-    applyCut(
-        BatchCut.newBuilder()
+    applyAllocation(
+        BatchAllocation.newBuilder()
             .addRanges(
-                CutRange.newBuilder()
+                AllocatedRange.newBuilder()
                     .setBlocks(frame.toBlockInterval())
                     .addBlockRuns(runs.encodeRuns())));
   }
 
   private BatchPlan planVerdicts(Verdict... verdicts) {
-    applyCut(BatchCut.newBuilder().addAllVerdicts(List.of(verdicts)));
+    applyAllocation(BatchAllocation.newBuilder().addAllVerdicts(List.of(verdicts)));
     return metadata.getPlan(metadata.getPlannedBatch());
   }
 
-  private void applyCut(BatchCut.Builder cut) {
-    cut.setPreviousPlanHash(metadata.getLastHeader().getPlanHash());
-    metadata.applyEntry(Metadata.encodeEntry(MetadataEntry.newBuilder().setCut(cut)));
+  private void applyAllocation(BatchAllocation.Builder allocation) {
+    allocation.setPreviousPlanHash(metadata.getLastHeader().getPlanHash());
+    metadata.applyEntry(Metadata.encodeEntry(MetadataEntry.newBuilder().setAllocation(allocation)));
   }
 
   /** Returns all released blocks. */

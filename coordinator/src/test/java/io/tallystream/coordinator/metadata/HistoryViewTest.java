@@ -3,7 +3,7 @@ package io.tallystream.coordinator.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.HistoryMarks;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.HistoryLink;
 import io.tallystream.protocol.proto.HistoryMark;
@@ -17,12 +17,12 @@ class HistoryViewTest {
 
   @Test
   void tellsReleasedBatchesOfTwoBranchesApartAfterSnapshot() {
-    appendCut(metadata, 1, 0, 0);
+    appendAllocation(metadata, 1, 0, 0);
     Metadata other = Metadata.readSnapshot(metadata.captureSnapshot().get());
     HistoryMark common = view.getMark();
-    appendCut(other, 1, 1, 1);
-    appendCut(metadata, 2, 1, 1);
-    appendCut(metadata, 2, 2, 1);
+    appendAllocation(other, 1, 1, 1);
+    appendAllocation(metadata, 2, 1, 1);
+    appendAllocation(metadata, 2, 2, 1);
     metadata.applyEntry(Metadata.encodeEntry(MetadataEntry.newBuilder().setPublishIntent(3)));
     metadata.applyEntry(
         Metadata.encodeEntry(
@@ -39,10 +39,10 @@ class HistoryViewTest {
 
   @Test
   void replicaThatAppliedLostEntryKeepsItsMark() {
-    appendCut(metadata, 1, 0, 0);
-    appendCut(metadata, 1, 1, 1);
+    appendAllocation(metadata, 1, 0, 0);
+    appendAllocation(metadata, 1, 1, 1);
     HistoryMark lost = view.getMark();
-    appendCut(metadata, 2, 1, 1);
+    appendAllocation(metadata, 2, 1, 1);
     assertThat(metadata.getHistory().isDiverged()).isTrue();
     assertThat(view.getMark()).isEqualTo(lost);
   }
@@ -54,7 +54,7 @@ class HistoryViewTest {
         .build();
   }
 
-  private static void appendCut(
+  private static void appendAllocation(
       Metadata target, int branchId, int previousBranchId, long previousEntryCount) {
     target.applyEntry(
         Metadata.encodeEntry(
@@ -64,8 +64,8 @@ class HistoryViewTest {
                         .setBranchId(branchId)
                         .setPreviousBranchId(previousBranchId)
                         .setPreviousEntryCount(previousEntryCount))
-                .setCut(
-                    BatchCut.newBuilder()
+                .setAllocation(
+                    BatchAllocation.newBuilder()
                         .setPreviousPlanHash(target.getLastHeader().getPlanHash()))));
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.JobCommands;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
@@ -49,15 +49,15 @@ class JobRegistryTest {
     assertThat(metadata.getJobRegistry().getTableState("table").getVersionBatch()).isEqualTo(2);
   }
 
-  /** Cuts a batch, continues from a snapshot, and returns each command's batch. */
+  /** Allocates a batch, continues from a snapshot, and returns each command's batch. */
   private List<Long> planCommands(ControlCommand... commands) {
-    BatchCut.Builder cut =
-        BatchCut.newBuilder()
+    BatchAllocation.Builder allocation =
+        BatchAllocation.newBuilder()
             .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
             .addAllCommands(List.of(commands));
-    metadata.applyEntry(Metadata.encodeEntry(MetadataEntry.newBuilder().setCut(cut)));
+    metadata.applyEntry(Metadata.encodeEntry(MetadataEntry.newBuilder().setAllocation(allocation)));
     metadata = Metadata.readSnapshot(metadata.captureSnapshot().get());
-    return cut.getCommandsList().stream()
+    return allocation.getCommandsList().stream()
         .map(command -> metadata.findCommandBatch(command.getId()).orElseThrow())
         .toList();
   }

@@ -7,9 +7,9 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.AllocatedRange;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchPlan;
-import io.tallystream.protocol.proto.CutRange;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Release;
@@ -23,8 +23,9 @@ class MetadataTest {
 
   @Test
   void version1CutExcludesResentRecordsAndFlagsLaterEventTimes() {
-    metadata.applyEntry(createCut(0, 10, 100));
-    MetadataEntry resend = ByteStrings.parseMessage(MetadataEntry.parser(), createCut(6, 10, 200));
+    metadata.applyEntry(createAllocation(0, 10, 100));
+    MetadataEntry resend =
+        ByteStrings.parseMessage(MetadataEntry.parser(), createAllocation(6, 10, 200));
     metadata.applyEntry(
         ByteSlice.wrap(resend.toBuilder().setFormatVersion(1).build().toByteArray()));
 
@@ -38,8 +39,8 @@ class MetadataTest {
 
   @Test
   void ignoresCutThatDoesNotFollowTheLatestPlan() {
-    ByteSlice first = createCut(0, 10, 0);
-    ByteSlice competing = createCut(50, 10, 0);
+    ByteSlice first = createAllocation(0, 10, 0);
+    ByteSlice competing = createAllocation(50, 10, 0);
     metadata.applyEntry(first);
     metadata.applyEntry(competing);
     metadata.applyEntry(first);
@@ -50,7 +51,7 @@ class MetadataTest {
   @Test
   void releasesBlocksUpToTheOldestNamedCheckpointOnly() {
     for (int index = 0; index < 4; index++) {
-      metadata.applyEntry(createCut(index * 10L, 10, 0));
+      metadata.applyEntry(createAllocation(index * 10L, 10, 0));
     }
     metadata.applyEntry(createRelease(3, 2));
     metadata.applyEntry(createRelease(4, 1));
@@ -64,11 +65,11 @@ class MetadataTest {
 
   @Test
   void snapshotKeepsTheIndexOfReleasedBatches() {
-    metadata.applyEntry(createCut(0, 10, 0));
-    metadata.applyEntry(createCut(10, 10, 0));
+    metadata.applyEntry(createAllocation(0, 10, 0));
+    metadata.applyEntry(createAllocation(10, 10, 0));
     metadata.applyEntry(createRelease(2, 2));
     Metadata restored = Metadata.readSnapshot(metadata.captureSnapshot().get());
-    ByteSlice resend = createCut(0, 25, 0);
+    ByteSlice resend = createAllocation(0, 25, 0);
     metadata.applyEntry(resend);
     restored.applyEntry(resend);
 
@@ -83,29 +84,29 @@ class MetadataTest {
     for (int streamId = 0; streamId < 40_000; streamId++) {
       runs.addRun(1L << 61, streamId, 0, 1, 0);
     }
-    metadata.applyEntry(createCut(runs));
+    metadata.applyEntry(createAllocation(runs));
 
     assertThat(Metadata.readSnapshot(metadata.captureSnapshot().get()).listHashedSiteIds())
         .containsExactly(1L << 60);
   }
 
   /** Returns the next batch: one block with one run. */
-  private ByteSlice createCut(long firstSequence, long count, long maxEventTime) {
+  private ByteSlice createAllocation(long firstSequence, long count, long maxEventTime) {
     RunList runs = new RunList();
     runs.addRun(1, 1, firstSequence, count, maxEventTime);
-    return createCut(runs);
+    return createAllocation(runs);
   }
 
-  private ByteSlice createCut(RunList runs) {
+  private ByteSlice createAllocation(RunList runs) {
     long blockIndex = metadata.getPlannedBatch();
-    CutRange.Builder range =
-        CutRange.newBuilder()
+    AllocatedRange.Builder range =
+        AllocatedRange.newBuilder()
             .setBlocks(new Interval(blockIndex, blockIndex + 1).toBlockInterval(SEGMENT))
             .addBlockRuns(runs.encodeRuns());
     return Metadata.encodeEntry(
         MetadataEntry.newBuilder()
-            .setCut(
-                BatchCut.newBuilder()
+            .setAllocation(
+                BatchAllocation.newBuilder()
                     .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
                     .addRanges(range)));
   }

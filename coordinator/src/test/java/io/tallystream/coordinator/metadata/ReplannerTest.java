@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.AllocatedRange;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.ControlCommand;
-import io.tallystream.protocol.proto.CutRange;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
@@ -29,9 +29,9 @@ class ReplannerTest {
 
   @BeforeEach
   void planThreeBatches() {
-    cutBatch(0);
-    cutBatch(5); // Resends five records.
-    cutBatch(20);
+    allocateBatch(0);
+    allocateBatch(5); // Resends five records.
+    allocateBatch(20);
     applyEntry(createIntent(1));
   }
 
@@ -92,7 +92,7 @@ class ReplannerTest {
   void runsQuarantinedRecordsWithTheUpgradedCode() {
     applyEntry(createQuarantine(2, 7));
     applyEntry(createUpgrade(2, JobUpgrade.newBuilder()));
-    cutBatch(30);
+    allocateBatch(30);
 
     assertThat(metadata.findCommandBatch("upgrade")).hasValue(2);
     assertThat(metadata.getJobRegistry().getFirstBatch()).isEqualTo(2);
@@ -105,7 +105,7 @@ class ReplannerTest {
 
   @Test
   void refusesAVersionThatCannotApplyAPlannedLoad() {
-    cutBatch(
+    allocateBatch(
         30,
         JobCommands.createLookupChunk(
             LookupChunk.newBuilder().setTableName("rates").setLast(true).build()));
@@ -123,7 +123,7 @@ class ReplannerTest {
         JobUpgrade.newBuilder()
             .setClosesPeriod(true)
             .setVersion(JobVersion.newBuilder().setNumber(1));
-    cutBatch(30, JobCommands.createUpgrade("close", close.build()));
+    allocateBatch(30, JobCommands.createUpgrade("close", close.build()));
 
     applyEntry(createUpgrade(2, JobUpgrade.newBuilder()));
 
@@ -147,18 +147,18 @@ class ReplannerTest {
     assertThat(history.containsPublishedPlan(2, replacedHash)).isFalse();
   }
 
-  private void cutBatch(long firstSequence, ControlCommand... commands) {
+  private void allocateBatch(long firstSequence, ControlCommand... commands) {
     RunList runs = new RunList();
     runs.addRun(1, 1, firstSequence, 10, 0);
     long blockIndex = metadata.getPlannedBatch();
     applyEntry(
         MetadataEntry.newBuilder()
-            .setCut(
-                BatchCut.newBuilder()
+            .setAllocation(
+                BatchAllocation.newBuilder()
                     .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
                     .addAllCommands(List.of(commands))
                     .addRanges(
-                        CutRange.newBuilder()
+                        AllocatedRange.newBuilder()
                             .setBlocks(
                                 BlockInterval.newBuilder()
                                     .setStart(blockIndex)

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.TimeZoneRules;
@@ -28,26 +28,29 @@ class BatchTimeRulesTest {
 
   @Test
   void planTimeInTheFutureAgesNoRecord() {
-    BatchCut.Builder cut = createCut(FROZEN, FUTURE_MILLIS, NOW_MILLIS, FUTURE_MILLIS, false);
+    BatchAllocation.Builder allocation =
+        createAllocation(FROZEN, FUTURE_MILLIS, NOW_MILLIS, FUTURE_MILLIS, false);
 
-    assertThat(cut.getCutTimeMillis()).isEqualTo(FUTURE_MILLIS);
-    assertThat(cut.getTimes().getEarliestArrivalMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(allocation.getCutTimeMillis()).isEqualTo(FUTURE_MILLIS);
+    assertThat(allocation.getTimes().getEarliestArrivalMillis()).isEqualTo(NOW_MILLIS);
   }
 
   @Test
   void acceptingResetsPlanTimeAndTheWatermarkButReopensNoStartedWindow() {
-    BatchCut.Builder cut = createCut(FROZEN, FUTURE_MILLIS, NOW_MILLIS, FUTURE_MILLIS, true);
+    BatchAllocation.Builder allocation =
+        createAllocation(FROZEN, FUTURE_MILLIS, NOW_MILLIS, FUTURE_MILLIS, true);
 
-    assertThat(cut.getCutTimeMillis()).isEqualTo(NOW_MILLIS);
-    assertThat(cut.getWatermarkMillis()).isEqualTo(NOW_MILLIS);
-    assertThat(cut.getTimes().getReopenedFromMillis()).isEqualTo(NOW_MILLIS);
-    assertThat(cut.getTimes().getAcceptBatch()).isEqualTo(8);
+    assertThat(allocation.getCutTimeMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(allocation.getWatermarkMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(allocation.getTimes().getReopenedFromMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(allocation.getTimes().getAcceptBatch()).isEqualTo(8);
   }
 
   @Test
   void heldJumpRejectsNothingByEitherTime() {
     BatchTimes times =
-        createCut(createHeader(), NOW_MILLIS, FUTURE_MILLIS, NOW_MILLIS + 1, false).getTimes();
+        createAllocation(createHeader(), NOW_MILLIS, FUTURE_MILLIS, NOW_MILLIS + 1, false)
+            .getTimes();
 
     assertThat(times.getEarliestArrivalMillis()).isEqualTo(NOW_MILLIS);
     assertThat(times.getMaxEventTimeMillis()).isEqualTo(FUTURE_MILLIS + DAY_MILLIS);
@@ -59,7 +62,8 @@ class BatchTimeRulesTest {
     for (long runningMillis : List.of(0L, outageMillis / 2, outageMillis)) {
       long timeMillis = NOW_MILLIS + outageMillis + runningMillis;
       BatchTimes times =
-          createCut(createHeader(), timeMillis, timeMillis, NOW_MILLIS + runningMillis, false)
+          createAllocation(
+                  createHeader(), timeMillis, timeMillis, NOW_MILLIS + runningMillis, false)
               .getTimes();
 
       assertThat(timeMillis - times.getEarliestArrivalMillis())
@@ -91,7 +95,7 @@ class BatchTimeRulesTest {
     return BatchHeader.newBuilder().setBatch(1).setCutTimeMillis(NOW_MILLIS).build();
   }
 
-  private static BatchCut.Builder createCut(
+  private static BatchAllocation.Builder createAllocation(
       BatchHeader previous,
       long planTimeMillis,
       long clockMillis,
@@ -100,7 +104,7 @@ class BatchTimeRulesTest {
     PlanClock.Reading clock =
         new PlanClock.Reading(
             planTimeMillis, OptionalLong.of(clockMillis), clockMillis, clockMillis, 0, List.of());
-    return BatchTimeRules.createCut(
+    return BatchTimeRules.createAllocation(
         previous, clock, expiryTimeMillis, OptionalLong.of(0), TimeOptions.DEFAULTS, acceptClocks);
   }
 }

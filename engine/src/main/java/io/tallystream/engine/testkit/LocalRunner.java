@@ -39,11 +39,12 @@ public final class LocalRunner {
    * @throws IllegalStateException if a recomputed partition differs
    */
   public List<PartitionOutput> runBatch(BatchHeader header, List<TestRange> ranges) {
-    List<ByteSlice[]> sections = mapRanges(header, ranges, 0, states.size());
+    List<ByteSlice[]> shuffleBlocks = mapRanges(header, ranges, 0, states.size());
     List<PartitionOutput> outputs = new ArrayList<>();
     for (int partition = 0; partition < states.size(); partition++) {
       PartitionState recovered = job.readCheckpoint(updateCheckpoint(partition));
-      ReduceResult result = states.get(partition).applyBatch(header, select(sections, partition));
+      ReduceResult result =
+          states.get(partition).applyBatch(header, select(shuffleBlocks, partition));
       Map<Integer, ByteSlice> records = new TreeMap<>();
       result
           .getRejectedRecordIndexes()
@@ -90,7 +91,7 @@ public final class LocalRunner {
         .toList();
   }
 
-  private static List<ByteSlice> select(List<ByteSlice[]> sections, int partition) {
-    return sections.stream().map(rangeSections -> rangeSections[partition]).toList();
+  private static List<ByteSlice> select(List<ByteSlice[]> shuffleBlocks, int partition) {
+    return shuffleBlocks.stream().map(rangeShuffleBlocks -> rangeShuffleBlocks[partition]).toList();
   }
 }

@@ -15,15 +15,15 @@ final class MessagePolicy {
           JAR_REQUEST,
           JOB_SAMPLE,
           WORKER_REPORT,
-          SLICE,
-          RELAY_SLICE,
+          SHUFFLE_MESSAGE,
+          RELAY_MESSAGE,
           RELAY_CREDIT,
           RECORD_LOOKUP_RESULT,
           COMMIT_REQUEST,
           STATE_REQUEST,
           SEED_REQUEST ->
           sender == Role.WORKER;
-      case COPY_QUERY, COMPARISON_ORDER -> sender == Role.COORDINATOR;
+      case COPY_QUERY, COMPARISON_COMMAND -> sender == Role.COORDINATOR;
       case FORWARDED_COMPARISONS, RESEND_REPORT -> sender == Role.WORKER;
       case SHARD_STATUS, COMMIT_RESPONSE, STATE_RESPONSE -> sender == Role.LEDGER;
       case LEDGER, LEDGER_VIEW -> sender != Role.WORKER;

@@ -46,8 +46,8 @@ final class SendQueue {
   boolean addEnvelope(Envelope envelope) {
     long batch =
         switch (envelope.getBodyCase()) {
-          case SLICE -> envelope.getSlice().getBatch();
-          case RELAY_SLICE -> envelope.getRelaySlice().getBatch();
+          case SHUFFLE_MESSAGE -> envelope.getShuffleMessage().getBatch();
+          case RELAY_MESSAGE -> envelope.getRelayMessage().getBatch();
           // A probe measures the wait of everything that is queued.
           case LINK_PROBE -> latestBatch;
           default -> 0;

@@ -8,7 +8,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.FetchResponse;
 import io.tallystream.protocol.proto.LinkProbe;
-import io.tallystream.protocol.proto.Slice;
+import io.tallystream.protocol.proto.ShuffleMessage;
 import io.tallystream.protocol.proto.StorageMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +38,9 @@ class FrameWriterTest {
       FetchResponse.Builder items = FetchResponse.newBuilder().setChunkCount(random.nextInt(3));
       for (int count = random.nextInt(40); count > 0; count--) {
         items.addItems(
-            createSlice(count, random.nextInt(1 << random.nextInt(16))).getSlice().getSections());
+            createSlice(count, random.nextInt(1 << random.nextInt(16)))
+                .getShuffleMessage()
+                .getShuffleBlocks());
       }
       expected.add(
           Envelope.newBuilder()
@@ -98,9 +100,11 @@ class FrameWriterTest {
   @Test
   void passesLargeFieldWithoutCopy() {
     byte[] payload = new byte[WINDOW_BYTES / 2];
-    Slice.Builder slice = Slice.newBuilder().setSections(UnsafeByteOperations.unsafeWrap(payload));
+    ShuffleMessage.Builder slice =
+        ShuffleMessage.newBuilder().setShuffleBlocks(UnsafeByteOperations.unsafeWrap(payload));
 
-    link.writer.addEnvelope(Priority.PUBLICATION, Envelope.newBuilder().setSlice(slice).build());
+    link.writer.addEnvelope(
+        Priority.PUBLICATION, Envelope.newBuilder().setShuffleMessage(slice).build());
 
     assertThat(
             link.forward.messages.stream()

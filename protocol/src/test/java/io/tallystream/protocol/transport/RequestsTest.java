@@ -125,7 +125,7 @@ class RequestsTest {
     return client.requests.sendRequest(
         new Requests.Target("server", Priority.CHECKPOINT, deadline),
         createSlice(1, 1).toBuilder(),
-        response -> outcomes.add("response " + response.getSlice().getBatch()),
+        response -> outcomes.add("response " + response.getShuffleMessage().getBatch()),
         () -> outcomes.add("failure"));
   }
 
@@ -169,7 +169,7 @@ class RequestsTest {
     public void sendMessage(String nodeName, Priority priority, Envelope envelope) {
       outbox.add(envelope);
       priorities.add(priority);
-      sliceCount += envelope.hasSlice() ? 1 : 0;
+      sliceCount += envelope.hasShuffleMessage() ? 1 : 0;
     }
 
     @Override

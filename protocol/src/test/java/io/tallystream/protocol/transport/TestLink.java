@@ -2,7 +2,7 @@ package io.tallystream.protocol.transport;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.Slice;
+import io.tallystream.protocol.proto.ShuffleMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -27,7 +27,10 @@ final class TestLink {
     byte[] bytes = new byte[byteCount];
     new Random(batch).nextBytes(bytes);
     return Envelope.newBuilder()
-        .setSlice(Slice.newBuilder().setBatch(batch).setSections(ByteString.copyFrom(bytes)))
+        .setShuffleMessage(
+            ShuffleMessage.newBuilder()
+                .setBatch(batch)
+                .setShuffleBlocks(ByteString.copyFrom(bytes)))
         .build();
   }
 
@@ -52,6 +55,6 @@ final class TestLink {
   /** Transfers whatever can move, and returns the batches of all received slices. */
   List<Long> receiveBatches() {
     transferBytes(Long.MAX_VALUE);
-    return received.stream().map(envelope -> envelope.getSlice().getBatch()).toList();
+    return received.stream().map(envelope -> envelope.getShuffleMessage().getBatch()).toList();
   }
 }

@@ -11,7 +11,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Envelope.BodyCase;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.Revocations;
-import io.tallystream.protocol.proto.Slice;
+import io.tallystream.protocol.proto.ShuffleMessage;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.Network.Audience;
 import java.util.ArrayList;
@@ -106,12 +106,15 @@ class NetworkMessengerTest {
         startNode("first", new ClusterSpec("cluster", 1, 1000, false, SPEC.nodes(), settings));
     SimulatedHost second = startNode("second", SPEC);
     first.setMaxHeapBytes(80 << 20);
-    messengers.get("second").setHandler(BodyCase.SLICE, (sender, envelope) -> events.add("slice"));
+    messengers
+        .get("second")
+        .setHandler(BodyCase.SHUFFLE_MESSAGE, (sender, envelope) -> events.add("slice"));
     Runnable sendSlice =
         () ->
             messengers
                 .get("first")
-                .sendMessage("second", Envelope.newBuilder().setSlice(createSlice(4 << 20)));
+                .sendMessage(
+                    "second", Envelope.newBuilder().setShuffleMessage(createSlice(4 << 20)));
     sendNumbers(first, "second", 1);
 
     second.setPaused(true);
@@ -134,19 +137,20 @@ class NetworkMessengerTest {
   void deliversEnvelopeLargerThanNetworkMessage() {
     SimulatedHost first = startNode("first", SPEC);
     startNode("second", SPEC);
-    Slice expected = createSlice(Audience.NODES.getMaxMessageBytes());
+    ShuffleMessage expected = createSlice(Audience.NODES.getMaxMessageBytes());
     messengers
         .get("second")
         .setHandler(
-            BodyCase.SLICE,
-            (sender, envelope) -> events.add("intact=" + envelope.getSlice().equals(expected)));
+            BodyCase.SHUFFLE_MESSAGE,
+            (sender, envelope) ->
+                events.add("intact=" + envelope.getShuffleMessage().equals(expected)));
 
     runOn(
         first,
         () ->
             messengers
                 .get("first")
-                .sendMessage("second", Envelope.newBuilder().setSlice(expected)));
+                .sendMessage("second", Envelope.newBuilder().setShuffleMessage(expected)));
 
     simulator.runUntil("an event", 60_000, () -> !events.isEmpty());
     assertThat(events).containsExactly("intact=true");
@@ -157,7 +161,7 @@ class NetworkMessengerTest {
     SimulatedHost first = startNode("first", SPEC);
     startNode("second", SPEC);
     Envelope.Builder oversized =
-        Envelope.newBuilder().setSlice(createSlice(Messenger.MAX_ENVELOPE_BYTES));
+        Envelope.newBuilder().setShuffleMessage(createSlice(Messenger.MAX_ENVELOPE_BYTES));
 
     runOn(first, () -> messengers.get("first").sendMessage("second", oversized));
     sendNumbers(first, "second", 1);
@@ -172,7 +176,7 @@ class NetworkMessengerTest {
     SimulatedHost second =
         startNode("second", new ClusterSpec("cluster", 1, 1000, false, SPEC.nodes(), settings));
 
-    Envelope.Builder slice = Envelope.newBuilder().setSlice(createSlice(1));
+    Envelope.Builder slice = Envelope.newBuilder().setShuffleMessage(createSlice(1));
     runOn(second, () -> messengers.get("second").sendMessage("first", slice));
 
     assertThat(events).containsExactlyInAnyOrder("first lost second", "second lost first");
@@ -245,13 +249,13 @@ class NetworkMessengerTest {
     simulator.runFor(500);
   }
 
-  /** Repeats one array of random bytes until the sections exceed {@code minByteCount}. */
-  private static Slice createSlice(int minByteCount) {
+  /** Repeats one array of random bytes until the shuffle blocks exceed {@code minByteCount}. */
+  private static ShuffleMessage createSlice(int minByteCount) {
     byte[] bytes = new byte[100_003];
     new Random(1).nextBytes(bytes);
     List<ByteString> parts =
         Collections.nCopies(minByteCount / bytes.length + 1, ByteString.copyFrom(bytes));
-    return Slice.newBuilder().setSections(ByteString.copyFrom(parts)).build();
+    return ShuffleMessage.newBuilder().setShuffleBlocks(ByteString.copyFrom(parts)).build();
   }
 
   private static NodeSpec createNode(String name, Role role) {

@@ -57,7 +57,7 @@ public final class CpuCost {
       case "applyBatch", "applyBatchWithChanges", "replayBatch" ->
           microsPerReducedByte
               * ((List<?>) arguments[1])
-                  .stream().mapToLong(section -> ((ByteSlice) section).length()).sum();
+                  .stream().mapToLong(shuffleBlock -> ((ByteSlice) shuffleBlock).length()).sum();
       default -> 0;
     };
   }

@@ -9,8 +9,8 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
-import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.simulation.model.BlockContents;
@@ -140,7 +140,7 @@ public final class DurableState {
   }
 
   private void addReadableCopies(String domain, WorkerStorage storage, Consumer<String> onError) {
-    StorageInventory inventory = storage.applyOrders(StorageOrders.getDefaultInstance());
+    StorageInventory inventory = storage.applyCommands(StorageCommands.getDefaultInstance());
     for (BlockInterval held : inventory.getBlocksList()) {
       SegmentId segment = SegmentId.fromProto(held.getSegment());
       for (long index = held.getStart(); index < held.getEnd(); index++) {

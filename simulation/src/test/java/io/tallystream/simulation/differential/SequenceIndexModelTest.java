@@ -65,11 +65,11 @@ class SequenceIndexModelTest {
     metadata.applyEntry(
         Metadata.encodeEntry(
             MetadataEntry.newBuilder()
-                .setCut(
-                    BatchCut.newBuilder()
+                .setAllocation(
+                    BatchAllocation.newBuilder()
                         .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
                         .addRanges(
-                            CutRange.newBuilder()
+                            AllocatedRange.newBuilder()
                                 .addBlockRuns(runs.encodeRuns())
                                 .setBlocks(
                                     new IntervalSet.Interval(blockIndex, blockIndex + 1)

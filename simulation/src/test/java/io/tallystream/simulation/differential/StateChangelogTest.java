@@ -196,16 +196,18 @@ class StateChangelogTest {
       changedRowsByBatch.put(batch, new ArrayList<>());
       List<StateCommit> commits = new ArrayList<>();
       for (int partition : spec.listPartitions()) {
-        List<ByteSlice> sections = mapped.stream().map(range -> range[partition]).toList();
+        List<ByteSlice> shuffleBlocks = mapped.stream().map(range -> range[partition]).toList();
         PartitionOutput expected =
             completeOutput(
-                lineageStates.get(partition).applyBatch(header.build(), sections), ranges);
+                lineageStates.get(partition).applyBatch(header.build(), shuffleBlocks), ranges);
         PartitionOutput output =
             completeOutput(
                 restoredStates
                     .get(partition)
                     .applyBatchWithChanges(
-                        header.build(), sections, random.nextInt(4) == 0 ? Integer.MAX_VALUE : 1),
+                        header.build(),
+                        shuffleBlocks,
+                        random.nextInt(4) == 0 ? Integer.MAX_VALUE : 1),
                 ranges);
         assertThat(output.getOutputHash()).isEqualTo(expected.getOutputHash());
         changedRowsByBatch

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The leader's latest orders on state memory and the id index, and the sites that they limit. */
+/** The leader's latest commands on state memory and the id index, and the sites that they limit. */
 public final class AdmissionState {
   private static final AlarmType SITE_LIMITED =
       new AlarmType(

@@ -4,7 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
-import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.log.CorruptDataException;
@@ -80,13 +80,13 @@ public final class HistoryWitness {
   }
 
   /**
-   * Returns {@code orders}, without the deletions until the stored mark proves that the released
+   * Returns {@code commands}, without the deletions until the stored mark proves that the released
    * batches existed. The leader repeats them.
    */
-  public StorageOrders filterOrders(StorageOrders orders, HistoryUpdate update) {
+  public StorageCommands filterCommands(StorageCommands commands, HistoryUpdate update) {
     return !isForked() && stored.getMark().getBatch() >= update.getReleasedBatch()
-        ? orders
-        : orders.toBuilder().clearReleasedBlocks().clearObsoleteCheckpoints().build();
+        ? commands
+        : commands.toBuilder().clearReleasedBlocks().clearObsoleteCheckpoints().build();
   }
 
   private void setState(HistoryMark mark, boolean forked) {

@@ -50,7 +50,7 @@ public final class WorkerMembership {
   }
 
   /** Returns why this worker may not accept input, or null if it is a confirmed, active member. */
-  public @Nullable String findObstacle() {
+  public @Nullable String findRefusalReason() {
     return obstacle;
   }
 
@@ -113,10 +113,10 @@ public final class WorkerMembership {
   private void updateWorkers() {
     workersByName = Members.mergeWorkers(cluster, tracker.getMembership());
     activeWorkers = Members.listActiveWorkers(cluster, tracker.getMembership());
-    obstacle = describeObstacle();
+    obstacle = describeReleaseStall();
   }
 
-  private @Nullable String describeObstacle() {
+  private @Nullable String describeReleaseStall() {
     WorkerMember own = workersByName.get(ownNode.name());
     if (own != null && own.getState() != State.ACTIVE) {
       return own.getState() == State.DRAINING

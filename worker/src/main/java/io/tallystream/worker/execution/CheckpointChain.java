@@ -8,34 +8,34 @@ import java.util.List;
  * An attempt's last full image and the increments after it; see journal/incremental-checkpoints.md.
  *
  * @param latest the last image
- * @param holders the workers that all images were sent to
+ * @param replicas the workers that all images were sent to
  */
 record CheckpointChain(
     CheckpointRef latest,
-    List<String> holders,
+    List<String> replicas,
     long fullImageBytes,
     long incrementBytes,
     int incrementCount) {
   /** Bounds the reads and fetches of one checkpoint when little state changes. */
   private static final int MAX_INCREMENT_COUNT = 15;
 
-  static CheckpointChain startChain(CheckpointImage fullImage, List<String> holders) {
-    return new CheckpointChain(fullImage.checkpoint(), holders, fullImage.getByteCount(), 0, 0);
+  static CheckpointChain startChain(CheckpointImage fullImage, List<String> replicas) {
+    return new CheckpointChain(fullImage.checkpoint(), replicas, fullImage.getByteCount(), 0, 0);
   }
 
   CheckpointChain addIncrement(CheckpointImage increment) {
     return new CheckpointChain(
         increment.checkpoint(),
-        holders,
+        replicas,
         fullImageBytes,
         incrementBytes + increment.getByteCount(),
         incrementCount + 1);
   }
 
-  /** A new holder would have to fetch the whole chain, which is larger than a full image. */
-  boolean acceptsIncrement(long batch, List<String> nextHolders, long maxIncrementPercent) {
+  /** A new replica would have to fetch the whole chain, which is larger than a full image. */
+  boolean acceptsIncrement(long batch, List<String> nextReplicas, long maxIncrementPercent) {
     return batch > latest.getBatch()
-        && holders.containsAll(nextHolders)
+        && replicas.containsAll(nextReplicas)
         && incrementCount < MAX_INCREMENT_COUNT
         && 100 * incrementBytes < maxIncrementPercent * fullImageBytes;
   }

@@ -8,12 +8,12 @@ import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.BatchLaunch;
-import io.tallystream.protocol.proto.CheckpointOrder;
+import io.tallystream.protocol.proto.CheckpointCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Envelope.BodyCase;
 import io.tallystream.protocol.proto.ReceivedRanges;
 import io.tallystream.protocol.proto.RecordLookup;
-import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.worker.admission.RefusedSiteSet;
@@ -128,16 +128,16 @@ public final class Executor {
         BodyCase.BATCH_LAUNCH,
         (sender, envelope) -> jarFetcher.handleLaunch(sender, envelope.getBatchLaunch()));
     messenger.setHandler(
-        BodyCase.RELAY_SLICE,
-        (sender, envelope) -> relay.addSlice(sender, envelope.getRelaySlice()));
+        BodyCase.RELAY_MESSAGE,
+        (sender, envelope) -> relay.addMessage(sender, envelope.getRelayMessage()));
     messenger.setHandler(
         BodyCase.RECORD_LOOKUP,
         (sender, envelope) -> mapRunner.answerLookup(envelope.getRecordLookup()));
     messenger.setHandler(
-        BodyCase.SLICE,
+        BodyCase.SHUFFLE_MESSAGE,
         (sender, envelope) -> {
-          stageTimer.recordMapOutput(envelope.getSlice().getBatch());
-          if (inbox.addSlice(envelope.getSlice(), context.getMonotonicMillis())) {
+          stageTimer.recordMapOutput(envelope.getShuffleMessage().getBatch());
+          if (inbox.addMessage(envelope.getShuffleMessage(), context.getMonotonicMillis())) {
             scheduleAdvance();
           }
         });
@@ -192,21 +192,21 @@ public final class Executor {
     if (poll.hasSiteTransfer()) {
       steering.startTransfer(poll.getSiteTransfer());
     }
-    for (CheckpointOrder order : poll.getCheckpointOrdersList()) {
-      PartitionAttempt attempt = attempts.findAttempt(order.getPartition());
+    for (CheckpointCommand command : poll.getCheckpointCommandsList()) {
+      PartitionAttempt attempt = attempts.findAttempt(command.getPartition());
       if (attempt != null) {
-        attempt.checkpoints.requestCheckpoint(order.getHoldersList());
+        attempt.checkpoints.requestCheckpoint(command.getReplicasList());
       }
     }
-    if (!poll.getBrief()) {
-      warmStates.applyOrders(poll.getWarmStatesList());
+    if (!poll.getHeartbeat()) {
+      warmStates.applyCommands(poll.getWarmStatesList());
     }
-    if (poll.getBrief()) {
-      sendToLeader(WorkerReport.newBuilder().setBrief(true));
+    if (poll.getHeartbeat()) {
+      sendToLeader(WorkerReport.newBuilder().setHeartbeat(true));
     } else {
-      sendReport(worker.history().filterOrders(poll.getStorage(), poll.getHistory()), List.of());
+      sendReport(worker.history().filterCommands(poll.getStorage(), poll.getHistory()), List.of());
     }
-    if (!poll.getBrief() || poll.getCheckpointOrdersCount() > 0 || publishedMore) {
+    if (!poll.getHeartbeat() || poll.getCheckpointCommandsCount() > 0 || publishedMore) {
       scheduleAdvance();
     }
   }
@@ -225,11 +225,11 @@ public final class Executor {
   /** The poll was delayed or its sender deposed, unless the sender's log was restored. */
   private void answerIgnoredPoll(String sender, WorkerPoll poll) {
     worker.history().applyIgnoredUpdate(poll.getHistory());
-    if (!poll.getBrief()) {
+    if (!poll.getHeartbeat()) {
       WorkerReport.Builder report =
           WorkerReport.newBuilder().setEpoch(epoch).setHistoryMark(worker.history().getMark());
       if (poll.getHistory().getForked()) {
-        report.setStorage(context.storage().applyOrders(StorageOrders.getDefaultInstance()));
+        report.setStorage(context.storage().applyCommands(StorageCommands.getDefaultInstance()));
       }
       context.messenger().sendMessage(sender, Envelope.newBuilder().setHistoryReport(report));
     }
@@ -303,22 +303,22 @@ public final class Executor {
     reduceRunner.storeCheckpoints(publishedBatch);
     List<RecordLookup> lookups = rejectFetcher.takeDueLookups(context.getMonotonicMillis());
     if (!lookups.isEmpty()) {
-      sendReport(StorageOrders.getDefaultInstance(), lookups);
+      sendReport(StorageCommands.getDefaultInstance(), lookups);
     }
   }
 
   private void sendUnaskedReport() {
     if (!replaced && !leader.isEmpty()) {
-      sendReport(StorageOrders.getDefaultInstance(), List.of());
+      sendReport(StorageCommands.getDefaultInstance(), List.of());
     }
   }
 
-  private void sendReport(StorageOrders orders, List<RecordLookup> lookups) {
+  private void sendReport(StorageCommands commands, List<RecordLookup> lookups) {
     WorkerReport.Builder report =
         WorkerReport.newBuilder()
             .setReportNumber(++reportNumber)
             .setHistoryMark(worker.history().getMark())
-            .setStorage(context.storage().applyOrders(orders))
+            .setStorage(context.storage().applyCommands(commands))
             .setAssignmentVersion(assignmentVersion)
             .setRefusedSitesHash(refusedSites.getHash())
             .addAllRecordLookups(lookups)

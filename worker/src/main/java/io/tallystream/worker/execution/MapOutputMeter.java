@@ -18,7 +18,7 @@ final class MapOutputMeter {
   private double byteCount;
   private double recordCount;
 
-  /** Adds a task that produced the sections of all partitions. */
+  /** Adds a task that produced the shuffle blocks of all partitions. */
   void recordTask(long batch, PlanRange range, long taskByteCount) {
     if (batch >= latestBatch && range.getRecordCount() > 0 && !range.getRejectsOnly()) {
       boolean limited =

@@ -23,7 +23,7 @@ final class MapRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(MapRunner.class);
   private static final int MAX_PENDING_COUNT = 16_384;
 
-  /** A task's messages, and the size of its sections. */
+  /** A task's messages, and the size of its shuffle blocks. */
   private record MapOutput(List<Outgoing> messages, long byteCount) {}
 
   private final ExecutorContext context;
@@ -167,10 +167,10 @@ final class MapRunner {
 
   private MapOutput mapRange(
       BatchLaunch launch, PlanRange range, List<ByteSlice> blocks, ShuffleRoutes targets) {
-    ByteSlice[] sections =
+    ByteSlice[] shuffleBlocks =
         context.job().mapRange(launch.getHeader(), range, blocks, targets.getPartitions());
     return new MapOutput(
-        targets.createMessages(launch, range.getRangeIndex(), sections),
-        Arrays.stream(sections).mapToLong(ByteSlice::length).sum());
+        targets.createMessages(launch, range.getRangeIndex(), shuffleBlocks),
+        Arrays.stream(shuffleBlocks).mapToLong(ByteSlice::length).sum());
   }
 }

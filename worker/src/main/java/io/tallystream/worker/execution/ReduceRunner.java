@@ -223,14 +223,14 @@ final class ReduceRunner {
       long batch = input.header().getBatch();
       guard.startTask(input.header(), true, work.attempt().partition);
       if (batch <= work.attempt().spec.getCommitAfterBatch()) {
-        work.state().replayBatch(input.header(), input.sections());
+        work.state().replayBatch(input.header(), input.shuffleBlocks());
       } else {
         ReduceResult result =
             work.attempt().spec.getSendsChangelog()
                 ? work.state()
                     .applyBatchWithChanges(
-                        input.header(), input.sections(), work.minOmittedRowCount())
-                : work.state().applyBatch(input.header(), input.sections());
+                        input.header(), input.shuffleBlocks(), work.minOmittedRowCount())
+                : work.state().applyBatch(input.header(), input.shuffleBlocks());
         outputs.add(new UncommittedOutput(input.header(), result));
       }
     }

@@ -5,10 +5,10 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.RelayOrder;
-import io.tallystream.protocol.proto.RelaySlice;
+import io.tallystream.protocol.proto.RelayAssignment;
+import io.tallystream.protocol.proto.RelayMessage;
 import io.tallystream.protocol.proto.Routes;
-import io.tallystream.protocol.proto.Slice;
+import io.tallystream.protocol.proto.ShuffleMessage;
 import io.tallystream.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,11 +18,11 @@ import java.util.Map;
 /**
  * Carries the shuffle for one row of the √N × √N grid, which turns N² messages per batch into 3N.
  * As a source it collects the output of the row's mappers and sends one message to each row. As a
- * destination it collects those messages and sends one slice to each worker of the row. It stores
- * nothing: what a failed relay held is mapped again.
+ * destination it collects those messages and sends one shuffle message to each worker of the row.
+ * It stores nothing: what a failed relay held is mapped again.
  */
 final class Relay {
-  /** How long the slices that have arrived at a source wait for the rest. */
+  /** How long the shuffle messages that have arrived at a source wait for the rest. */
   private static final long SOURCE_TIMEOUT_MILLIS = Timeouts.FAILURE_MILLIS - Timeouts.POLL_MILLIS;
 
   /** Longer, so that what a source sends at its timeout does not wait a second time. */
@@ -34,7 +34,7 @@ final class Relay {
   private record Key(long epoch, long launchNumber, boolean source) {}
 
   private static final class Group {
-    final List<RelaySlice> slices = new ArrayList<>();
+    final List<RelayMessage> messages = new ArrayList<>();
     long byteCount;
     int receivedRangeCount;
     EventLoop.Timer timer = () -> {};
@@ -55,26 +55,26 @@ final class Relay {
     maxGroupBytes = context.cluster().getSetting(MessengerSettings.MAX_QUEUED_BYTES) / 2;
   }
 
-  void addSlice(String sender, RelaySlice slice) {
-    if (slice.getPartsCount() == 0) {
+  void addMessage(String sender, RelayMessage message) {
+    if (message.getPartsCount() == 0) {
       return;
     }
-    RelayOrder order = slice.getOrder();
-    boolean source = !slice.getParts(0).getRelay().isEmpty();
-    Key key = new Key(slice.getEpoch(), order.getLaunchNumber(), source);
+    RelayAssignment assignment = message.getAssignment();
+    boolean source = !message.getParts(0).getRelay().isEmpty();
+    Key key = new Key(message.getEpoch(), assignment.getLaunchNumber(), source);
     Group group = groups.computeIfAbsent(key, absentKey -> new Group());
-    group.slices.add(slice);
-    group.byteCount += slice.getSerializedSize();
-    group.receivedRangeCount += slice.getRangeCount();
+    group.messages.add(message);
+    group.byteCount += message.getSerializedSize();
+    group.receivedRangeCount += message.getRangeCount();
     if (group.receivedRangeCount
-        >= (source ? order.getRowRangeCount() : order.getLaunchRangeCount())) {
+        >= (source ? assignment.getRowRangeCount() : assignment.getLaunchRangeCount())) {
       group.timer.cancel();
       groups.remove(key);
-      forwardSlices(key, group.slices);
+      forwardMessages(key, group.messages);
     } else if (group.byteCount >= maxGroupBytes) {
       group.timer.cancel();
       forwardIncompleteGroup(key, group);
-    } else if (group.slices.size() == 1) {
+    } else if (group.messages.size() == 1) {
       group.timer.cancel();
       group.timer =
           eventLoop.schedule(
@@ -85,64 +85,71 @@ final class Relay {
   }
 
   private void forwardIncompleteGroup(Key key, Group group) {
-    forwardSlices(key, group.slices);
-    group.slices.clear();
+    forwardMessages(key, group.messages);
+    group.messages.clear();
     group.byteCount = 0;
     group.timer = eventLoop.schedule(EXPIRY_MILLIS, () -> groups.remove(key));
   }
 
-  private void forwardSlices(Key key, List<RelaySlice> slices) {
+  private void forwardMessages(Key key, List<RelayMessage> messages) {
     if (key.source()) {
-      forwardToRows(slices);
+      forwardToRows(messages);
     } else {
-      forwardToWorkers(slices);
+      forwardToWorkers(messages);
     }
   }
 
-  private void forwardToRows(List<RelaySlice> slices) {
-    RelaySlice first = slices.get(0);
-    int rangeCount = slices.stream().mapToInt(RelaySlice::getRangeCount).sum();
+  private void forwardToRows(List<RelayMessage> messages) {
+    RelayMessage first = messages.get(0);
+    int rangeCount = messages.stream().mapToInt(RelayMessage::getRangeCount).sum();
     context
         .getMetric("relayed_ranges_total", "Map outputs that this worker relayed.")
         .add(rangeCount);
     for (int index = 0; index < first.getPartsCount(); index++) {
-      RelaySlice.Part part = first.getParts(index);
-      RelaySlice.Builder slice =
+      RelayMessage.Part part = first.getParts(index);
+      RelayMessage.Builder message =
           first.toBuilder()
               .setRangeCount(rangeCount)
               .clearParts()
-              .addParts(part.toBuilder().clearRelay().setSections(joinSections(slices, index)));
-      context.messenger().sendMessage(part.getRelay(), Envelope.newBuilder().setRelaySlice(slice));
+              .addParts(
+                  part.toBuilder()
+                      .clearRelay()
+                      .setShuffleBlocks(joinShuffleBlocks(messages, index)));
+      context
+          .messenger()
+          .sendMessage(part.getRelay(), Envelope.newBuilder().setRelayMessage(message));
       credits.recordForward(true, part.getRelay());
     }
   }
 
-  private void forwardToWorkers(List<RelaySlice> slices) {
-    RelaySlice first = slices.get(0);
+  private void forwardToWorkers(List<RelayMessage> messages) {
+    RelayMessage first = messages.get(0);
     List<Routes.Destination> destinations =
         ByteStrings.parseMessage(
                 Routes.Row.parser(), ByteStrings.toSlice(first.getParts(0).getRow()))
             .getDestinationsList();
-    ByteString[] sections =
-        Sections.splitSections(
-            joinSections(slices, 0),
+    ByteString[] shuffleBlocks =
+        ShuffleBlocks.splitShuffleBlocks(
+            joinShuffleBlocks(messages, 0),
             destinations.stream().mapToInt(Routes.Destination::getPartitionsCount).toArray());
-    for (int index = 0; index < sections.length; index++) {
-      Slice.Builder slice =
-          Slice.newBuilder()
+    for (int index = 0; index < shuffleBlocks.length; index++) {
+      ShuffleMessage.Builder message =
+          ShuffleMessage.newBuilder()
               .setBatch(first.getBatch())
               .setPlanHash(first.getPlanHash())
               .setStage(first.getStage())
-              .setSections(sections[index]);
+              .setShuffleBlocks(shuffleBlocks[index]);
       context
           .messenger()
-          .sendMessage(destinations.get(index).getWorker(), Envelope.newBuilder().setSlice(slice));
+          .sendMessage(
+              destinations.get(index).getWorker(),
+              Envelope.newBuilder().setShuffleMessage(message));
       credits.recordForward(false, destinations.get(index).getWorker());
     }
   }
 
-  private static ByteString joinSections(List<RelaySlice> slices, int partIndex) {
+  private static ByteString joinShuffleBlocks(List<RelayMessage> messages, int partIndex) {
     return ByteString.copyFrom(
-        slices.stream().map(slice -> slice.getParts(partIndex).getSections()).toList());
+        messages.stream().map(message -> message.getParts(partIndex).getShuffleBlocks()).toList());
   }
 }

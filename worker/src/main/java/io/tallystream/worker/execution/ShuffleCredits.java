@@ -83,7 +83,9 @@ final class ShuffleCredits {
     }
   }
 
-  /** Withholds credit from {@code sender} if this relay cannot pass on more of its slices. */
+  /**
+   * Withholds credit from {@code sender} if this relay cannot pass on more of its shuffle messages.
+   */
   void checkSender(boolean source, String sender) {
     Stage stage = source ? sources : destinations;
     stage.blockedRecipients.removeIf(stage::canForwardTo);

@@ -3,7 +3,7 @@ package io.tallystream.worker.execution;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchHeader;
-import io.tallystream.protocol.proto.Slice;
+import io.tallystream.protocol.proto.ShuffleMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -18,31 +18,31 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Map output that awaits its reducer. A section depends only on its plan, range and partition, so
- * any sender's copy is valid and a repeated one replaces the first.
+ * Map output that awaits its reducer. A shuffle block depends only on its plan, range and
+ * partition, so any sender's copy is valid and a repeated one replaces the first.
  */
 final class ShuffleInbox {
   /** How long input that no attempt needs is kept, in case its assignment is still on the way. */
   private static final long EXPIRY_MILLIS = Timeouts.SETTLE_MILLIS;
 
   /** The complete input of one partition for one batch. */
-  record BatchInput(BatchHeader header, List<ByteSlice> sections, long byteCount) {}
+  record BatchInput(BatchHeader header, List<ByteSlice> shuffleBlocks, long byteCount) {}
 
   private static final class PartitionInput {
-    final List<ByteSlice> sections = new ArrayList<>();
+    final List<ByteSlice> shuffleBlocks = new ArrayList<>();
     final BitSet receivedRanges = new BitSet();
     int receivedCount;
     long byteCount;
 
-    void addSection(int rangeIndex, ByteSlice section) {
+    void addShuffleBlock(int rangeIndex, ByteSlice shuffleBlock) {
       if (!receivedRanges.get(rangeIndex)) {
-        while (sections.size() <= rangeIndex) {
-          sections.add(ByteSlice.EMPTY);
+        while (shuffleBlocks.size() <= rangeIndex) {
+          shuffleBlocks.add(ByteSlice.EMPTY);
         }
-        sections.set(rangeIndex, section);
+        shuffleBlocks.set(rangeIndex, shuffleBlock);
         receivedRanges.set(rangeIndex);
         receivedCount++;
-        byteCount += section.length();
+        byteCount += shuffleBlock.length();
       }
     }
   }
@@ -75,19 +75,19 @@ final class ShuffleInbox {
     launchedBatches.clear();
   }
 
-  /** Returns whether {@code slice} completed the input of a partition. */
-  boolean addSlice(Slice slice, long nowMillis) {
-    if (slice.getStage() != 0) {
+  /** Returns whether {@code message} completed the input of a partition. */
+  boolean addMessage(ShuffleMessage message, long nowMillis) {
+    if (message.getStage() != 0) {
       return false; // No attempt reduces a later stage.
     }
-    Batch batch = touchBatch(new PlanKey(slice.getBatch(), slice.getPlanHash()), nowMillis);
+    Batch batch = touchBatch(new PlanKey(message.getBatch(), message.getPlanHash()), nowMillis);
     int rangeCount = batch.header == null ? Integer.MAX_VALUE : batch.header.getRangeCount();
     boolean[] completed = {false};
-    Sections.decodeSections(
-        slice.getSections(),
-        (rangeIndex, partition, section) -> {
+    ShuffleBlocks.decodeShuffleBlocks(
+        message.getShuffleBlocks(),
+        (rangeIndex, partition, shuffleBlock) -> {
           PartitionInput input = batch.getInput(partition);
-          input.addSection(rangeIndex, section);
+          input.addShuffleBlock(rangeIndex, shuffleBlock);
           completed[0] |= input.receivedCount == rangeCount;
         });
     return completed[0];
@@ -107,7 +107,7 @@ final class ShuffleInbox {
       return null;
     }
     PartitionInput input = batch.getInput(partition);
-    return new BatchInput(batch.header, input.sections, input.byteCount);
+    return new BatchInput(batch.header, input.shuffleBlocks, input.byteCount);
   }
 
   void removeInput(int partition, long batchNumber) {

@@ -4,16 +4,16 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.RelaySlice;
+import io.tallystream.protocol.proto.RelayMessage;
 import io.tallystream.protocol.proto.Routes;
-import io.tallystream.protocol.proto.Slice;
+import io.tallystream.protocol.proto.ShuffleMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
-/** Turns a range's sections into messages, by one version of the routes. Immutable. */
+/** Turns a range's shuffle blocks into messages, by one version of the routes. Immutable. */
 final class ShuffleRoutes {
-  /** A recipient and the partitions whose sections it needs, in the order that it expects. */
+  /** A recipient and the partitions whose shuffle blocks it needs, in the order that it expects. */
   private static final class Target {
     final String worker;
     final int[] partitions;
@@ -61,44 +61,49 @@ final class ShuffleRoutes {
         : rowTargets.stream().map(target -> target.worker).toList();
   }
 
-  List<Outgoing> createMessages(BatchLaunch launch, int rangeIndex, ByteSlice[] sections) {
+  List<Outgoing> createMessages(BatchLaunch launch, int rangeIndex, ByteSlice[] shuffleBlocks) {
     return launch.hasRelay()
-        ? List.of(createRelaySlice(launch, rangeIndex, sections))
-        : createSlices(launch, rangeIndex, sections);
+        ? List.of(createRelayMessage(launch, rangeIndex, shuffleBlocks))
+        : createDirectMessages(launch, rangeIndex, shuffleBlocks);
   }
 
   /** Each row of a direct shuffle has one destination. */
-  private List<Outgoing> createSlices(BatchLaunch launch, int rangeIndex, ByteSlice[] sections) {
+  private List<Outgoing> createDirectMessages(
+      BatchLaunch launch, int rangeIndex, ByteSlice[] shuffleBlocks) {
     List<Outgoing> messages = new ArrayList<>();
     for (Target target : rowTargets) {
-      Slice.Builder slice =
-          Slice.newBuilder()
+      ShuffleMessage.Builder message =
+          ShuffleMessage.newBuilder()
               .setBatch(launch.getHeader().getBatch())
               .setPlanHash(launch.getHeader().getPlanHash())
               .setStage(launch.getStage())
-              .setSections(Sections.encodeSections(rangeIndex, target.partitions, sections));
-      messages.add(new Outgoing(target.worker, Envelope.newBuilder().setSlice(slice)));
+              .setShuffleBlocks(
+                  ShuffleBlocks.encodeShuffleBlocks(rangeIndex, target.partitions, shuffleBlocks));
+      messages.add(new Outgoing(target.worker, Envelope.newBuilder().setShuffleMessage(message)));
     }
     return messages;
   }
 
-  private Outgoing createRelaySlice(BatchLaunch launch, int rangeIndex, ByteSlice[] sections) {
-    RelaySlice.Builder slice =
-        RelaySlice.newBuilder()
+  private Outgoing createRelayMessage(
+      BatchLaunch launch, int rangeIndex, ByteSlice[] shuffleBlocks) {
+    RelayMessage.Builder message =
+        RelayMessage.newBuilder()
             .setEpoch(launch.getEpoch())
             .setBatch(launch.getHeader().getBatch())
             .setPlanHash(launch.getHeader().getPlanHash())
             .setStage(launch.getStage())
-            .setOrder(launch.getRelay())
+            .setAssignment(launch.getRelay())
             .setRangeCount(1);
     for (int index = 0; index < rowTargets.size(); index++) {
       Target target = rowTargets.get(index);
-      slice.addParts(
-          RelaySlice.Part.newBuilder()
+      message.addParts(
+          RelayMessage.Part.newBuilder()
               .setRelay(target.worker)
               .setRow(encodedRows.get(index))
-              .setSections(Sections.encodeSections(rangeIndex, target.partitions, sections)));
+              .setShuffleBlocks(
+                  ShuffleBlocks.encodeShuffleBlocks(rangeIndex, target.partitions, shuffleBlocks)));
     }
-    return new Outgoing(launch.getRelay().getRelay(), Envelope.newBuilder().setRelaySlice(slice));
+    return new Outgoing(
+        launch.getRelay().getRelay(), Envelope.newBuilder().setRelayMessage(message));
   }
 }

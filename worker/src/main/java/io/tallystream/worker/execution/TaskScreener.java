@@ -164,12 +164,12 @@ final class TaskScreener {
     if (suspect.isPresent() && needsScreening(task)) {
       ScreeningRequest request =
           startRequest(input.header(), suspect.get().getMaxPoisonCount()).build();
-      List<ByteSlice> sections = List.copyOf(input.sections());
+      List<ByteSlice> shuffleBlocks = List.copyOf(input.shuffleBlocks());
       attempt.startTask(Task.SCREEN);
       addScreening(
           task,
           input.header(),
-          () -> context.sandbox().screenTask(request, state.writeCopy(), sections),
+          () -> context.sandbox().screenTask(request, state.writeCopy(), shuffleBlocks),
           attempt::finishTask);
     }
   }

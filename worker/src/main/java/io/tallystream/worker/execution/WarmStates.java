@@ -64,12 +64,12 @@ final class WarmStates {
   }
 
   /** A state outlasts its order for a while, since the order ends with the loss that needs it. */
-  void applyOrders(List<WarmStateOrder> orders) {
+  void applyCommands(List<WarmStateOrder> orders) {
     long nowMillis = context.getMonotonicMillis();
-    for (WarmStateOrder order : orders) {
-      for (int partition : order.getPartitionsList()) {
+    for (WarmStateOrder assignment : orders) {
+      for (int partition : assignment.getPartitionsList()) {
         WarmState state = statesByPartition.computeIfAbsent(partition, WarmState::new);
-        state.ordered = order.getSource();
+        state.ordered = assignment.getSource();
         state.orderMillis = nowMillis;
       }
     }

@@ -75,7 +75,7 @@ public final class Receiver {
   }
 
   /** Returns why a sender should use another worker now, if it should. */
-  public Optional<String> findObstacle() {
+  public Optional<String> findRefusalReason() {
     return Optional.ofNullable(findDeferral())
         .filter(Deferral::switchReceiver)
         .map(Deferral::reason);
@@ -83,10 +83,10 @@ public final class Receiver {
 
   /** Returns why no input is admitted now, or null. */
   private @Nullable Deferral findDeferral() {
-    String membershipObstacle = context.roster().findObstacle();
-    if (membershipObstacle != null) {
-      int delayMillis = membershipObstacle.equals(WorkerMembership.UNCONFIRMED) ? 100 : 1_000;
-      return new Deferral(delayMillis, true, membershipObstacle);
+    String membershipRefusalReason = context.roster().findRefusalReason();
+    if (membershipRefusalReason != null) {
+      int delayMillis = membershipRefusalReason.equals(WorkerMembership.UNCONFIRMED) ? 100 : 1_000;
+      return new Deferral(delayMillis, true, membershipRefusalReason);
     }
     if (context.history().isForked()) {
       return Deferral.FORKED;

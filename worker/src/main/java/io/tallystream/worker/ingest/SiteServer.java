@@ -223,7 +223,7 @@ public final class SiteServer {
         return;
       }
       if (version > SiteMessage.VERSION
-          && (steering.getRefusalWindow() != 0 || receiver.findObstacle().isPresent())) {
+          && (steering.getRefusalWindow() != 0 || receiver.findRefusalReason().isPresent())) {
         sendAnswer(UNFIT_AS_HOME);
       }
       sendAnswer(

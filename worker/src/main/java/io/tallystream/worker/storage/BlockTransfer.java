@@ -2,41 +2,41 @@ package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.SegmentId;
-import io.tallystream.protocol.proto.BlockCopyOrder;
+import io.tallystream.protocol.proto.BlockCopyCommand;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches the blocks of a copy order that this worker lacks, in ascending order. */
+/** Fetches the blocks of a copy command that this worker lacks, in ascending order. */
 final class BlockTransfer implements Transfer {
-  private final BlockCopyOrder order;
+  private final BlockCopyCommand command;
   private final BlockStore blocks;
   private final DiskSpace diskSpace;
   private long nextIndex;
 
-  BlockTransfer(BlockCopyOrder order, BlockStore blocks, DiskSpace diskSpace) {
-    this.order = order;
+  BlockTransfer(BlockCopyCommand command, BlockStore blocks, DiskSpace diskSpace) {
+    this.command = command;
     this.blocks = blocks;
     this.diskSpace = diskSpace;
-    nextIndex = order.getBlocks().getStart();
+    nextIndex = command.getBlocks().getStart();
   }
 
   @Override
   public SegmentId getKey() {
-    return SegmentId.fromProto(order.getBlocks().getSegment());
+    return SegmentId.fromProto(command.getBlocks().getSegment());
   }
 
   @Override
   public String getSource() {
-    return order.getSource();
+    return command.getSource();
   }
 
   @Override
   public FetchRequest.@Nullable Builder createRequest() {
     BlockInterval missing =
-        blocks.findMissingBlocks(order.getBlocks().toBuilder().setStart(nextIndex).build());
+        blocks.findMissingBlocks(command.getBlocks().toBuilder().setStart(nextIndex).build());
     return missing == null ? null : FetchRequest.newBuilder().setBlocks(missing);
   }
 

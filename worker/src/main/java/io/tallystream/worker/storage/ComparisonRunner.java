@@ -6,7 +6,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.proto.ComparisonOrder;
+import io.tallystream.protocol.proto.ComparisonCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.Verdict;
@@ -26,9 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a worker's two steps of a {@link ComparisonOrder}: it reads and forwards the resends, and it
- * compares forwarded resends with their originals. A step skips the blocks that it cannot read and
- * whatever exceeds its limits, and the leader orders those records again.
+ * Runs a worker's two steps of a {@link ComparisonCommand}: it reads and forwards the resends, and
+ * it compares forwarded resends with their originals. A step skips the blocks that it cannot read
+ * and whatever exceeds its limits, and the leader requests those records again.
  */
 final class ComparisonRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ComparisonRunner.class);
@@ -36,7 +36,7 @@ final class ComparisonRunner {
   private static final long MAX_READ_BYTES = 64 << 20;
   private static final int MAX_PENDING_COUNT = 4096;
 
-  /** One element of each of an order's lists. */
+  /** One element of each of a command's lists. */
   private record Comparison(FrameRange resend, FrameRange original, ByteString resendBody) {
     boolean hasOriginal() {
       return original.count() > 0;
@@ -88,14 +88,14 @@ final class ComparisonRunner {
             Timeouts.RESTART_MILLIS, () -> frameCache.evictEntries(context.getMonotonicMillis()));
   }
 
-  void forwardResends(String leader, ComparisonOrder order) {
-    List<BlockGroup> groups = groupByBlock(listComparisons(order), Comparison::resend);
+  void forwardResends(String leader, ComparisonCommand command) {
+    List<BlockGroup> groups = groupByBlock(listComparisons(command), Comparison::resend);
     submitTask(
-        order.getOriginalHolder(),
+        command.getOriginalReplica(),
         Priority.QUERY,
         groups,
         () -> {
-          ComparisonOrder.Builder forwarded = order.toBuilder().setLeader(leader);
+          ComparisonCommand.Builder forwarded = command.toBuilder().setLeader(leader);
           List<FrameRange> resends = new ArrayList<>();
           List<FrameRange> originals = new ArrayList<>();
           runSteps(
@@ -115,19 +115,20 @@ final class ComparisonRunner {
         });
   }
 
-  void compareResends(ComparisonOrder order) {
+  void compareResends(ComparisonCommand command) {
     Map<Boolean, List<Comparison>> byHasOriginal =
-        listComparisons(order).stream().collect(Collectors.partitioningBy(Comparison::hasOriginal));
+        listComparisons(command).stream()
+            .collect(Collectors.partitioningBy(Comparison::hasOriginal));
     List<BlockGroup> groups =
         groupByBlock(byHasOriginal.getOrDefault(true, List.of()), Comparison::original);
     submitTask(
-        order.getLeader(),
+        command.getLeader(),
         Priority.CONTROL,
         groups,
         () -> {
           RecordComparator comparator = new RecordComparator(schema);
           ResendReport.Builder report =
-              ResendReport.newBuilder().setRequestId(order.getRequestId());
+              ResendReport.newBuilder().setRequestId(command.getRequestId());
           for (Comparison comparison : byHasOriginal.getOrDefault(false, List.of())) {
             addVerdicts(comparator, comparison, null, report);
           }
@@ -139,13 +140,13 @@ final class ComparisonRunner {
         });
   }
 
-  private static List<Comparison> listComparisons(ComparisonOrder order) {
-    List<FrameRange> resends = FrameRange.decodeRanges(order.getResends());
-    List<FrameRange> originals = FrameRange.decodeRanges(order.getOriginals());
+  private static List<Comparison> listComparisons(ComparisonCommand command) {
+    List<FrameRange> resends = FrameRange.decodeRanges(command.getResends());
+    List<FrameRange> originals = FrameRange.decodeRanges(command.getOriginals());
     List<Comparison> comparisons = new ArrayList<>(resends.size());
     for (int index = 0; index < resends.size(); index++) {
       ByteString body =
-          order.getResendBodiesCount() == 0 ? ByteString.EMPTY : order.getResendBodies(index);
+          command.getResendBodiesCount() == 0 ? ByteString.EMPTY : command.getResendBodies(index);
       comparisons.add(new Comparison(resends.get(index), originals.get(index), body));
     }
     return comparisons;

@@ -6,9 +6,9 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageMessage;
-import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
@@ -17,7 +17,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Assembles a worker's stores, replication and repair, and routes messages and orders to them. */
+/**
+ * Assembles a worker's stores, replication and repair, and routes messages and commands to them.
+ */
 public final class StorageService implements WorkerStorage {
   private final WorkerContext context;
   private final SegmentId ownSegment;
@@ -84,8 +86,8 @@ public final class StorageService implements WorkerStorage {
         Envelope.BodyCase.COPY_QUERY,
         (sender, envelope) -> finder.handleQuery(sender, envelope.getCopyQuery()));
     messenger.setHandler(
-        Envelope.BodyCase.COMPARISON_ORDER,
-        (sender, envelope) -> runner.forwardResends(sender, envelope.getComparisonOrder()));
+        Envelope.BodyCase.COMPARISON_COMMAND,
+        (sender, envelope) -> runner.forwardResends(sender, envelope.getComparisonCommand()));
     messenger.setHandler(
         Envelope.BodyCase.FORWARDED_COMPARISONS,
         (sender, envelope) -> runner.compareResends(envelope.getForwardedComparisons()));
@@ -122,28 +124,32 @@ public final class StorageService implements WorkerStorage {
   }
 
   @Override
-  public StorageInventory applyOrders(StorageOrders orders) {
-    blocks.releaseBlocks(orders.getReleasedBlocksList());
-    for (CheckpointRef obsolete : orders.getObsoleteCheckpointsList()) {
+  public StorageInventory applyCommands(StorageCommands commands) {
+    blocks.releaseBlocks(commands.getReleasedBlocksList());
+    for (CheckpointRef obsolete : commands.getObsoleteCheckpointsList()) {
       checkpointTransfers.cancelTransfer(obsolete);
       checkpoints.deleteCheckpoint(obsolete);
     }
     blockTransfers.setRepairs(
-        orders.getBlockCopiesList().stream()
-            .map(order -> new BlockTransfer(order, blocks, diskSpace))
+        commands.getBlockCopiesList().stream()
+            .map(command -> new BlockTransfer(command, blocks, diskSpace))
             .toList());
     checkpointTransfers.setRepairs(
-        orders.getCheckpointCopiesList().stream()
+        commands.getCheckpointCopiesList().stream()
             .map(
-                order ->
+                command ->
                     new CheckpointTransfer(
-                        order.getCheckpoint(), order.getSource(), checkpoints, diskSpace, () -> {}))
+                        command.getCheckpoint(),
+                        command.getSource(),
+                        checkpoints,
+                        diskSpace,
+                        () -> {}))
             .toList());
     return StorageInventory.newBuilder()
         .setOwnSegment(ownSegment.toProto())
         .addAllBlocks(blocks.listSyncedBlocks())
         .addAllCheckpoints(checkpoints.listCheckpoints())
-        .addAllRunPages(runPages.createPages(orders.getRunRequestsList()))
+        .addAllRunPages(runPages.createPages(commands.getRunRequestsList()))
         .setLogUsagePercent(diskSpace.getUsagePercent())
         .setUnverified(maintainers.stream().anyMatch(LogMaintainer::hasUnverifiedRecords))
         .build();

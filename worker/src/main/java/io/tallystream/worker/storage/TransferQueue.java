@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a few {@link Transfer}s at a time, each with one page in flight. A failed transfer is not
- * retried here: the leader repeats its orders.
+ * retried here: the leader repeats its commands.
  */
 final class TransferQueue {
   private static final class RunningTransfer {
@@ -58,7 +58,7 @@ final class TransferQueue {
     repairBytesPerSecond = context.getScaledSetting(StorageSettings.REPAIR_BYTES_PER_SECOND);
     nextRepairMillis = (double) context.getMonotonicMillis();
     repairedBytes =
-        context.getMetric(subject + "_repaired_bytes_total", "Bytes fetched on a copy order.");
+        context.getMetric(subject + "_repaired_bytes_total", "Bytes fetched on a copy command.");
     failureCount =
         context.getMetric(subject + "_transfer_failures_total", "Copies that ended incomplete.");
     context.messenger().addDisconnectListener(this::failRepairsFrom);

@@ -5,7 +5,7 @@ import io.tallystream.protocol.HealthIntervals;
 import io.tallystream.protocol.RecentPeak;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.proto.HealthOrders;
+import io.tallystream.protocol.proto.HealthCommands;
 import io.tallystream.protocol.proto.HealthReport;
 import io.tallystream.protocol.proto.LoadTest;
 import io.tallystream.protocol.proto.WorkerPoll;
@@ -28,7 +28,7 @@ public final class WorkerHealth {
   private static final int LOAD_TEST_CHUNK_BYTES = 1 << 20;
 
   /** Without a leader, nobody would notice that the healthy workers have become too few. */
-  private static final long ORDERS_TIMEOUT_MILLIS = Timeouts.LOSS_MILLIS;
+  private static final long COMMANDS_TIMEOUT_MILLIS = Timeouts.LOSS_MILLIS;
 
   private final WorkerContext context;
   private final List<BlobStore> stores;
@@ -37,8 +37,8 @@ public final class WorkerHealth {
   private final LinkMonitor links;
   private final RecentPeak diskWait;
   private @Nullable TaskExecutor loadTestExecutor;
-  private HealthOrders orders = HealthOrders.getDefaultInstance();
-  private long ordersMillis;
+  private HealthCommands commands = HealthCommands.getDefaultInstance();
+  private long commandsMillis;
   private long loadTestId;
   private OptionalLong diskTestStartMillis = OptionalLong.empty();
   private long sentBytes;
@@ -58,24 +58,24 @@ public final class WorkerHealth {
         LinkMonitor.start(
             context.getEventLoop(), context.cluster(), Role.WORKER, context.messenger());
     diskWait = new RecentPeak(intervals.getRetentionMillis());
-    ordersMillis = context.getMonotonicMillis();
+    commandsMillis = context.getMonotonicMillis();
     context.getEventLoop().scheduleRepeating(intervals.probeMillis(), this::runTick);
   }
 
   /** Returns whether the leader has moved this worker's load to others. */
   public boolean isDegraded() {
-    return orders.hasDegradation();
+    return commands.hasDegradation();
   }
 
   public void handlePoll(WorkerPoll poll) {
-    ordersMillis = context.getMonotonicMillis();
+    commandsMillis = context.getMonotonicMillis();
     if (!poll.hasHealth()) {
       return;
     }
-    HealthOrders newOrders = poll.getHealth();
-    replaceOrders(newOrders);
-    if (newOrders.hasLoadTest() && newOrders.getLoadTest().getId() != loadTestId) {
-      startLoadTest(newOrders.getLoadTest());
+    HealthCommands newCommands = poll.getHealth();
+    replaceCommands(newCommands);
+    if (newCommands.hasLoadTest() && newCommands.getLoadTest().getId() != loadTestId) {
+      startLoadTest(newCommands.getLoadTest());
     }
   }
 
@@ -89,16 +89,17 @@ public final class WorkerHealth {
             .setWrittenBytesPerSecond((long) writtenBytesPerSecond)
             .setLoadTestId(loadTestId);
     if (isDegraded()) {
-      report.setDegradation(orders.getDegradation());
+      report.setDegradation(commands.getDegradation());
     }
     return report.build();
   }
 
-  private void replaceOrders(HealthOrders newOrders) {
-    boolean changed = !newOrders.getDegradedWorkersList().equals(orders.getDegradedWorkersList());
-    orders = newOrders;
+  private void replaceCommands(HealthCommands newCommands) {
+    boolean changed =
+        !newCommands.getDegradedWorkersList().equals(commands.getDegradedWorkersList());
+    commands = newCommands;
     if (changed) {
-      degradedWorkersListener.accept(newOrders.getDegradedWorkersList());
+      degradedWorkersListener.accept(newCommands.getDegradedWorkersList());
     }
   }
 
@@ -118,12 +119,12 @@ public final class WorkerHealth {
     writtenBytes = newWrittenBytes;
     sentBytesPerSecond = updateRate(sentBytesPerSecond, links.getSentBytes() - sentBytes);
     sentBytes = links.getSentBytes();
-    long unpolledMillis = context.getMonotonicMillis() - ordersMillis;
+    long unpolledMillis = context.getMonotonicMillis() - commandsMillis;
     if (unpolledMillis > intervals.getSlowWaitMillis()) {
       links.watchCoordinators();
     }
-    if (unpolledMillis > ORDERS_TIMEOUT_MILLIS) {
-      replaceOrders(HealthOrders.getDefaultInstance());
+    if (unpolledMillis > COMMANDS_TIMEOUT_MILLIS) {
+      replaceCommands(HealthCommands.getDefaultInstance());
     }
   }
 

@@ -3,8 +3,8 @@ package io.tallystream.worker.storage;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
-import io.tallystream.protocol.proto.StorageOrders;
 import java.io.IOException;
 import java.util.List;
 
@@ -36,6 +36,6 @@ public interface WorkerStorage {
    */
   boolean canExtendCheckpoint(CheckpointRef checkpoint);
 
-  /** Starts to carry out {@code orders} and returns the inventory with the requested runs. */
-  StorageInventory applyOrders(StorageOrders orders);
+  /** Starts to carry out {@code commands} and returns the inventory with the requested runs. */
+  StorageInventory applyCommands(StorageCommands commands);
 }

@@ -10,7 +10,7 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.AttemptSpec;
-import io.tallystream.protocol.proto.CheckpointOrder;
+import io.tallystream.protocol.proto.CheckpointCommand;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.LookupTablePage;
@@ -187,8 +187,8 @@ class ExecutorCommitTest {
     cluster.pollWorker(
         0,
         poll ->
-            poll.addCheckpointOrders(
-                CheckpointOrder.newBuilder().addAllHolders(List.of("w0", "w3"))));
+            poll.addCheckpointCommands(
+                CheckpointCommand.newBuilder().addAllReplicas(List.of("w0", "w3"))));
   }
 
   private void publishBatch(long batch) {

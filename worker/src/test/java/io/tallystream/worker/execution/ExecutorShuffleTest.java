@@ -12,7 +12,7 @@ import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.RecordLookup;
-import io.tallystream.protocol.proto.RelayOrder;
+import io.tallystream.protocol.proto.RelayAssignment;
 import io.tallystream.protocol.proto.Routes;
 import io.tallystream.protocol.proto.StageTimes;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -93,7 +93,7 @@ class ExecutorShuffleTest {
     List<String> recipients = new ArrayList<>();
     cluster.messageFaults.addSendListener(
         message -> {
-          if (message.envelope().hasRelaySlice()) {
+          if (message.envelope().hasRelayMessage()) {
             recipients.add(message.recipient());
           }
         });
@@ -186,7 +186,7 @@ class ExecutorShuffleTest {
   void answersHeartbeatWithoutProgressAndKeepsLoadShare() {
     assertThat(
             cluster
-                .pollWorker(0, poll -> poll.setBrief(true).setLoadSharePercent(80))
+                .pollWorker(0, poll -> poll.setHeartbeat(true).setLoadSharePercent(80))
                 .getAttemptsList())
         .isEmpty();
     assertThat(cluster.pollWorker(0).getLoadSharePercent()).isEqualTo(80);
@@ -198,7 +198,7 @@ class ExecutorShuffleTest {
         .setRoutes(
             Routes.newBuilder().addRows(ExecutorCluster.createRow(0, 1)).build().toByteString())
         .setRelay(
-            RelayOrder.newBuilder()
+            RelayAssignment.newBuilder()
                 .setRelay("w3")
                 .setLaunchNumber(1)
                 .setRowRangeCount(2)

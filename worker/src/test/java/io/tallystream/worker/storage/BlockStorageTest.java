@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.proto.BlockCopyOrder;
+import io.tallystream.protocol.proto.BlockCopyCommand;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.RunPage;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageMessage;
-import io.tallystream.protocol.proto.StorageOrders;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
@@ -45,7 +45,7 @@ class BlockStorageTest {
     for (int pollIndex = 0; pollIndex < 20; pollIndex++) {
       for (RunPage page :
           holder
-              .applyOrders(StorageOrders.newBuilder().addRunRequests(request))
+              .applyCommands(StorageCommands.newBuilder().addRunRequests(request))
               .getRunPagesList()) {
         assertThat(page.getBlockRunsCount()).isLessThan(5);
         assertThat(page.getBlocks().getStart()).isEqualTo(request.getStart());
@@ -141,8 +141,8 @@ class BlockStorageTest {
     cluster.connectSite(0).sendAcknowledgedFrames(6, 1);
     TestWorker worker = cluster.getWorker(0);
     BlockInterval all = worker.getInventory().getBlocks(0);
-    worker.applyOrders(
-        StorageOrders.newBuilder().addReleasedBlocks(all.toBuilder().setStart(2).setEnd(4)));
+    worker.applyCommands(
+        StorageCommands.newBuilder().addReleasedBlocks(all.toBuilder().setStart(2).setEnd(4)));
     assertThat(worker.readAllRows()).extracting("sequence").containsExactly(0L, 1L, 4L, 5L);
     assertThatThrownBy(() -> worker.readItems(storage -> storage.createBlockReader(all)))
         .hasCauseInstanceOf(IOException.class)
@@ -194,12 +194,12 @@ class BlockStorageTest {
     cluster.simulator.runFor(100);
     BlockInterval blocks = cluster.getWorker(1).getInventory().getBlocks(0);
     TestWorker target = cluster.getWorker(3);
-    StorageOrders.Builder orders =
-        StorageOrders.newBuilder()
-            .addBlockCopies(BlockCopyOrder.newBuilder().setBlocks(blocks).setSource("worker-1"));
+    StorageCommands.Builder commands =
+        StorageCommands.newBuilder()
+            .addBlockCopies(BlockCopyCommand.newBuilder().setBlocks(blocks).setSource("worker-1"));
     cluster.messageFaults.setRandomFaults(0.2, 300);
     int pollCount = 0;
-    while (!target.applyOrders(orders).getBlocksList().equals(List.of(blocks))) {
+    while (!target.applyCommands(commands).getBlocksList().equals(List.of(blocks))) {
       assertThat(++pollCount).isLessThan(600);
       cluster.simulator.runFor(100);
     }

@@ -3,9 +3,9 @@ package io.tallystream.worker.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.proto.CheckpointCopyOrder;
+import io.tallystream.protocol.proto.CheckpointCopyCommand;
 import io.tallystream.protocol.proto.CheckpointRef;
-import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.worker.TestWorker;
 import io.tallystream.worker.TestWorkers;
 import io.tallystream.worker.context.StorageSettings;
@@ -66,10 +66,12 @@ class CheckpointStorageTest {
     holder.host.getDisk().flipRandomBit(name -> name.startsWith("checkpoint-"));
     cluster.simulator.runFor(3_000);
     assertThat(holder.getInventory().getCheckpointsList()).isEmpty();
-    holder.applyOrders(
-        StorageOrders.newBuilder()
+    holder.applyCommands(
+        StorageCommands.newBuilder()
             .addCheckpointCopies(
-                CheckpointCopyOrder.newBuilder().setCheckpoint(checkpoint).setSource("worker-2")));
+                CheckpointCopyCommand.newBuilder()
+                    .setCheckpoint(checkpoint)
+                    .setSource("worker-2")));
     cluster.simulator.runFor(500);
     assertHoldsExactly(holder, checkpoint);
   }
@@ -84,7 +86,7 @@ class CheckpointStorageTest {
       if (batch % 40 == 0) {
         longLived.add(checkpoint);
       } else {
-        holder.applyOrders(StorageOrders.newBuilder().addObsoleteCheckpoints(checkpoint));
+        holder.applyCommands(StorageCommands.newBuilder().addObsoleteCheckpoints(checkpoint));
       }
     }
     cluster.simulator.runFor(2_000);
@@ -101,10 +103,11 @@ class CheckpointStorageTest {
   void keepsObsoleteImageUntilNoIncrementExtendsIt() {
     TestWorker holder = cluster.getWorker(0);
     List<CheckpointRef> chain = storeChain("worker-0");
-    holder.applyOrders(StorageOrders.newBuilder().addAllObsoleteCheckpoints(chain.subList(0, 2)));
+    holder.applyCommands(
+        StorageCommands.newBuilder().addAllObsoleteCheckpoints(chain.subList(0, 2)));
     assertThat(holder.getInventory().getCheckpointsList()).containsExactly(chain.get(2));
     assertChainIntact(holder, chain);
-    holder.applyOrders(StorageOrders.newBuilder().addObsoleteCheckpoints(chain.get(2)));
+    holder.applyCommands(StorageCommands.newBuilder().addObsoleteCheckpoints(chain.get(2)));
     cluster.simulator.runFor(1_500);
     assertThat(holder.getMetric("checkpoint_log_bytes")).isZero();
   }
@@ -114,12 +117,12 @@ class CheckpointStorageTest {
     List<CheckpointRef> chain = storeChain("worker-0");
     cluster
         .getWorker(0)
-        .applyOrders(StorageOrders.newBuilder().addAllObsoleteCheckpoints(chain.subList(0, 2)));
+        .applyCommands(StorageCommands.newBuilder().addAllObsoleteCheckpoints(chain.subList(0, 2)));
     TestWorker target = cluster.getWorker(1);
-    target.applyOrders(
-        StorageOrders.newBuilder()
+    target.applyCommands(
+        StorageCommands.newBuilder()
             .addCheckpointCopies(
-                CheckpointCopyOrder.newBuilder()
+                CheckpointCopyCommand.newBuilder()
                     .setCheckpoint(chain.get(2))
                     .setSource("worker-0")));
     cluster.simulator.runFor(1_000);

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.context;
 
-import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.WorkerPoll;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,7 +9,7 @@ import java.util.Objects;
 /** The commands that wait for each worker's next poll, by worker name. */
 public final class PollOutbox {
   private final Map<String, WorkerPoll.Builder> pollsByWorker = new HashMap<>();
-  private final Map<String, StorageOrders.Builder> storageCommandsByWorker = new HashMap<>();
+  private final Map<String, StorageCommands.Builder> storageCommandsByWorker = new HashMap<>();
 
   public PollOutbox() {}
 
@@ -19,16 +19,16 @@ public final class PollOutbox {
   }
 
   /** Returns the commands of the next full poll. */
-  public StorageOrders.Builder getStorageCommands(String worker) {
-    return storageCommandsByWorker.computeIfAbsent(worker, absent -> StorageOrders.newBuilder());
+  public StorageCommands.Builder getStorageCommands(String worker) {
+    return storageCommandsByWorker.computeIfAbsent(worker, absent -> StorageCommands.newBuilder());
   }
 
   public WorkerPoll.Builder takePoll(String worker) {
     return Objects.requireNonNullElseGet(pollsByWorker.remove(worker), WorkerPoll::newBuilder);
   }
 
-  public StorageOrders.Builder takeStorageCommands(String worker) {
+  public StorageCommands.Builder takeStorageCommands(String worker) {
     return Objects.requireNonNullElseGet(
-        storageCommandsByWorker.remove(worker), StorageOrders::newBuilder);
+        storageCommandsByWorker.remove(worker), StorageCommands::newBuilder);
   }
 }

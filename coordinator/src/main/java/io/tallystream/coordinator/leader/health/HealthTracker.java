@@ -12,7 +12,7 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Degradation;
-import io.tallystream.protocol.proto.HealthOrders;
+import io.tallystream.protocol.proto.HealthCommands;
 import io.tallystream.protocol.proto.HealthReport;
 import io.tallystream.protocol.proto.LinkWait;
 import io.tallystream.protocol.proto.LoadTest;
@@ -62,7 +62,7 @@ public final class HealthTracker {
     @Nullable LoadTest loadTest;
 
     /** Null until this leader has judged the worker, which keeps its earlier commands meanwhile. */
-    @Nullable HealthOrders commands;
+    @Nullable HealthCommands commands;
 
     void recordContact(long contactMillis) {
       // A node that keeps returning would otherwise never be judged.
@@ -342,14 +342,14 @@ public final class HealthTracker {
   }
 
   private void updateCommands() {
-    HealthOrders.Builder common = HealthOrders.newBuilder();
+    HealthCommands.Builder common = HealthCommands.newBuilder();
     state.workers.getWorkers().stream()
         .filter(WorkerView::isDegraded)
         .forEach(worker -> common.addDegradedWorkers(worker.name));
-    HealthOrders commonCommands = common.build();
+    HealthCommands commonCommands = common.build();
     for (WorkerView worker : state.workers.getWorkers()) {
       if (worker.getAnsweredPollNumber() > 0) {
-        HealthOrders.Builder commands = commonCommands.toBuilder();
+        HealthCommands.Builder commands = commonCommands.toBuilder();
         Optional.ofNullable(worker.getDegradation()).ifPresent(commands::setDegradation);
         Optional.ofNullable(getNode(worker.name).loadTest).ifPresent(commands::setLoadTest);
         getNode(worker.name).commands = commands.build();

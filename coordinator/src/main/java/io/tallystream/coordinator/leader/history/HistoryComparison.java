@@ -78,7 +78,7 @@ public record HistoryComparison(HistoryView history, long epoch) {
     return resolution.getHistoryNumber() > 0 && status.getEpoch() <= resolution.getEpochOffset();
   }
 
-  /** Adds to {@code fence} the orders that remove an abandoned history from the shard. */
+  /** Adds to {@code fence} the commands that remove an abandoned history from the shard. */
   public Fence.Builder addAbandonCommands(Fence.Builder fence, ShardStatus status) {
     if (precedesResolution(status)) {
       fence

@@ -7,7 +7,7 @@ import io.tallystream.coordinator.leader.polling.WorkerPoller;
 import io.tallystream.coordinator.leader.resends.ResendVerifier;
 import io.tallystream.coordinator.leader.resends.VerdictQueue;
 import io.tallystream.coordinator.leader.state.ClusterState;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.MetadataEntry;
 
 /**
@@ -115,7 +115,7 @@ public final class BatchPlanner {
   private void commitAllocation(long startMillis, Runnable onFinished) {
     // The previous epoch of this term, before a fork's resolution, may have left an allocation in
     // the log.
-    if (context.metadata.isPreparingCut()) {
+    if (context.metadata.isPreparingAllocation()) {
       onFinished.run();
       return;
     }
@@ -125,9 +125,9 @@ public final class BatchPlanner {
             .selectBlocks(
                 Math.min(limits.recordCount(), admission.getMaxBatchRecords()), limits.byteCount());
     VerdictQueue.Selection verdicts = verifier.selectVerdicts();
-    BatchCut allocation =
+    BatchAllocation allocation =
         timePlanner
-            .startCut(commands.listNextCommands())
+            .startAllocation(commands.listNextCommands())
             .setPreviousPlanHash(context.metadata.getLastHeader().getPlanHash())
             .addAllVerdicts(verdicts.verdicts())
             .addAllRanges(selection.ranges())
@@ -142,7 +142,7 @@ public final class BatchPlanner {
     batchDue |= selection.capped() || verdicts.capped();
     long batch = context.metadata.getPlannedBatch() + 1;
     context.appendEntry(
-        MetadataEntry.newBuilder().setCut(allocation),
+        MetadataEntry.newBuilder().setAllocation(allocation),
         () -> {
           if (context.metadata.hasPlan(batch)) {
             state.timelines.recordPlan(

@@ -11,7 +11,7 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
-import io.tallystream.protocol.proto.CutRange;
+import io.tallystream.protocol.proto.AllocatedRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +26,9 @@ record BlockSelector(ClusterState state, Metadata metadata) {
    *
    * @param capped whether a limit left a backlog for the next batch
    */
-  record Selection(List<CutRange> ranges, boolean capped) {}
+  record Selection(List<AllocatedRange> ranges, boolean capped) {}
 
-  private record SelectedRange(CutRange.Builder builder, long recordCount) {}
+  private record SelectedRange(AllocatedRange.Builder builder, long recordCount) {}
 
   /** A segment's candidate blocks, of which the first {@code selectedCount} are in the batch. */
   private static final class Candidates {
@@ -116,7 +116,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     return candidates;
   }
 
-  private List<CutRange> createRanges(
+  private List<AllocatedRange> createRanges(
       List<Candidates> segments, Optional<MapOutputLimits> outputLimits) {
     long maxRecordCount =
         Math.min(
@@ -141,7 +141,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     long maxByteCount = state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES);
     int position = 0;
     while (position < candidates.selectedCount) {
-      CutRange.Builder range = CutRange.newBuilder();
+      AllocatedRange.Builder range = AllocatedRange.newBuilder();
       long start = candidates.blocks.get(position).index();
       long end = start;
       long recordCount = 0;

@@ -14,7 +14,7 @@ record MapOutputLimits(long batchBytes, long rangeBytes, long bytesPerRecord) {
   private static final int HEAP_BYTES_PER_BATCH_BYTE = 32;
   private static final int HEAP_BYTES_PER_RANGE_BYTE = 16;
 
-  /** Keeps a section, at twice the limit, below the size of an array. */
+  /** Keeps a shuffle block, at twice the limit, below the size of an array. */
   private static final long MAX_RANGE_BYTES = 512 << 20;
 
   /**

@@ -19,7 +19,7 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.ClockMessage;
@@ -90,7 +90,7 @@ public final class TimePlanner {
    * Returns the next allocation with its times and {@code commands}. Called for empty allocations
    * too.
    */
-  BatchCut.Builder startCut(List<ControlCommand> commands) {
+  BatchAllocation.Builder startAllocation(List<ControlCommand> commands) {
     long nowMillis = context.getMonotonicMillis();
     observeBacklog(nowMillis);
     BatchHeader previous = context.metadata.getLastHeader();
@@ -109,8 +109,8 @@ public final class TimePlanner {
     JobVersion version = findNextVersion(commands);
     JobParameters parameters = getParameters(version);
     TimeOptions options = TimeOptions.parseOptions(parameters);
-    BatchCut.Builder allocation =
-        BatchTimeRules.createCut(
+    BatchAllocation.Builder allocation =
+        BatchTimeRules.createAllocation(
             previous,
             reading,
             firstExpiryTimeMillis.getAsLong() + progress.getRunningMillis(),
@@ -128,7 +128,7 @@ public final class TimePlanner {
     } else {
       advanceWatermark(allocation);
     }
-    progress.finishCut(nowMillis);
+    progress.finishAllocation(nowMillis);
     return allocation.setTimes(times).addAllCommands(commands);
   }
 
@@ -136,7 +136,7 @@ public final class TimePlanner {
    * Returns whether {@code allocation} is needed without input, so that a restart keeps a jump
    * held.
    */
-  boolean changesHeldJump(BatchCut allocation) {
+  boolean changesHeldJump(BatchAllocation allocation) {
     long loggedMillis = context.metadata.getLastHeader().getTimes().getHeldJumpMillis();
     return Math.abs(allocation.getTimes().getHeldJumpMillis() - loggedMillis)
         > PlanClock.TOLERANCE_MILLIS;
@@ -152,7 +152,7 @@ public final class TimePlanner {
         header.hasWatermarkMillis() ? describeWatermarkDelay() : "");
   }
 
-  private void advanceWatermark(BatchCut.Builder allocation) {
+  private void advanceWatermark(BatchAllocation.Builder allocation) {
     BatchTimes times = allocation.getTimes();
     // Senders are not to blame for the part of their lag that the cluster's stall caused.
     long stallMillis = allocation.getCutTimeMillis() - times.getEarliestArrivalMillis();
@@ -186,7 +186,7 @@ public final class TimePlanner {
             new InputProgress.Unplanned(spans.get(0).start(), spans.get(spans.size() - 1).end()));
       }
     }
-    progress.startCut(
+    progress.startAllocation(
         nowMillis,
         unplanned,
         reportTimes.findReportedUntilMillis(state.workers.getWorkers(), durableDomainCount));

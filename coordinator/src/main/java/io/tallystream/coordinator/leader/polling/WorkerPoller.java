@@ -12,7 +12,7 @@ import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.StorageOrders;
+import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.WorkerPoll;
 import java.util.HashMap;
 import java.util.List;
@@ -163,7 +163,7 @@ public final class WorkerPoller {
 
   private void sendHeartbeat(WorkerView worker) {
     context.sendMessage(
-        worker.name, Envelope.newBuilder().setWorkerPoll(startPoll(worker).setBrief(true)));
+        worker.name, Envelope.newBuilder().setWorkerPoll(startPoll(worker).setHeartbeat(true)));
   }
 
   /** Takes the commands that any poll carries. */
@@ -181,7 +181,7 @@ public final class WorkerPoller {
 
   private void sendPoll(WorkerView worker) {
     WorkerPoll.Builder poll = startPoll(worker);
-    StorageOrders.Builder storage = context.outbox.takeStorageCommands(worker.name);
+    StorageCommands.Builder storage = context.outbox.takeStorageCommands(worker.name);
     if (worker.isLive()) {
       addDeletions(worker, storage);
       poll.addAllWarmStates(warmStates.planOrders(worker));
@@ -209,7 +209,7 @@ public final class WorkerPoller {
   }
 
   /** Requests the deletion of whatever the worker reported that the committed release covers. */
-  private void addDeletions(WorkerView worker, StorageOrders.Builder storage) {
+  private void addDeletions(WorkerView worker, StorageCommands.Builder storage) {
     for (BlockInterval held : worker.getReport().getStorage().getBlocksList()) {
       SegmentId segment = SegmentId.fromProto(held.getSegment());
       for (Interval released :

@@ -11,7 +11,7 @@ import io.tallystream.coordinator.metadata.ExcludedRecords;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BlockInterval;
-import io.tallystream.protocol.proto.ComparisonOrder;
+import io.tallystream.protocol.proto.ComparisonCommand;
 import io.tallystream.protocol.proto.CopyQuery;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ResendReport;
@@ -226,14 +226,14 @@ public final class ResendVerifier {
       resends.add(match.resend());
       originals.add(original == null ? match.resend().sliceRecords(0, 0) : original.records());
     }
-    ComparisonOrder.Builder command =
-        ComparisonOrder.newBuilder()
+    ComparisonCommand.Builder command =
+        ComparisonCommand.newBuilder()
             .setRequestId(
                 addRequest(current, List.of(route.resendReplica(), route.originalReplica())))
-            .setOriginalHolder(route.originalReplica())
+            .setOriginalReplica(route.originalReplica())
             .setResends(FrameRange.encodeRanges(resends))
             .setOriginals(FrameRange.encodeRanges(originals));
-    context.sendMessage(route.resendReplica(), Envelope.newBuilder().setComparisonOrder(command));
+    context.sendMessage(route.resendReplica(), Envelope.newBuilder().setComparisonCommand(command));
   }
 
   /** Returns whether an original that the round did not find counts as no longer retained. */

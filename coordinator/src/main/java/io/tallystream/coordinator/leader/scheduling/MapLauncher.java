@@ -15,7 +15,7 @@ import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.RecordLookup;
-import io.tallystream.protocol.proto.RelayOrder;
+import io.tallystream.protocol.proto.RelayAssignment;
 import io.tallystream.protocol.proto.Routes;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -114,8 +114,8 @@ public final class MapLauncher {
       updateRoutes(rowLength);
     }
     boolean relayed = rowLength > 1;
-    RelayOrder.Builder relay =
-        RelayOrder.newBuilder()
+    RelayAssignment.Builder relay =
+        RelayAssignment.newBuilder()
             .setLaunchNumber(++launchNumber)
             .setLaunchRangeCount(countRanges(rangesByMapper.keySet(), rangesByMapper));
     for (List<WorkerView> row : listRows(rangesByMapper.keySet(), rowLength)) {

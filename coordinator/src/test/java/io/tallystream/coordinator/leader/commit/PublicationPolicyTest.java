@@ -3,10 +3,10 @@ package io.tallystream.coordinator.leader.commit;
 import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.proto.BatchCut;
+import io.tallystream.protocol.proto.AllocatedRange;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.CommittedPlan;
 import io.tallystream.protocol.proto.ControlTotals;
-import io.tallystream.protocol.proto.CutRange;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.OutputDigests;
 import java.util.Map;
@@ -135,15 +135,15 @@ class PublicationPolicyTest {
   private static void commitInvalidRun(TestCluster cluster) {
     RunList runs = new RunList();
     runs.addRun(1, 2, Long.MAX_VALUE - 1, TestCluster.RECORDS_PER_BATCH, 0);
-    BatchCut.Builder cut =
-        BatchCut.newBuilder()
+    BatchAllocation.Builder allocation =
+        BatchAllocation.newBuilder()
             .setPreviousPlanHash(cluster.metadata.getLastHeader().getPlanHash())
             .addRanges(
-                CutRange.newBuilder()
+                AllocatedRange.newBuilder()
                     .setBlocks(TestCluster.createBlocks(5, 6))
                     .addBlockRuns(runs.encodeRuns()));
     commitBatch(
-        cluster.publishBatches(5).appendEntry(MetadataEntry.newBuilder().setCut(cut)),
+        cluster.publishBatches(5).appendEntry(MetadataEntry.newBuilder().setAllocation(allocation)),
         totals -> {});
   }
 }

@@ -3,8 +3,8 @@ package io.tallystream.coordinator.leader.scheduling;
 import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.proto.BatchCut;
-import io.tallystream.protocol.proto.CutRange;
+import io.tallystream.protocol.proto.AllocatedRange;
+import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.MetadataEntry;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -74,11 +74,11 @@ class SpeculationPolicyTest {
     }
     return cluster.appendEntry(
         MetadataEntry.newBuilder()
-            .setCut(
-                BatchCut.newBuilder()
+            .setAllocation(
+                BatchAllocation.newBuilder()
                     .setPreviousPlanHash(cluster.metadata.getLastHeader().getPlanHash())
                     .addRanges(
-                        CutRange.newBuilder()
+                        AllocatedRange.newBuilder()
                             .setBlocks(TestCluster.createBlocks(7, 8))
                             .addBlockRuns(runs.encodeRuns()))));
   }

@@ -12,20 +12,20 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups a range's rows by partition, in their order, and encodes one section per partition.
+ * Groups a range's rows by partition, in their order, and encodes one shuffle block per partition.
  *
- * <p>Section layout: row count (varint); if it is not 0, the shuffle fields, the record indexes
- * and, if the {@link Program} needs them, the site ids and the splits, each as a packed column; in
- * the home partition, the range's {@link BatchSummary} up to the end. A row's split is 0 if all
- * rows of its record have one partition, and otherwise the number of their partitions. If the
- * program shuffles ranks, a byte precedes the record indexes; if it is 1, the counts of {@link
+ * <p>Shuffle block layout: row count (varint); if it is not 0, the shuffle fields, the record
+ * indexes and, if the {@link Program} needs them, the site ids and the splits, each as a packed
+ * column; in the home partition, the range's {@link BatchSummary} up to the end. A row's split is 0
+ * if all rows of its record have one partition, and otherwise the number of their partitions. If
+ * the program shuffles ranks, a byte precedes the record indexes; if it is 1, the counts of {@link
  * RecordRanks} replace them.
  *
- * <p>A flatMap has no bound on its rows, so they are encoded in pieces as they arrive. A section
- * with splits is a sequence of such pieces, each from the row count to the splits; in the home
- * partition, a row count of 0 precedes the summary.
+ * <p>A flatMap has no bound on its rows, so they are encoded in pieces as they arrive. A shuffle
+ * block with splits is a sequence of such pieces, each from the row count to the splits; in the
+ * home partition, a row count of 0 precedes the summary.
  */
-final class SectionWriter {
+final class ShuffleBlockWriter {
   private static final int TARGET_PIECE_ROWS = 1 << 18;
   private static final int TARGET_PIECE_STRING_BYTES = 8 << 20;
 
@@ -58,10 +58,10 @@ final class SectionWriter {
   private boolean writesSiteIds;
   private boolean writesSplits;
 
-  /** The output hash covers the bytes of a section, so the plan decides their layout. */
+  /** The output hash covers the bytes of a shuffle block, so the plan decides their layout. */
   private boolean compact;
 
-  SectionWriter(Program program, RowBatch source) {
+  ShuffleBlockWriter(Program program, RowBatch source) {
     this.program = program;
     this.source = source;
     sourceFields =
@@ -137,8 +137,8 @@ final class SectionWriter {
     return (int) Math.max(1, limitRowCount / (double) recordCount);
   }
 
-  /** Returns the requested sections. */
-  ByteSlice[] writeSections(BitSet requested, int homePartition, BatchSummary summary) {
+  /** Returns the requested shuffle blocks. */
+  ByteSlice[] writeShuffleBlocks(BitSet requested, int homePartition, BatchSummary summary) {
     if (writesSplits) {
       return finishPieces(requested, homePartition, summary);
     }
@@ -146,7 +146,7 @@ final class SectionWriter {
     int partitionCount = program.partitionCount;
     int[] starts = new int[partitionCount];
     int[] ends = new int[partitionCount];
-    // The home section comes last, because its summary covers all sections.
+    // The home shuffle block comes last, because its summary covers all shuffle blocks.
     for (int step = 1; step <= partitionCount; step++) {
       int partition =
           homePartition + step - (homePartition + step < partitionCount ? 0 : partitionCount);
@@ -171,16 +171,16 @@ final class SectionWriter {
       }
     }
     byte[] array = output.asSlice().toByteArray();
-    ByteSlice[] sections = new ByteSlice[partitionCount];
+    ByteSlice[] shuffleBlocks = new ByteSlice[partitionCount];
     for (int partition = 0; partition < partitionCount; partition++) {
       int length = ends[partition] - starts[partition];
-      sections[partition] =
+      shuffleBlocks[partition] =
           length == 0 ? ByteSlice.EMPTY : new ByteSlice(array, starts[partition], length);
     }
-    return sections;
+    return shuffleBlocks;
   }
 
-  /** Returns a section's term in the shuffle checksum, from its bytes up to the summary. */
+  /** Returns a shuffle block's term in the shuffle checksum, from its bytes up to the summary. */
   static long computeChecksum(int partition, ByteSlice encodedRows) {
     return Integer.toUnsignedLong(Checksums.computeCrc32c(encodedRows) * (2 * partition + 1));
   }
@@ -224,15 +224,15 @@ final class SectionWriter {
     }
     summary.emittedRowCount = pieceRowCount;
     writeSummary(summary, pieces[homePartition]);
-    ByteSlice[] sections = new ByteSlice[pieces.length];
+    ByteSlice[] shuffleBlocks = new ByteSlice[pieces.length];
     Arrays.setAll(
-        sections,
+        shuffleBlocks,
         partition ->
             requested.get(partition) && pieces[partition].getLength() > 0
                 ? pieces[partition].asSlice()
                 : ByteSlice.EMPTY);
     pieces = new ByteWriter[0];
-    return sections;
+    return shuffleBlocks;
   }
 
   private void writeSummary(BatchSummary summary, ByteWriter target) {

@@ -11,13 +11,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class SectionsTest {
+class ShuffleBlocksTest {
   @Test
   void decodesOrRefusesMutatedBytes() {
-    ByteSlice[] sections = {
+    ByteSlice[] shuffleBlocks = {
       ByteSlice.wrap(new byte[200]), ByteSlice.EMPTY, ByteSlice.wrap(new byte[3])
     };
-    byte[] valid = Sections.encodeSections(300, new int[] {0, 1, 2}, sections).toByteArray();
+    byte[] valid =
+        ShuffleBlocks.encodeShuffleBlocks(300, new int[] {0, 1, 2}, shuffleBlocks).toByteArray();
     assertThat(listLengths(valid)).containsExactly(200, 0, 3);
     SplittableRandom random = new SplittableRandom(1);
     int refusalCount = 0;
@@ -34,14 +35,14 @@ class SectionsTest {
 
   @Test
   void splitsConcatenatedRangesByDestination() {
-    ByteSlice[] sections = {
+    ByteSlice[] shuffleBlocks = {
       ByteSlice.wrap(new byte[200]), ByteSlice.EMPTY, ByteSlice.wrap(new byte[3])
     };
     int[] partitions = {2, 0, 1};
     ByteString[] outputs =
-        Sections.splitSections(
-            Sections.encodeSections(7, partitions, sections)
-                .concat(Sections.encodeSections(300, partitions, sections)),
+        ShuffleBlocks.splitShuffleBlocks(
+            ShuffleBlocks.encodeShuffleBlocks(7, partitions, shuffleBlocks)
+                .concat(ShuffleBlocks.encodeShuffleBlocks(300, partitions, shuffleBlocks)),
             new int[] {1, 2});
     assertThat(listLengths(outputs[0].toByteArray())).containsExactly(3, 3);
     assertThat(listLengths(outputs[1].toByteArray())).containsExactly(200, 0, 200, 0);
@@ -49,9 +50,9 @@ class SectionsTest {
 
   private static List<Integer> listLengths(byte[] encoded) {
     List<Integer> lengths = new ArrayList<>();
-    Sections.decodeSections(
+    ShuffleBlocks.decodeShuffleBlocks(
         ByteString.copyFrom(encoded),
-        (rangeIndex, partition, section) -> lengths.add(section.length()));
+        (rangeIndex, partition, shuffleBlock) -> lengths.add(shuffleBlock.length()));
     return lengths;
   }
 }

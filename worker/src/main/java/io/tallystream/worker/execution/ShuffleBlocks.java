@@ -8,23 +8,25 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.Messenger;
 import java.util.Arrays;
 
-/** The encoding of {@code Slice.sections}. Two encodings concatenate to a valid one. */
-final class Sections {
-  /** Receives decoded sections. */
+/**
+ * The encoding of {@code ShuffleMessage.shuffle_blocks}. Two encodings concatenate to a valid one.
+ */
+final class ShuffleBlocks {
+  /** Receives decoded shuffle blocks. */
   interface Visitor {
-    void visitSection(int rangeIndex, int partition, ByteSlice section);
+    void visitShuffleBlock(int rangeIndex, int partition, ByteSlice shuffleBlock);
   }
 
   private static final int MAX_RANGE_INDEX = 1 << 22;
 
-  private Sections() {}
+  private ShuffleBlocks() {}
 
-  /** Encodes the sections of one range for {@code partitions}, in that order. */
-  static ByteString encodeSections(
-      int rangeIndex, int[] partitions, ByteSlice[] sectionsByPartition) {
+  /** Encodes the shuffle blocks of one range for {@code partitions}, in that order. */
+  static ByteString encodeShuffleBlocks(
+      int rangeIndex, int[] partitions, ByteSlice[] shuffleBlocksByPartition) {
     long capacity = 10;
     for (int partition : partitions) {
-      capacity += 12L + sectionsByPartition[partition].length();
+      capacity += 12L + shuffleBlocksByPartition[partition].length();
     }
     if (capacity > Messenger.MAX_ENVELOPE_BYTES) {
       throw new IllegalStateException(
@@ -35,23 +37,24 @@ final class Sections {
     for (int partition : partitions) {
       output.writeVarLong(rangeIndex);
       output.writeVarLong(partition);
-      output.writeVarLong(sectionsByPartition[partition].length());
-      output.writeBytes(sectionsByPartition[partition]);
+      output.writeVarLong(shuffleBlocksByPartition[partition].length());
+      output.writeBytes(shuffleBlocksByPartition[partition]);
     }
     return ByteStrings.wrapSlice(output.asSlice());
   }
 
   /**
-   * Distributes the sections of {@code encoded} round-robin, {@code sectionCounts[i]} to output i.
+   * Distributes the shuffle blocks of {@code encoded} round-robin, {@code shuffleBlockCounts[i]} to
+   * output i.
    */
-  static ByteString[] splitSections(ByteString encoded, int[] sectionCounts) {
+  static ByteString[] splitShuffleBlocks(ByteString encoded, int[] shuffleBlockCounts) {
     ByteSlice source = ByteStrings.toSlice(encoded);
-    ByteWriter[] outputs = new ByteWriter[sectionCounts.length];
+    ByteWriter[] outputs = new ByteWriter[shuffleBlockCounts.length];
     Arrays.setAll(outputs, index -> new ByteWriter(source.length() / outputs.length));
     ByteReader input = new ByteReader(source);
     for (int index = 0; input.getRemaining() > 0; index = (index + 1) % outputs.length) {
       int start = source.length() - input.getRemaining();
-      for (int count = 0; count < sectionCounts[index]; count++) {
+      for (int count = 0; count < shuffleBlockCounts[index]; count++) {
         input.readVarLong();
         input.readVarLong();
         input.skip(input.readVarLong());
@@ -64,12 +67,12 @@ final class Sections {
         .toArray(ByteString[]::new);
   }
 
-  static void decodeSections(ByteString encoded, Visitor visitor) {
+  static void decodeShuffleBlocks(ByteString encoded, Visitor visitor) {
     ByteReader input = new ByteReader(ByteStrings.toSlice(encoded));
     while (input.getRemaining() > 0) {
       int rangeIndex = input.readCount(MAX_RANGE_INDEX);
       int partition = input.readCount(Integer.MAX_VALUE);
-      visitor.visitSection(
+      visitor.visitShuffleBlock(
           rangeIndex, partition, input.readSlice(input.readCount(Integer.MAX_VALUE)));
     }
   }
