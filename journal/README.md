@@ -82,3 +82,4 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Direct I/O and length classes](direct-io-and-length-classes.md) | Direct I/O saves 0.2 to 0.45 cores once released blocks are retained; length classes save 4 to 5% of the bytes. |
 | [Modules, and three hash tables](module-layout.md) | The site client and the nodes lost unused dependencies; two special hash tables stay for their speed. |
 | [Lookups have their own limit](lookups-beside-scans.md) | Slow exports no longer make lookups fail, and all scans share one budget of tasks. |
+| [The peak rate on several machines](peak-rate.md) | Fewer bytes, two batches per interval and less background work took six machines to 20 million records/s; thirty level off at 85 million, limited by CPU. |
