@@ -2,7 +2,7 @@ package io.tallystream.coordinator;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.leader.Leader;
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.log.RaftMetadataLog;
 import io.tallystream.coordinator.metadata.HistoryView;

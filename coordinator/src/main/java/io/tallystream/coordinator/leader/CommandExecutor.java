@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.coordinator.leader.commit.Publisher;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.scheduling.MapLauncher;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.Attempt;

@@ -13,6 +13,7 @@ import io.tallystream.coordinator.leader.balancing.PartitionMovePolicy;
 import io.tallystream.coordinator.leader.balancing.SiteMovePolicy;
 import io.tallystream.coordinator.leader.commit.PublicationPolicy;
 import io.tallystream.coordinator.leader.commit.Publisher;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.health.HealthTracker;
 import io.tallystream.coordinator.leader.history.ForkDetector;
 import io.tallystream.coordinator.leader.history.ForkResolver;

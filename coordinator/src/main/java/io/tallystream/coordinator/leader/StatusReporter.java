@@ -5,6 +5,7 @@ import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
 import io.tallystream.coordinator.PendingRecords;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.history.ForkDetector;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy;
 import io.tallystream.coordinator.leader.planning.TimePlanner;

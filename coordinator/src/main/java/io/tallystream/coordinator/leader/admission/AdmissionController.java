@@ -1,12 +1,13 @@
 package io.tallystream.coordinator.leader.admission;
 
 import io.tallystream.coordinator.CoordinatorSettings;
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.BitSet;
@@ -24,14 +25,13 @@ public final class AdmissionController {
           "input_throttled", "Add workers or ledger nodes; see \"Overload\" in the runbook.");
 
   /** How long the limit outlasts the last late batch. */
-  private static final long HOLD_MILLIS = 10_000;
+  private static final long HOLD_MILLIS = Timeouts.LOSS_MILLIS;
 
   /** Without running tasks or progress for this long, publication is blocked and not slow. */
   private static final long BLOCKED_MILLIS = 8_000;
 
   private static final int EARLIER_BATCH_COUNT = 5;
   private static final long ALARM_DELAY_MILLIS = 60_000;
-  private static final double INPUT_DECAY_MILLIS = 2_000;
 
   /** The fraction of the target delay that a saturated cluster has even without a queue. */
   private static final double SATURATED_DELAY_FRACTION = 0.7;
@@ -238,7 +238,7 @@ public final class AdmissionController {
   }
 
   private void assignLimits(double rate, long elapsedMillis) {
-    double decay = Math.exp(-elapsedMillis / INPUT_DECAY_MILLIS);
+    double decay = Math.exp(-elapsedMillis / Timeouts.SETTLE_MILLIS);
     for (WorkerView worker : state.workers.getWorkers()) {
       Input input = getInput(worker);
       long admittedCount = worker.getReport().getAdmittedRecordCount();

@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.admission;
 
 import io.tallystream.coordinator.CoordinatorSettings;
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.WorkerPoll;

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.commit;
 
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.PublicationProgress;
 import io.tallystream.coordinator.leader.state.ShardView;

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.health;
 
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.health.HealthPolicy.Link;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.history;
 
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.protocol.AlarmType;

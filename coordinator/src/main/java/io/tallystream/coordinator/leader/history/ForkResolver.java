@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.history;
 
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.metadata.Metadata;

@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.membership;
 
 import io.tallystream.coordinator.MembershipResult;
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Change;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Decision;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Refusal;

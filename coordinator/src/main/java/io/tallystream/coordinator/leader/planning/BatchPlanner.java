@@ -1,8 +1,8 @@
 package io.tallystream.coordinator.leader.planning;
 
 import io.tallystream.coordinator.CoordinatorSettings;
-import io.tallystream.coordinator.leader.LeaderContext;
 import io.tallystream.coordinator.leader.admission.AdmissionController;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.polling.WorkerPoller;
 import io.tallystream.coordinator.leader.resends.ResendVerifier;
 import io.tallystream.coordinator.leader.resends.VerdictQueue;

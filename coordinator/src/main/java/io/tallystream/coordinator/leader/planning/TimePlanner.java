@@ -3,7 +3,7 @@ package io.tallystream.coordinator.leader.planning;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.coordinator.TimeStatus;
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.state.ClusterState;

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.polling;
 
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.scheduling.WarmStatePlanner;
 import io.tallystream.coordinator.leader.shards.RefusedSiteUnion;
 import io.tallystream.coordinator.leader.state.ClusterState;

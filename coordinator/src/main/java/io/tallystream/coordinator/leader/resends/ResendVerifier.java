@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.resends;
 
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.replication.RepairPolicy;
 import io.tallystream.coordinator.leader.resends.OriginalMatcher.Match;
 import io.tallystream.coordinator.leader.resends.OriginalMatcher.Original;

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.shards;
 
-import io.tallystream.coordinator.leader.LeaderContext;
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.history.ForkDetector;
 import io.tallystream.coordinator.leader.history.HistoryComparison;
 import io.tallystream.coordinator.leader.state.ClusterState;

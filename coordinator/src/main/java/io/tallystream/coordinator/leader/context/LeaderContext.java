@@ -1,8 +1,5 @@
-package io.tallystream.coordinator.leader;
+package io.tallystream.coordinator.leader.context;
 
-import io.tallystream.coordinator.leader.context.Alarms;
-import io.tallystream.coordinator.leader.context.BranchWriter;
-import io.tallystream.coordinator.leader.context.PollOutbox;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.Messenger;
