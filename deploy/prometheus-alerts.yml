@@ -56,7 +56,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: A recovery would replay more than 10 minutes of batches.
+          summary: A recovery from lineage would replay more than 10 minutes of batches.
 
       - alert: TallystreamLogFilling
         expr: tallystream_block_log_usage_ratio > 0.8
