@@ -83,3 +83,5 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [Modules, and three hash tables](module-layout.md) | The site client and the nodes lost unused dependencies; two special hash tables stay for their speed. |
 | [Lookups have their own limit](lookups-beside-scans.md) | Slow exports no longer make lookups fail, and all scans share one budget of tasks. |
 | [The peak rate on several machines](peak-rate.md) | Fewer bytes, two batches per interval and less background work took six machines to 20 million records/s; thirty level off at 85 million, limited by CPU. |
+| [The leader's decisions are functions of its state](pure-scheduler.md) | Policies return commands and are tested by tables; measuring them found that one slow CPU stalled every batch for 10 s. |
+| [Half the settings, and one scale of times](settings-and-timeouts.md) | Limits that only tests need are fixed for other clusters, and the roles share nine times. |
