@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches the blocks of a copy command that this worker lacks, in ascending order. */
 final class BlockTransfer implements Transfer {
+  /** A page is one group commit, and new input waits behind it. */
+  private static final int MAX_PAGE_BLOCK_COUNT = 32;
+
   private final BlockCopyCommand command;
   private final BlockStore blocks;
   private final DiskSpace diskSpace;
@@ -37,7 +40,11 @@ final class BlockTransfer implements Transfer {
   public FetchRequest.@Nullable Builder createRequest() {
     BlockInterval missing =
         blocks.findMissingBlocks(command.getBlocks().toBuilder().setStart(nextIndex).build());
-    return missing == null ? null : FetchRequest.newBuilder().setBlocks(missing);
+    if (missing == null) {
+      return null;
+    }
+    long end = Math.min(missing.getEnd(), missing.getStart() + MAX_PAGE_BLOCK_COUNT);
+    return FetchRequest.newBuilder().setBlocks(missing.toBuilder().setEnd(end));
   }
 
   @Override
