@@ -38,6 +38,20 @@ class ForkTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void answersNoReadWhileWorkersStartSlowlyAfterRestore(long seed) {
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(listCoordinatorsAndShards());
+    run.waitForBatches(30);
+    ActiveFault slowStart = faults.killNodes(cluster.listNodes(Role.WORKER));
+    restoreDisks(backup, listCoordinatorsAndShards());
+    long readCount = getCount("ledger_read_status_200");
+    simulator.runFor(20_000);
+    assertThat(getCount("ledger_read_status_200")).isEqualTo(readCount);
+    slowStart.endFault();
+    assertStopped("worker-");
+  }
+
+  @SeededTest
   void stopsWhenCoordinatorsAndLedgerAreEmptiedAndResumesOnTheirDisks(long seed) {
     startCluster(seed);
     ActiveFault outage = faults.killNodes(cluster.listNodes());

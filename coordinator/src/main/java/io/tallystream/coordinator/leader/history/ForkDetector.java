@@ -36,8 +36,11 @@ public final class ForkDetector {
           "Put back the data directories that belong together, or abandon the copies that disagree with `tally cluster resolve-fork`.");
   private static final int MAX_LISTED_DISAGREEMENTS = 5;
 
-  /** How long a started shard refuses reads because no worker has been compared yet. */
-  private static final long WITNESS_TIMEOUT_MILLIS = Timeouts.RESTART_MILLIS;
+  /**
+   * How long a started shard refuses reads because no worker has been compared yet. A restore
+   * restarts every worker, and the recovery of a long log exceeds an ordinary restart.
+   */
+  private static final long WITNESS_TIMEOUT_MILLIS = 3 * Timeouts.LOSS_MILLIS;
 
   private final LeaderContext context;
   private final HistoryView history;
