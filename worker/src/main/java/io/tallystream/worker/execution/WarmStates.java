@@ -7,7 +7,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.protocol.proto.StateResponse;
 import io.tallystream.protocol.proto.StateSource;
-import io.tallystream.protocol.proto.WarmStateOrder;
+import io.tallystream.protocol.proto.WarmStateCommand;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import java.util.List;
@@ -34,8 +34,8 @@ final class WarmStates {
   private static final class WarmState {
     final int partition;
     final StateReplica replica = new StateReplica();
-    StateSource ordered = StateSource.getDefaultInstance();
-    long orderMillis;
+    StateSource source = StateSource.getDefaultInstance();
+    long commandMillis;
 
     /** The last batch that was requested, whether or not it arrived. */
     long requestedBatch = -UPDATE_INTERVAL_BATCHES;
@@ -63,19 +63,21 @@ final class WarmStates {
     this.onApplied = onApplied;
   }
 
-  /** A state outlasts its order for a while, since the order ends with the loss that needs it. */
-  void applyCommands(List<WarmStateOrder> orders) {
+  /**
+   * A state outlasts its command for a while, since the command ends with the loss that needs it.
+   */
+  void applyCommands(List<WarmStateCommand> commands) {
     long nowMillis = context.getMonotonicMillis();
-    for (WarmStateOrder assignment : orders) {
-      for (int partition : assignment.getPartitionsList()) {
+    for (WarmStateCommand command : commands) {
+      for (int partition : command.getPartitionsList()) {
         WarmState state = statesByPartition.computeIfAbsent(partition, WarmState::new);
-        state.ordered = assignment.getSource();
-        state.orderMillis = nowMillis;
+        state.source = command.getSource();
+        state.commandMillis = nowMillis;
       }
     }
     statesByPartition
         .values()
-        .removeIf(state -> nowMillis - state.orderMillis > Timeouts.LOSS_MILLIS);
+        .removeIf(state -> nowMillis - state.commandMillis > Timeouts.LOSS_MILLIS);
     context
         .getMetric(
             "warm_states", "Partitions of other workers whose state this worker keeps ready.")
@@ -111,7 +113,7 @@ final class WarmStates {
   private void startUpdates() {
     for (WarmState state : statesByPartition.values()) {
       if (runningCount < MAX_CONCURRENT_UPDATES
-          && state.ordered.getBatch() - state.requestedBatch >= UPDATE_INTERVAL_BATCHES
+          && state.source.getBatch() - state.requestedBatch >= UPDATE_INTERVAL_BATCHES
           && !state.updating
           && attempts.findAttempt(state.partition) == null) {
         requestChanges(state);
@@ -120,7 +122,7 @@ final class WarmStates {
   }
 
   private void requestChanges(WarmState state) {
-    StateSource source = state.ordered;
+    StateSource source = state.source;
     StateRequest.Builder request =
         StateRequest.newBuilder().setPartition(state.partition).setSource(source);
     // The first update of each partition comes at another time, and so do all later ones.

@@ -54,6 +54,20 @@ class ExecutorCommitTest {
   }
 
   @Test
+  void resendsUnconfirmedCommitUnderNewEpoch() {
+    AttemptSpec.Builder spec = cluster.createSpec(0);
+    cluster.assignAttempt(0, spec);
+    cluster.commitStatus = null;
+    cluster.runBatch(1, 5);
+    cluster.writes.clear();
+    cluster.commonPoll.setEpoch(2);
+    cluster.assignAttempt(0, spec);
+    assertThat(cluster.writes)
+        .extracting(write -> write.envelope().getCommitRequest().getEpoch())
+        .contains(2L);
+  }
+
+  @Test
   void failsAttemptWhoseOutputConflicts() {
     cluster.commitStatus = CommitStatus.COMMIT_STATUS_CHECKSUM_CONFLICT;
     cluster.runBatch(1, 5);

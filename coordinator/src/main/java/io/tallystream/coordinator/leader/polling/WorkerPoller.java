@@ -184,7 +184,7 @@ public final class WorkerPoller {
     StorageCommands.Builder storage = context.outbox.takeStorageCommands(worker.name);
     if (worker.isLive()) {
       addDeletions(worker, storage);
-      poll.addAllWarmStates(warmStates.planOrders(worker));
+      poll.addAllWarmStates(warmStates.planCommands(worker));
       refusedSites.updateResendLimit(
           context.metadata, state.workers.getWorkers().size(), context.getMonotonicMillis());
       refusedSites.addToPoll(worker.getReport(), poll);

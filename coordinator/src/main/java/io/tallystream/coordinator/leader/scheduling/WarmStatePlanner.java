@@ -8,7 +8,7 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.StateSource;
-import io.tallystream.protocol.proto.WarmStateOrder;
+import io.tallystream.protocol.proto.WarmStateCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,12 +36,12 @@ public final class WarmStatePlanner {
             .collect(Collectors.toSet());
   }
 
-  public List<WarmStateOrder> planOrders(WorkerView worker) {
+  public List<WarmStateCommand> planCommands(WorkerView worker) {
     if (!ledgerDomains.contains(worker.domain) || !worker.isEligible()) {
       return List.of();
     }
     LedgerDomains domains = new LedgerDomains(state);
-    List<WarmStateOrder> orders = new ArrayList<>();
+    List<WarmStateCommand> commands = new ArrayList<>();
     long byteCount = state.stateSizes.sumStateBytes(worker);
     int shardCount = state.shards.getShards().size();
     for (ShardView holder : state.shards.getShards()) {
@@ -52,7 +52,7 @@ public final class WarmStatePlanner {
                       domains.isBeside(worker, source.getNode())
                           && !domains.isBeside(worker, holder.name))
               .findFirst();
-      WarmStateOrder.Builder order = WarmStateOrder.newBuilder();
+      WarmStateCommand.Builder command = WarmStateCommand.newBuilder();
       for (int partition = holder.index;
           copy.isPresent() && partition < state.cluster.partitionCount();
           partition += shardCount) {
@@ -64,14 +64,14 @@ public final class WarmStatePlanner {
             && !worker.attempts.containsKey(partition)
             && MemoryPolicy.canAdmitWithState(
                 worker.getReport().getMaxHeapBytes(), (long) (MEMORY_MARGIN * nextByteCount))) {
-          order.addPartitions(partition);
+          command.addPartitions(partition);
           byteCount = nextByteCount;
         }
       }
-      if (order.getPartitionsCount() > 0) {
-        orders.add(order.setSource(copy.orElseThrow()).build());
+      if (command.getPartitionsCount() > 0) {
+        commands.add(command.setSource(copy.orElseThrow()).build());
       }
     }
-    return orders;
+    return commands;
   }
 }
