@@ -95,6 +95,9 @@ public final class LedgerSettings {
           WRITE_QUEUE_BYTES,
           READ_FLOOR_MILLIS);
 
+  /** Space is freed by whole files, so a small disk needs small ones. */
+  private static final int MIN_FILES_PER_DISK = 128;
+
   private LedgerSettings() {}
 
   /** Call it on the main event loop, once for each opening of a store. */
@@ -102,7 +105,9 @@ public final class LedgerSettings {
     return new StoreContext(
         environment.getDisk(),
         environment.getMetrics(),
-        cluster.getSetting(FILE_BYTES),
+        Math.min(
+            cluster.getSetting(FILE_BYTES),
+            environment.getDisk().getCapacityBytes() / MIN_FILES_PER_DISK),
         environment.getRandom().nextLong());
   }
 }

@@ -43,4 +43,11 @@ public interface Disk {
 
   /** Returns the bytes that the file system can still allocate. */
   long getUsableBytes() throws IOException;
+
+  /**
+   * Returns the size of the file system as of the start, or the greatest value. It does not block.
+   */
+  default long getCapacityBytes() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -34,11 +34,14 @@ public final class FileSystemDisk implements Disk, Closeable {
   private volatile boolean directIoPossible = true;
   private final FileChannel lockFile;
   private final Object lockFileKey;
+  private final long capacityBytes;
 
   private FileSystemDisk(Path directory, FileChannel lockFile, Object lockFileKey) {
     this.directory = directory;
     this.lockFile = lockFile;
     this.lockFileKey = lockFileKey;
+    long totalBytes = directory.toFile().getTotalSpace();
+    capacityBytes = totalBytes > 0 ? totalBytes : Long.MAX_VALUE;
   }
 
   /** Locks {@code directory}, creating it with owner-only permissions if it does not exist. */
@@ -128,6 +131,11 @@ public final class FileSystemDisk implements Disk, Closeable {
   @Override
   public void syncDirectory() throws IOException {
     OwnerOnlyFiles.syncPath(directory);
+  }
+
+  @Override
+  public long getCapacityBytes() {
+    return capacityBytes;
   }
 
   @Override
