@@ -61,9 +61,19 @@ final class StateFetcher {
         Objects.requireNonNull(fetches.remove(attempt)).call().cancelRequest();
       }
     }
-    long coldCount = fetches.values().stream().filter(fetch -> !fetch.warm()).count();
+    sendMissingRequests(/* background= */ false);
+    sendMissingRequests(/* background= */ true);
+  }
+
+  /** Each priority has its own limit, so that a recovery never waits for a move. */
+  private void sendMissingRequests(boolean background) {
+    long coldCount =
+        fetches.entrySet().stream()
+            .filter(entry -> isBackground(entry.getKey()) == background && !entry.getValue().warm())
+            .count();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       if (needsState(attempt)
+          && isBackground(attempt) == background
           && !fetches.containsKey(attempt)
           && !warmStates.isApplying(attempt.partition)
           && (warmStates.findBase(attempt.partition).isPresent()
@@ -77,6 +87,10 @@ final class StateFetcher {
     return attempt.getPhase() == PartitionAttempt.Phase.LOADING
         && attempt.spec.hasStateSource()
         && !attempt.sourceFailed;
+  }
+
+  private static boolean isBackground(PartitionAttempt attempt) {
+    return attempt.spec.getStateSource().getBackground();
   }
 
   private String chooseNode(PartitionAttempt attempt) {
@@ -101,9 +115,7 @@ final class StateFetcher {
                 // No other node is asked after the holder, whose reads may be slow.
                 new Requests.Target(
                     node,
-                    attempt.spec.getStateSource().getBackground()
-                        ? Priority.SPARE_COPY
-                        : Priority.PUBLICATION,
+                    isBackground(attempt) ? Priority.SPARE_COPY : Priority.PUBLICATION,
                     node.equals(attempt.getTarget().getLedgerNode())
                         ? Requests.Deadline.LONG
                         : Requests.Deadline.SHORT),

@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.StateSource;
 import io.tallystream.protocol.proto.WarmStateCommand;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,15 +111,18 @@ final class WarmStates {
         : new StateReplica();
   }
 
+  /** The oldest state goes first, so that none falls behind when the updates are slow. */
   private void startUpdates() {
-    for (WarmState state : statesByPartition.values()) {
-      if (runningCount < MAX_CONCURRENT_UPDATES
-          && state.source.getBatch() - state.requestedBatch >= UPDATE_INTERVAL_BATCHES
-          && !state.updating
-          && attempts.findAttempt(state.partition) == null) {
-        requestChanges(state);
-      }
-    }
+    statesByPartition.values().stream()
+        .filter(
+            state ->
+                state.source.getBatch() - state.requestedBatch >= UPDATE_INTERVAL_BATCHES
+                    && !state.updating
+                    && attempts.findAttempt(state.partition) == null)
+        .sorted(Comparator.comparingLong(state -> state.requestedBatch))
+        .limit((long) MAX_CONCURRENT_UPDATES - runningCount)
+        .toList()
+        .forEach(this::requestChanges);
   }
 
   private void requestChanges(WarmState state) {
