@@ -238,7 +238,7 @@ public final class AdmissionController {
   }
 
   private void assignLimits(double rate, long elapsedMillis) {
-    double decay = Math.exp(-elapsedMillis / Timeouts.SETTLE_MILLIS);
+    double decay = Math.exp(-elapsedMillis / (double) Timeouts.SETTLE_MILLIS);
     for (WorkerView worker : state.workers.getWorkers()) {
       Input input = getInput(worker);
       long admittedCount = worker.getReport().getAdmittedRecordCount();
