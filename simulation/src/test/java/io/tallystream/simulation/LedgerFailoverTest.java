@@ -2,6 +2,7 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.http.HttpResponse;
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -10,11 +11,13 @@ import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.simulation.cluster.HttpExchange;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.runtime.SimulatedHost;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -168,6 +171,25 @@ class LedgerFailoverTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void keepsTheDetailsOfBatchThatIsCommittedAgain(long seed) {
+    startProtectedCluster(seed, 3);
+    ActiveFault lag =
+        faults.withholdMessages(
+            message -> isCopyQuery(message) || message.envelope().getLedger().hasArchiveRequest());
+    run.waitForBatches(2);
+    long batch = run.getPublishedBatch();
+    String details = readBatchDetails(batch);
+
+    getLedgerNode(0).retireNode();
+    simulator.runFor(1_000);
+    lag.endFault();
+    run.waitForBatches(10);
+
+    assertThat(readBatchDetails(batch)).isEqualTo(details);
+    run.finishRun();
+  }
+
+  @SeededTest
   void publishesOnlyTheOutputThatTheIntentNames(long seed) {
     startProtectedCluster(seed, 3);
     ActiveFault lag = faults.withholdMessages(LedgerFailoverTest::isCopyQuery);
@@ -207,6 +229,14 @@ class LedgerFailoverTest extends ScenarioTestBase {
       }
     }
     return false;
+  }
+
+  private String readBatchDetails(long batch) {
+    List<HttpResponse> responses = new ArrayList<>();
+    HttpExchange.getResource(getLedgerNode(1), "/v1/batches/" + batch, responses::add);
+    run.waitUntil("the batch's details", () -> !responses.isEmpty());
+    assertThat(responses.get(0).status()).isEqualTo(200);
+    return new String(responses.get(0).body().toByteArray(), StandardCharsets.UTF_8);
   }
 
   private static boolean isCopyQuery(Message message) {

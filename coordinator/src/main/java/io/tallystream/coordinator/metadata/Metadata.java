@@ -168,13 +168,17 @@ public final class Metadata {
     return digests == null ? OptionalLong.empty() : OptionalLong.of(digests.getDigests(shardIndex));
   }
 
-  /** Returns the manifest of a batch, with the split outcomes that its intent names. */
-  public Manifest getPublishedManifest(long batch) {
-    Manifest manifest = getPlan(batch).getManifest();
-    OutputDigests digests = digestsByBatch.get(batch);
-    return digests == null || !digests.hasSplitOutcomes()
-        ? manifest
-        : manifest.toBuilder().setSplitOutcomes(digests.getSplitOutcomes()).build();
+  /** Returns a shard's manifest of a batch, with the split outcomes and winners of its intent. */
+  public Manifest getPublishedManifest(long batch, int shardIndex) {
+    Manifest.Builder manifest = getPlan(batch).getManifest().toBuilder();
+    OutputDigests digests = digestsByBatch.getOrDefault(batch, OutputDigests.getDefaultInstance());
+    if (digests.hasSplitOutcomes()) {
+      manifest.setSplitOutcomes(digests.getSplitOutcomes());
+    }
+    if (shardIndex < digests.getWinnersCount()) {
+      manifest.setWinners(digests.getWinners(shardIndex));
+    }
+    return manifest.build();
   }
 
   public long getIntentBatch() {

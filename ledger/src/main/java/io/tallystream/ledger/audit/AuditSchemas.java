@@ -12,6 +12,9 @@ public final class AuditSchemas {
   public static final Schema PARTITIONS =
       createSchema("partition", "epoch", "attempt", "row_count");
 
+  /** One row for each partition of a shard, in order. */
+  public static final Schema WINNERS = createSchema("epoch", "attempt");
+
   /**
    * Cumulative. The fields up to {@code excluded} are the same on every shard, and the others add
    * up. The three after {@code site_id} describe the site's latest run, corrections aside.

@@ -85,6 +85,9 @@ final class BatchRecorder {
       return Optional.empty();
     }
     Columns partitions = new Columns(AuditSchemas.PARTITIONS, published.commits().size());
+    // An intent of release 0.1 names none.
+    Columns winners = new Columns(AuditSchemas.WINNERS, 0);
+    RowCodec.appendRows(manifest.getWinners(), winners);
     List<ControlTotals> totals = new ArrayList<>();
     List<Integer> finalRowPartitions = new ArrayList<>();
     List<Integer> rejectPartitions = new ArrayList<>();
@@ -92,8 +95,14 @@ final class BatchRecorder {
     for (CommitSummary commit : published.commits()) {
       int partition = commit.head().partition();
       CommitDetails details = ByteStrings.parseMessage(CommitDetails.parser(), commit.details());
+      int winnerIndex = spec.getLocalIndex(partition);
+      boolean logged = winnerIndex < winners.getRowCount();
       appendValues(
-          partitions, partition, details.getEpoch(), details.getAttempt(), details.getRowCount());
+          partitions,
+          partition,
+          logged ? winners.getLong(0, winnerIndex) : details.getEpoch(),
+          logged ? winners.getLong(1, winnerIndex) : details.getAttempt(),
+          details.getRowCount());
       totals.add(details.getTotals());
       splitRecordsByPartition.put(partition, details.getSplitRecords());
       if (details.getFinalRowCount() > 0) {

@@ -7,6 +7,7 @@ import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_RETRY;
 import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_STALE_EPOCH;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
@@ -16,12 +17,14 @@ import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.api.sink.SinkState;
 import io.tallystream.api.sink.WriteToken;
+import io.tallystream.ledger.audit.AuditSchemas;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.DamagedItemException;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.ManifestCheck;
+import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CommitRequest;
@@ -281,6 +284,9 @@ public final class ContractEnforcer {
     if (!reseeding && canPublish(publishedBatch + 1)) {
       status.setNextTotals(sumNextTotals()).setNextDigest(computeNextDigest());
       if (status.getFenced() && !copy) {
+        Columns winners = new Columns(AuditSchemas.WINNERS, chains.size());
+        chains.forEach(chain -> chain.appendNextWinner(winners));
+        status.setNextWinners(RowCodec.encodeRows(winners));
         chains.stream()
             .map(PartitionChain::getNextSplitRecords)
             .filter(parts -> parts.getRowCount() > 0)

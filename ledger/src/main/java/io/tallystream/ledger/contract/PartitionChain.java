@@ -1,7 +1,9 @@
 package io.tallystream.ledger.contract;
 
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.CommitSummary;
 import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -18,7 +20,12 @@ final class PartitionChain {
   private static final long UNSEEDED = -1;
 
   private record Link(
-      long outputHash, long planHash, ControlTotals totals, EncodedRows splitRecords) {}
+      long outputHash,
+      long planHash,
+      ControlTotals totals,
+      EncodedRows splitRecords,
+      long epoch,
+      long attempt) {}
 
   private final List<Link> links = new ArrayList<>();
   private long baseBatch = UNSEEDED;
@@ -50,6 +57,10 @@ final class PartitionChain {
 
   ControlTotals getNextTotals() {
     return links.get(0).totals();
+  }
+
+  void appendNextWinner(Columns winners) {
+    EncodedRowsCodec.appendValues(winners, links.get(0).epoch(), links.get(0).attempt());
   }
 
   EncodedRows getNextSplitRecords() {
@@ -100,7 +111,9 @@ final class PartitionChain {
             commit.head().outputHash(),
             details.getPlanHash(),
             details.getTotals(),
-            details.getSplitRecords()));
+            details.getSplitRecords(),
+            details.getEpoch(),
+            details.getAttempt()));
   }
 
   void publishCommits(long batch) {

@@ -17,8 +17,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -38,6 +40,7 @@ public final class LedgerReader {
   private final Simulator simulator;
   private final Consumer<LedgerRead> listener;
   private final Set<Query> pendingFinalQueries = new LinkedHashSet<>();
+  private final Map<String, JsonNode> winnersByPlan = new HashMap<>();
   private long visibleBatch;
 
   public LedgerReader(SimulatedCluster cluster, Consumer<LedgerRead> listener) {
@@ -104,6 +107,9 @@ public final class LedgerReader {
               ? Long.parseLong(response.headers().get("Tally-Batch"))
               : query.batch;
       visibleBatch = Math.max(visibleBatch, batch);
+      if (query.kind == Kind.MANIFEST) {
+        checkWinners(query, response.body());
+      }
       List<List<Object>> rows = parseRows(query.kind, response.body());
       listener.accept(
           new LedgerRead(query.kind, query.shard.toString(), batch, previouslyVisibleBatch, rows));
@@ -121,6 +127,27 @@ public final class LedgerReader {
                       status,
                       previouslyVisibleBatch,
                       new String(response.body().toByteArray(), StandardCharsets.UTF_8).strip())));
+    }
+  }
+
+  /** A batch that is committed again must still name the attempts that readers have seen. */
+  private void checkWinners(Query query, ByteSlice body) {
+    JsonNode details;
+    try {
+      details = JSON.readTree(body.toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    JsonNode winners = details.required("partitions");
+    // After a fork, a batch number may belong to another plan.
+    JsonNode first =
+        winnersByPlan.computeIfAbsent(
+            query.batch + " " + details.required("cut_time"), plan -> winners);
+    if (!first.equals(winners)) {
+      simulator.reportFailure(
+          new AssertionError(
+              "LedgerReader: %s got partitions=%s, but an earlier read got %s"
+                  .formatted(query, winners, first)));
     }
   }
 

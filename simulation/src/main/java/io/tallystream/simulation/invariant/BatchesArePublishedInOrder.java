@@ -52,7 +52,8 @@ final class BatchesArePublishedInOrder implements Invariant {
   }
 
   /** Batch 0 has no plan. It ends a reseed from before the first release. */
-  private boolean isManifestOf(Manifest manifest, long batch) {
+  private boolean isManifestOf(Manifest published, long batch) {
+    Manifest manifest = published.toBuilder().clearWinners().build();
     return batch == 0
         ? manifest.getRecordCount() == 0
         : manifest.toBuilder()

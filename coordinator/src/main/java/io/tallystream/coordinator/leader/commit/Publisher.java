@@ -147,7 +147,11 @@ public final class Publisher {
     state
         .shards
         .getShards()
-        .forEach(shard -> digests.addDigests(shard.getStatus().getNextDigest()));
+        .forEach(
+            shard ->
+                digests
+                    .addDigests(shard.getStatus().getNextDigest())
+                    .addWinners(shard.getStatus().getNextWinners()));
     List<EncodedRows> parts =
         state.shards.getShards().stream()
             .flatMap(shard -> shard.getStatus().getNextSplitRecordsList().stream())
@@ -172,7 +176,8 @@ public final class Publisher {
               .setShardIndex(shard.index)
               .setEpoch(shard.getEpoch(context.epoch))
               .setGeneration(shard.getStatus().getGeneration())
-              .setManifest(batch == 0 ? EMPTY_MANIFEST : metadata.getPublishedManifest(batch))
+              .setManifest(
+                  batch == 0 ? EMPTY_MANIFEST : metadata.getPublishedManifest(batch, shard.index))
               .addAllShardTotals(totals);
       metadata.findOutputDigest(batch, shard.index).ifPresent(publish::setOutputDigest);
       context.sendMessage(shard.name, Envelope.newBuilder().setPublish(publish));
