@@ -96,7 +96,7 @@ public final class TestCluster {
         .reportShard(shard -> shard.setStoresState(true));
   }
 
-  private static TestCluster createSettled(ClusterSpec spec) {
+  public static TestCluster createSettled(ClusterSpec spec) {
     TestCluster cluster = new TestCluster(spec);
     IntStream.range(0, spec.getNodes(Role.WORKER).size())
         .forEach(index -> cluster.report(index, report -> {}));

@@ -14,6 +14,8 @@ import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.WorkerPoll;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +40,7 @@ public final class WorkerPoller {
   private final LeaderContext context;
   private final ClusterState state;
   private final RefusedSiteUnion refusedSites;
-  private final WarmStatePlanner warmStates;
+
   private final List<CommandSource> sources;
   private final Map<WorkerView, Long> sentAssignmentVersions = new HashMap<>();
   private final Set<WorkerView> awaitedWorkers = new TreeSet<>();
@@ -57,7 +59,6 @@ public final class WorkerPoller {
     this.context = context;
     this.state = state;
     this.refusedSites = refusedSites;
-    warmStates = new WarmStatePlanner(state, context.metadata);
   }
 
   public long getLastFullRoundMillis() {
@@ -87,12 +88,16 @@ public final class WorkerPoller {
 
   /** Sends changed assignments now, so that they precede the launches that rely on them. */
   public void sendChangedAssignments() {
+    List<WorkerView> changed = new ArrayList<>();
     for (WorkerView worker : state.workers.getWorkers()) {
       if (worker.isLive()
           && sentAssignmentVersions.getOrDefault(worker, 0L) != worker.getAssignmentVersion()
           && state.publication.hasFencedAll()) {
-        sendPoll(worker);
+        changed.add(worker);
       }
+    }
+    if (!changed.isEmpty()) {
+      sendPolls(changed);
     }
   }
 
@@ -158,7 +163,7 @@ public final class WorkerPoller {
   private void pollAll() {
     lastRoundMillis = context.getMonotonicMillis();
     lastFullRoundMillis = lastRoundMillis;
-    state.workers.getWorkers().forEach(this::sendPoll);
+    sendPolls(state.workers.getWorkers());
   }
 
   private void sendHeartbeat(WorkerView worker) {
@@ -179,7 +184,12 @@ public final class WorkerPoller {
         .setPublishedBatch(state.publication.getPublishedBatch());
   }
 
-  private void sendPoll(WorkerView worker) {
+  private void sendPolls(Collection<WorkerView> workers) {
+    WarmStatePlanner warmStates = new WarmStatePlanner(state, context.metadata);
+    workers.forEach(worker -> sendPoll(worker, warmStates));
+  }
+
+  private void sendPoll(WorkerView worker, WarmStatePlanner warmStates) {
     WorkerPoll.Builder poll = startPoll(worker);
     StorageCommands.Builder storage = context.outbox.takeStorageCommands(worker.name);
     if (worker.isLive()) {

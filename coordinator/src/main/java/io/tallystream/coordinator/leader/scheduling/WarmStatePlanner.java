@@ -26,10 +26,13 @@ public final class WarmStatePlanner {
   private final ClusterState state;
   private final Metadata metadata;
   private final Set<String> ledgerDomains;
+  private final LedgerDomains domains;
 
+  /** Plans one round of polls, during which the workers do not change. */
   public WarmStatePlanner(ClusterState state, Metadata metadata) {
     this.state = state;
     this.metadata = metadata;
+    domains = new LedgerDomains(state);
     ledgerDomains =
         state.cluster.getNodes(Role.LEDGER).stream()
             .map(NodeSpec::domain)
@@ -40,7 +43,7 @@ public final class WarmStatePlanner {
     if (!ledgerDomains.contains(worker.domain) || !worker.isEligible()) {
       return List.of();
     }
-    LedgerDomains domains = new LedgerDomains(state);
+
     List<WarmStateCommand> commands = new ArrayList<>();
     long byteCount = state.stateSizes.sumStateBytes(worker);
     int shardCount = state.shards.getShards().size();
