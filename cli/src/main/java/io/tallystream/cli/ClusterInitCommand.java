@@ -4,19 +4,15 @@ import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.cluster.config.SpecValidator;
 import io.tallystream.cluster.job.DeterminismScanner;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.security.SecureClusterSetup;
-import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -42,9 +38,6 @@ final class ClusterInitCommand implements Callable<Integer> {
   private static final int LARGE_COORDINATOR_COUNT = 5;
 
   /** Every read asks all shards, and each shard stores every manifest. */
-  private static final int MAX_DEFAULT_SHARD_COUNT = 30;
-
-  /** The most nodes that can spread their shards over all others within that limit. */
   private static final int MAX_DEFAULT_NODE_COUNT = 6;
 
   @Spec private CommandSpec command;
@@ -78,7 +71,6 @@ final class ClusterInitCommand implements Callable<Integer> {
         int maxNodeCount = Math.min(MAX_DEFAULT_NODE_COUNT, clusterOptions.getPartitionCount());
         template.setLedgerShardCount(Math.max(1, Math.min(Set.copyOf(hosts).size(), maxNodeCount)));
       }
-      spreadShards(template, template.createConfig(file));
       ClusterConfig planned = template.createConfig(file);
       LocalCluster.checkNoOrphanedData(planned);
       DeterminismScanner.checkJob(JobLoader.loadJob(planned.job()));
@@ -93,22 +85,6 @@ final class ClusterInitCommand implements Callable<Integer> {
     SecureClusterSetup.createMissingCredentials(config);
     printNextSteps(config);
     return 0;
-  }
-
-  /** A lost machine's partitions are rebuilt where its shards have their copies. */
-  private static void spreadShards(ClusterTemplate template, ClusterConfig config) {
-    ClusterSpec spec = config.spec();
-    List<NodeSpec> ledgerNodes = spec.getNodes(Role.LEDGER);
-    long hostCount = ledgerNodes.stream().map(NodeSpec::host).distinct().count();
-    long shardsPerNode =
-        Math.min(
-            Math.min(hostCount - 1, MAX_DEFAULT_SHARD_COUNT / ledgerNodes.size()),
-            SpecValidator.getMaxShardsPerNode(ledgerNodes.size(), spec.partitionCount()));
-    if (shardsPerNode > 1
-        && config.ledgerDatabase() == null
-        && !spec.settings().containsKey(ClusterSpec.SHARDS_PER_NODE.name())) {
-      template.putSettings(Map.of(ClusterSpec.SHARDS_PER_NODE.name(), shardsPerNode));
-    }
   }
 
   /** Node names end in their index within the role. */

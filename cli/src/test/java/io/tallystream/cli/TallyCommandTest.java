@@ -163,17 +163,20 @@ class TallyCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"--workers=3, 12", "--partitions=9, 8", "--set=ledger_shards_per_node=1, 4"})
-  void initGivesEachLedgerNodeOneShardForEachOtherHost(String option, int shardCount) {
-    String hosts = "127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4";
+  @CsvSource({"2, true", "3, false"})
+  void initAcceptsAtMostOneShardPerNodeForEachOtherNode(int shardsPerNode, boolean accepted) {
+    String hosts = "127.0.0.1,127.0.0.2,127.0.0.3";
 
-    runCommand("cluster", "init", "-d", directory, "--hosts", hosts, option);
+    runCommand(
+        "cluster",
+        "init",
+        "-d",
+        directory,
+        "--hosts",
+        hosts,
+        "--set=ledger_shards_per_node=" + shardsPerNode);
 
-    assertThat(
-            ClusterConfig.readFile(directory.resolve(LocalCluster.CONFIG_FILE_NAME))
-                .spec()
-                .getShardCount())
-        .isEqualTo(shardCount);
+    assertThat(LocalCluster.hasCluster(directory)).isEqualTo(accepted);
   }
 
   @Test

@@ -31,18 +31,13 @@ public final class SpecValidator {
         ClusterSpec.SHARDS_PER_NODE.name(),
         spec.getSetting(ClusterSpec.SHARDS_PER_NODE),
         1,
-        getMaxShardsPerNode(ledgerNodeCount, spec.partitionCount()));
+        Math.max(1, Math.min(ledgerNodeCount - 1, spec.partitionCount() / ledgerNodeCount)));
     checkNodesAreDistinct(spec);
     long domainCount = spec.getNodes(Role.WORKER).stream().map(NodeSpec::domain).distinct().count();
     if (domainCount < spec.getDurableDomainCount()) {
       throw new ConfigurationException(
           "the workers are in 1 failure domain, but a record is durable only in 2; add a worker in another domain, or accept one copy with single_copy (--single-copy)");
     }
-  }
-
-  /** Returns one shard for each other ledger node, as far as the partitions suffice. */
-  public static int getMaxShardsPerNode(int ledgerNodeCount, int partitionCount) {
-    return Math.max(1, Math.min(ledgerNodeCount - 1, partitionCount / ledgerNodeCount));
   }
 
   static void checkRange(String name, long value, long minimum, long maximum) {

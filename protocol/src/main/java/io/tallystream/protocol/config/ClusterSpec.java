@@ -23,13 +23,19 @@ public record ClusterSpec(
   /** The number of copies that replication and repair aim for. */
   public static final int TARGET_COPY_COUNT = 3;
 
+  /**
+   * One for each other node spreads a lost machine's rebuild over all others, which more than
+   * halves the stall when no state is warm. It is off because every shard stores every manifest,
+   * which costs a tenth more bytes and CPU. Turn it on where workers lack the memory for warm
+   * states; see journal/machine-loss.md.
+   */
   public static final Setting SHARDS_PER_NODE =
       new Setting(
           "ledger_shards_per_node",
           1,
           1,
           16,
-          "Shards that each ledger node holds, whose hot copies are on different nodes. It cannot change. `cluster init` sets it; see the ledger's manual.");
+          "Shards that each ledger node holds, at most one for each other node. Their hot copies are on different nodes. It cannot change.");
 
   /** The identity is a file name, whose length is limited. */
   private static final int MAX_IDENTITY_JOB_LENGTH = 40;
