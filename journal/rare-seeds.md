@@ -15,6 +15,7 @@ At `5eb8b31`, 9 of 32,700 new seeds failed. Seeds refer to the sources of the ti
 | 11406827 | 176 replans took 165 s. | The interval between repeated screening requests also delayed the first one of a new plan. | The first request is immediate. |
 | 10003415 | `slow_link` for a worker that kept losing power. | Its peers' waits were capped by the time since its start, which kept growing after its death. | The cap ends at its last report. `PartialFaultsTest` |
 | 11603039 | The same, after two starts within 10 s. | The second start got no time for its peers to reconnect. | Every start does. |
+| 40601809 | The same, from a worker that resumed and died. | Its one report had a wait from before its pause. | Both ends of a link get that time. |
 | 15601545 | `slow_link` for a coordinator that had been paused. | The leader took the reports of its own silence for a broken link. | It ignores them after a pause. `PartialFaultsTest` |
 | 13400904 | `slow_disk` after the waits had ended. | A repair kept the disk busy for 8 s, and the wait for the load test made it 10. | Time without findings counts only after a failed test. `SuspicionTest` |
 | 36002799 | The same, for a new worker. | A repair page of thousands of small blocks was one group commit of seconds. | A page has at most 32 blocks. The seed passes with this alone. |

@@ -73,6 +73,11 @@ public final class HealthTracker {
       heardMillis = Math.max(heardMillis, contactMillis);
     }
 
+    /** Returns for how long the node is known to have run since its links had time to reconnect. */
+    long getConnectedMillis() {
+      return heardMillis - resumedMillis - 2 * slowMillis;
+    }
+
     /** Returns false while the node is absent, or its peers may still be reconnecting. */
     boolean isPresent(long nowMillis) {
       return nowMillis - heardMillis <= 2 * slowMillis && nowMillis - returnMillis > 2 * slowMillis;
@@ -213,8 +218,8 @@ public final class HealthTracker {
             && !(suspected && peer.suspicion.isDegraded())) {
           // The time for which the peer was silent or paused is the failure detector's subject.
           long waitMillis = wait.getWaitMillis() - (nowMillis - peer.heardMillis);
-          long reconnectedMillis = peer.resumedMillis + 2 * slowMillis;
-          waitMillis = Math.min(waitMillis, peer.heardMillis - reconnectedMillis);
+          waitMillis =
+              Math.min(waitMillis, Math.min(node.getConnectedMillis(), peer.getConnectedMillis()));
           links.add(new Link(worker.name, wait.getPeer(), Math.max(0, waitMillis)));
         }
       }
