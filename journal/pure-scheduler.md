@@ -69,11 +69,12 @@ It has not been measured on real machines. Reporting the wait for a compute thre
 | 300 workers, one killed; the commit before the policies, and the policies | 0.18, 0.23, 0.22 | 0.19, 0.24, 0.25 |
 | 1,000 workers; release 0.1, and 0.2 | 0.16, 0.16 | 0.34, 0.27 |
 | The same after removing four scans per round | 0.15, 0.14, 0.12 | 0.24, 0.20, 0.20 |
+| The same with warm states, planned once per round | 0.17, 0.15 | 0.24, 0.26 |
 
 The scans were the search for each partition's lightest home worker, the replica lists of repair, the job samples at every shard status, and health at five times the
-rate of reports. The leader still needs about 1.5 times the CPU of 0.1 there, and the median time from allocation to publication is 0.41 to 0.47 s against 0.36 to 0.45 s.
+rate of reports. The leader still needs about 1.5 times the CPU of 0.1 there, and the median time from allocation to publication is 0.41 to 0.52 s against 0.36 to 0.51 s.
 
 ## Tests
 
 Each policy has a table of situations and their exact commands. The handlers run as one real coordinator among fake workers and ledger nodes, and task execution as
-four real executors under a scripted leader and ledger. Line coverage by these tests alone is 96% for `coordinator.leader` and over 90% for `worker.execution`.
+four real executors under a scripted leader and ledger. Line coverage by these tests alone is 96% for `coordinator.leader` and 95% for `worker.execution`.
