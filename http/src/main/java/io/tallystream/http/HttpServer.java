@@ -93,6 +93,8 @@ public final class HttpServer {
     connectionCount++;
     channel.closeFuture().addListener(future -> connectionCount--);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    // Filling the send buffers of many slow exports would also delay lookups for seconds.
+    Sockets.limitUnsentBytes(channel);
     TlsSession tlsSession = null;
     if (tls != null) {
       channel.pipeline().addLast(new SslHandler(tls.createServerEngine(Side.HTTP_LISTENER)));

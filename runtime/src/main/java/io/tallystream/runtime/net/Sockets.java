@@ -86,7 +86,7 @@ public final class Sockets {
    * Thousands of full send buffers would exhaust the host's TCP memory, which stalls every
    * connection on it.
    */
-  static void limitUnsentBytes(Channel channel) {
+  public static void limitUnsentBytes(Channel channel) {
     if (Epoll.isAvailable()) {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
     }
