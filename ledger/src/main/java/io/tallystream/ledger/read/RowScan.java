@@ -161,13 +161,14 @@ public final class RowScan<T> {
   /** Reads and encodes ahead, as far as the budget allows. */
   void startTasks() {
     int parallelism = budget.getScanParallelism();
+    int readAheadCount = budget.getReadAheadPageCount();
     while (!closed && !unqueriedShards.isEmpty() && budget.tryStartTask(this)) {
       sendQuery(unqueriedShards.removeFirst());
     }
     while (!closed
         && !chunks.isEmpty()
         && queryCount + encodingCount < parallelism
-        && pages.size() <= parallelism
+        && pages.size() <= readAheadCount
         && budget.tryStartTask(this)) {
       encodeNextPage();
     }
@@ -175,7 +176,7 @@ public final class RowScan<T> {
         && failure == null
         && !plan.partitionsByShard().isEmpty()
         && queryCount + encodingCount < parallelism
-        && chunks.size() < 8 * parallelism
+        && chunks.size() <= 8 * readAheadCount
         && budget.tryStartTask(this)) {
       sendNextQuery();
     }
