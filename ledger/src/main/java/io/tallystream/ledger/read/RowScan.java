@@ -161,14 +161,13 @@ public final class RowScan<T> {
   /** Reads and encodes ahead, as far as the budget allows. */
   void startTasks() {
     int parallelism = budget.getScanParallelism();
-    int readAheadCount = budget.getReadAheadPageCount();
     while (!closed && !unqueriedShards.isEmpty() && budget.tryStartTask(this)) {
       sendQuery(unqueriedShards.removeFirst());
     }
     while (!closed
         && !chunks.isEmpty()
         && queryCount + encodingCount < parallelism
-        && pages.size() <= readAheadCount
+        && pages.size() <= parallelism
         && budget.tryStartTask(this)) {
       encodeNextPage();
     }
@@ -176,7 +175,7 @@ public final class RowScan<T> {
         && failure == null
         && !plan.partitionsByShard().isEmpty()
         && queryCount + encodingCount < parallelism
-        && chunks.size() <= 8 * readAheadCount
+        && chunks.size() < 8 * parallelism
         && budget.tryStartTask(this)) {
       sendNextQuery();
     }

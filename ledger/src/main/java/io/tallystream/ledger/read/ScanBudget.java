@@ -33,17 +33,9 @@ final class ScanBudget {
     waitingScans.remove(scan);
   }
 
-  /** Returns how many tasks one scan may run at once. */
+  /** Returns how many tasks one scan may run at once, which also bounds its read-ahead. */
   int getScanParallelism() {
     return Math.max(2, maxTaskCount / Math.max(1, scanCount));
-  }
-
-  /**
-   * Returns how many pages one scan may prepare beyond its next one. With far more scans than tasks the
-   * threads are busy anyway, and the pages of slow readers would lengthen every garbage collection.
-   */
-  int getReadAheadPageCount() {
-    return scanCount > 2 * maxTaskCount ? 0 : getScanParallelism();
   }
 
   /** Returns whether {@code scan} may start a task. If not, it is advanced when its turn comes. */
