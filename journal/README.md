@@ -42,7 +42,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The metadata log](metadata-log.md) | MicroRaft 0.9 runs behind the project's own store, transport and snapshots, and a restart gate makes it safe on an old, empty or damaged disk. |
 | [A first-time trial from the README](new-user-trial.md) | A first-time trial from the README found no wrong total and no departure from the specified interface, but three examples that did not work as written and several misleading answers to mistakes. |
 | [Node connections recover by kernel timeouts, not heartbeats](node-connections.md) | A connection between nodes is dropped when its data goes unacknowledged for two seconds, so recovery from a partition takes about a second and idle nodes send nothing. |
-| [One transport, with priorities and credits](transport.md) | Sending by priority against credits, and repeating a request only when it is known to be lost, held 14 million records/s on six machines where the earlier queues lost replicas and workers. |
+| [One transport, with priorities and credits](transport.md) | Sending by priority against credits, and repeating a request only when it is known to be lost, cut the visible p99 at 14 million records/s on six machines from 1.9 to 3.9 s to 1.5 to 1.7 s. |
 | [Overload levels off](overload.md) | Past CPU saturation the cluster spent its time on input that it discarded and on tasks that it repeated; a read window and timeouts that follow progress raised the rate on 2 CPUs from 1.5 to 6.8 million visible records/s. |
 | [Tests run in parallel, with reserved ports](parallel-tests.md) | Building modules concurrently and running three process tests at a time took `.ci/run` from 19 minutes on 32 idle cores to 14.5 minutes on 10 cores of a busy machine. |
 | [Peak throughput needs a gigabyte a second of disk](peak-throughput.md) | 21 million records/s hold on about 8 of 16 CPUs with a visible p99 under 2 s if the disk sustains 1.1 GB/s; on a disk that sustains half of that, no version holds them for long. |

@@ -47,4 +47,4 @@ One build cost 3 to 9% more CPU than its predecessor, also on threads whose code
 JVMs, for 2.6% of all samples. A second installation of the same build compiled it. The first guess, repeated deoptimization, did not fit the compilation logs.
 
 This matches JDK-8306460, which JDK 21 fixes: a method that is in the compiler's queue when the training run exits is archived with its "queued" flag, and no JVM that maps the archive ever queues it again. Which
-methods are hit depends on the timing of one run per installation. The training run now uses `-Xint`. On a busy machine it took 22 s instead of 17; `-Xbatch` took 19 s, but other threads can still be in the queue at exit.
+methods are hit depends on the timing of one run per installation. The training run now uses `-Xint`. On an idle machine it took 23 to 24 s instead of 17 to 18; `-Xbatch` took 19 s on a busy one, but other threads can still be in the queue at exit.
