@@ -37,7 +37,7 @@ public final class IngestSettings {
           8 << 20,
           1 << 10,
           1L << 34,
-          "Unacknowledged frames at which a receiver stops reading its sites' sockets.");
+          "Minimum of the unacknowledged frames at which a receiver stops reading its sockets.");
 
   public static final Setting MAX_SITE_CONNECTIONS =
       new Setting(
