@@ -32,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  * a round leaves undecided stays pending, and is in a later page.
  */
 public final class ResendVerifier {
-  private static final int MAX_PAGE_RANGES = 1 << 14;
+  /**
+   * The main loop handles a page's reports in a row, which must take far less than the leader
+   * timeout.
+   */
+  private static final int MAX_PAGE_RANGES = 1 << 13;
 
   /** About what the workers compare in one round. The leader would match any more in vain. */
   private static final long MAX_PAGE_RECORDS = 1 << 19;
