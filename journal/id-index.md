@@ -45,6 +45,10 @@ At 100 million streams the index took 1.10 GB, a coordinator's live heap 1.51 GB
 recognized, also after a restart of all nodes, which took 43 s.
 In a second run, a follower that was emptied at 31 million streams caught up within 25 s under the flood, without an election. **Memory still grows by 11 bytes a stream.** Layers on disk have become possible, since a search no longer runs on the main loop.
 
+**The resend over gaps is not free of elections.** Later runs of it had 0 to 5, five of them under a profiler. Verifying resends kept the leader's main loop 80% busy, for up to 0.5 s at a time.
+Two scans per batch, of all pending ranges and of all queued verdicts, took a third of that and were removed. With pages of 8,192 ranges instead of 16,384, three runs had 1, 0 and 0 elections,
+and the loop's longest delays were 0.19, 0.17 and 0.31 s. Verification would have to leave the main loop too.
+
 Two limits were found on the way, by reading. A follower refused a snapshot of over 65,536 chunks, which a larger heap reaches. And the shard encoded its packed streams into one array every 256 batches, which
 fails at 2 GB; it now writes them segment by segment, and only once the summaries since the last checkpoint reach a quarter of their size.
 
