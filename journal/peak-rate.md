@@ -32,11 +32,11 @@ With a hot copy of the ledger, a record took 60 bytes between nodes, against 52 
 
 | change | its own effect |
 |---|---|
-| Clients send length classes | 6 bytes fewer per record, on disks and between nodes, with frames of about 1,000 records. Frames under 96 records, half of the reference workload's records, gain nothing. |
+| Clients send length classes | 6 to 7 bytes fewer per record, on disks and between nodes, with frames of about 1,000 records. Frames under 96 records, half of the reference workload's records, gain nothing. |
 | Ranks in place of record indexes | 2 to 3 bytes fewer between nodes. A count of dropped records per row identifies a reject without running the job again. Jobs whose reducers call functions keep the index, to name poison records. |
-| Two batches per interval | The median wait falls by 0.3 to 0.5 s, for a few percent more changed rows. At first the second cut found old reports and mapped 9 of 150 batches again. |
+| Two batches per interval | The median wait falls by 0.3 to 0.5 s, for a few percent more changed rows. At first the second cut found old reports and mapped 9 batches of one run again. |
 | The read window follows the acknowledgements | With 8 MiB, a receiver whose replicas answered in 250 ms stopped at 3 million/s. Connections are read in turn, so its heaviest sites bore the whole deficit, and waited 35 s. |
-| Speculation waits for the time of a replay | 794 speculative attempts in a run became 290. |
+| Speculation waits for the time of a replay | 794 speculative attempts in a run became 290, in a build with other changes too. |
 | Sockets with bulk data wake the loop | A polled socket moved one buffer per 10 ms, which held one sender to 1.6 million/s at a round trip of 30 ms. |
 
 ## Thirty machines
@@ -48,7 +48,7 @@ Machines of 4 cores, 40,000 sites, eight feed machines.
 | 30 | 52.5, 2.2 | 65.3, 3.3 | 67.6, 29 | 85.9, 23 |
 | 6, the default | 52.5, 2.3 | 68.2, 2.6 | 80.3, 17 | 85.3, 17 |
 
-More ledger nodes saved 2.5 bytes per record and cost 3 to 5 cores, so the default stays. In both runs a batch of 55 million records was not split and took 0.9 s; the threshold then fell from 2 to 1.5 million records per worker.
+More ledger nodes saved 2.5 bytes per record and cost 3 to 6 cores, so the default stays. In both runs a batch of 55 million records was not split and took 0.9 s; the threshold then fell from 2 to 1.5 million records per worker.
 **The limit is CPU:** at 80 million/s the nodes took 1.5 of each machine's 4 cores and the tunnel about 1.1, and the six machines with a ledger node were 83% busy. Links carried 120 MB/s, or under half of their rate.
 
 ## Not built
@@ -68,8 +68,8 @@ A wrong guess: that admission's target delay would lower the peak. Thirty machin
 | change | before | after |
 |---|---|---|
 | An idle set of site sockets wakes the loop, instead of being polled | 1,487 wake-ups/s in 8 idle workers; acknowledgement p99 18 ms | 521; 11 ms |
-| The changelog reuses the rows that the output gathered, and samples a column's form | 26% of the compute threads' samples at 2 million/s, with the encoding | 19% |
-| A job's fields are found by identity | 4.7% of those samples | 2.1% |
+| The changelog reuses the rows that the output gathered, and samples a column's form | 70 ns per record at 2 million/s, with the encoding | 53; table lookups, which did not change, went from 72 to 62 in the same profiles |
+| A job's fields are found by identity | 16 ns per record | 6 |
 | 30 ms blocks again above 8,000 frames/s per worker | 100,000 one-record frames/s: 3.20, 3.37 cores; acknowledgement p99 114, 169 ms | 3.06, 2.98; 93, 83 ms |
 
 The first version of the wake-up added one epoll set to the other whenever it became idle. The kernel visits every socket for that, which doubled the feed's CPU.
