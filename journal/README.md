@@ -85,3 +85,4 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The peak rate on several machines](peak-rate.md) | Fewer bytes, two batches per interval and less background work took six machines to 20 million records/s; thirty level off at 85 million, limited by CPU. |
 | [The leader's decisions are functions of its state](pure-scheduler.md) | Policies return commands and are tested by tables; measuring them found that one slow CPU stalled every batch for 10 s. |
 | [Half the settings, and one scale of times](settings-and-timeouts.md) | Limits that only tests need are fixed for other clusters, and the roles share nine times. |
+| [The commit is the state's changelog](state-changelog.md) | Lost partitions are read from the ledger and kept warm, and checkpoints are rare; the byte targets are still missed. |
