@@ -70,3 +70,43 @@ Retained originals are not repaired. A run that damages every worker's disk in t
 resends unverified, beside 1.1 to 1.7 million records. Totals were exact.
 
 Seeds 8101, 8103, 8106 (the relay grid) and 8107 passed the whole fault schedule, and 8105 the idle one. Only 8101 and 8106 ran with the final rule for unverified duplicates.
+
+## The second check
+
+A second checker, who also wrote none of the code, repeated the open cases after ledger failover, the new transport and scheduler, and recovery from the ledger had been built.
+Each ran once, on busy machines.
+
+| Case | Got |
+|---|---|
+| The variations above; the Kafka and PostgreSQL cases | Right |
+| Swapped ledger lines or data directories; `ledger_shards_per_node` changed on one node or at the upgrade | Refused with the cause |
+| A sink that is opened on a full disk for a minute | One new file, and exact totals afterwards |
+| 17 malformed or ambiguous Kafka messages | Each record billed with its value, or rejected with the cause |
+| The [mutants](surviving-mutants.md) again, one at a time | Each failed its test. |
+| An unlisted subscriber with totals gets cycle day 20 without a date | A late record of 19 March went to the period of 20 February, beside that of 1 March. Now refused. |
+| A total in a private field that the function copies to the output | 100 and a later 5 show 5, after `clearState` or `expireAfter`. Stays. |
+| A cluster of 0.1 with 420,000 records, some unpublished, and one shard, two, or PostgreSQL; a worker's disk is lost right after the upgrade, and later a ledger node's | Exact |
+| Poison records and a replan, while the leader, workers and ledger nodes are killed; both sinks | Exact |
+| Seven faults of one disk or of links, for 60 or 140 s | Stalls of 1.2 to 3.6 s, and exact totals |
+
+A load that adds subscribers now scans the ledger, because only the ledger knows who was billed by day 1. Refusing every undated addition would have refused the daily
+activations. The scan's cost at 90 million subscribers was not measured, and a record that is not yet visible escapes it.
+
+The private total stays because the job itself asks to drop that field, and a job that publishes its latest session makes the same calls.
+
+### Checks that had become weaker
+
+| Change | Outcome |
+|---|---|
+| After any full disk on a ledger node or coordinator, the simulator's reader accepted the loss of every manifest. | Removed |
+| `ledger_copy_missing` was justified in every run with two ledger nodes. | It needs a fault. |
+| The scenarios that lose all workers' disks moved to an external sink. | Two new ones use the built-in sink. |
+| One simulated disk transfer takes at most 10 s. | Kept: no random fault lasts longer. |
+
+### Ledger nodes that never return
+
+The new `ledger-loss` check found one violation, in one of its first three runs (seed 9204). A holder was paused during a publication and its copy committed that batch again, so
+`GET /v1/batches/12` listed other winning writes after the shard moved back. Rows and totals agreed, and no read went backward. The publish intent now logs the winners.
+Eight more pauses at 50 ms per batch did not reproduce it on the old build, so only `LedgerFailoverTest` shows that the fix works.
+
+After the loss of one node, the next record was visible within 1.1 s. After the loss of a holder together with its copy, that took 48 s.
