@@ -69,6 +69,9 @@ Two million records/s from 40,000 sites, with 12 nodes and the feed on one machi
 The last row proves nothing in either direction. Those runs, and earlier ones in which the first change seemed to cost 3 to 6%, used class data archives that
 [kept some methods from being compiled](class-data-archive.md#methods-that-were-never-compiled); two threads with unchanged code were a quarter slower. The first row was repeated without that fault, and the last was not.
 
+With 75 workers on 8 cores at 500,000 records/s, a profiled worker used 62 ms of CPU a second. Inclusive of their callees, `FrameWriter` took 2.0 ms and `FrameReader` 2.4, both with protobuf's work,
+`LinkMonitor` 0.9 and `Requests` under 0.8. Release 0.1 was not profiled beside it.
+
 ## Link probes
 
 The transport cannot replace the probes: a small message gets no credit, so a broken link would look idle. But the kernel knows whether the peer's host has acknowledged everything (`TCP_INFO`), and a link between workers is
