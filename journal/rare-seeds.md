@@ -36,6 +36,7 @@ Status 413 would have refused requests that 0.1 accepted when the logs had room.
 | 11403414 | A pause without batches has no backlog. That was the first fix, and wrong: one block awaited repair for 2.4 s. | No disk holds an unplanned block at its end. |
 | 12501598 | Every published batch has a plan. Batch 0 ends a reseed from before the first release. | Batch 0 must be empty. |
 | 16500321 | A disk fault has ended in the liveness phase. One write of 219 kB, begun under a 2 s limit of 1 kB/s, blocked for 199 s. | Like every other slowdown, it delays one call by at most 10 s. |
+| 66300719 | A node keeps the winners of a shard. The leader had dropped its copy, and later promoted it empty. | Winners are compared between two drops of that copy. |
 | 11403210 | A removed worker has run before. | It is not rebooted. |
 
 ## The relaxed checks
@@ -43,6 +44,11 @@ Status 413 would have refused requests that 0.1 accepted when the logs had room.
 - The liveness timeout had grown by 3 s for each replan. With the allowance removed, 1 of 19,600 seeds failed, and showed the limit of one replan a second above. The allowance had hidden it.
 - The check that the watermark waits for acknowledged records was off for the rest of a run once two removed workers ran. Now only the records of a block that two removed workers held are exempt.
 - A third check had been changed to excuse an expired manifest after any full disk. It is as strict as before, and the product was fixed instead.
+
+## Not fixed
+
+Seed 70500583 at `ee3cb0e` misses the liveness timeout while it makes steady progress. It has a poison record in almost every batch, a window of one batch and polls
+400 ms apart, so each of its 150 replans costs about two polls, 0.9 s. Workers could report a failed task and a finished screening at once instead of at the next poll.
 
 ## Rules that random seeds do not test
 

@@ -1,7 +1,9 @@
 package io.tallystream.simulation.invariant;
 
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.CommitResult;
 import io.tallystream.protocol.proto.CommitStatus;
+import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.cluster.SimulatedCluster;
@@ -16,16 +18,30 @@ import java.util.Map;
  */
 final class OutputsAreVisibleOnce implements Invariant {
   private record CommitKey(
-      long batch, int partition, String node, long generation, int damageCount) {}
+      long batch, int partition, String node, long generation, int damageCount, int dropCount) {}
+
+  private record ShardCopy(String node, int shardIndex) {}
 
   private final SimulatedCluster cluster;
   private final BatchHistory history;
   private final Map<String, Long> generationsByAttempt = new HashMap<>();
   private final Map<CommitKey, Long> winningAttempts = new HashMap<>();
 
+  /** A node deletes a dropped copy with its commits, and its generation starts again. */
+  private final Map<ShardCopy, Integer> dropCounts = new HashMap<>();
+
   OutputsAreVisibleOnce(SimulatedCluster cluster, BatchHistory history) {
     this.cluster = cluster;
     this.history = history;
+  }
+
+  @Override
+  public void checkDeliveredMessage(Message message) {
+    Fence fence = message.envelope().getFence();
+    if (fence.getRole() == Fence.Role.DROPPED_COPY) {
+      dropCounts.merge(
+          new ShardCopy(message.recipient(), fence.getHolder().getShardIndex()), 1, Integer::sum);
+    }
   }
 
   @Override
@@ -37,13 +53,16 @@ final class OutputsAreVisibleOnce implements Invariant {
     }
     for (CommitResult result : message.envelope().getCommitResponse().getResultsList()) {
       if (result.getStatus() == CommitStatus.COMMIT_STATUS_COMMITTED && !result.getSeed()) {
+        int shardIndex =
+            ClusterSpec.getShardIndex(result.getPartition(), cluster.getSpec().getShardCount());
         CommitKey key =
             new CommitKey(
                 result.getBatch(),
                 result.getPartition(),
                 message.sender(),
                 generationsByAttempt.getOrDefault(result.getAttempt() + "@" + message.sender(), 0L),
-                cluster.getNode(message.sender()).getDamageCount());
+                cluster.getNode(message.sender()).getDamageCount(),
+                dropCounts.getOrDefault(new ShardCopy(message.sender(), shardIndex), 0));
         Long winner = winningAttempts.putIfAbsent(key, result.getAttempt());
         if (winner != null && winner != result.getAttempt()) {
           throw createViolation(
