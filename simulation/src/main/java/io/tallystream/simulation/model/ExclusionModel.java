@@ -37,6 +37,9 @@ public final class ExclusionModel {
   /** One element for each excluded copy that has no outcome yet. */
   private final Map<SentRecord.Id, List<SentRecord>> pendingById = new LinkedHashMap<>();
 
+  /** The copies that were taken as duplicates. A manifest names only their ids. */
+  private final List<SentRecord> assumedDuplicates = new ArrayList<>();
+
   ExclusionModel(RecordHistory records, BlockContents blocks, BooleanSupplier mayLackOriginals) {
     this.records = records;
     this.blocks = blocks;
@@ -101,6 +104,7 @@ public final class ExclusionModel {
               () ->
                   "batch=%d wrongly rejects %s as %s"
                       .formatted(batch, record, exclusion.getOutcome().name()));
+          correctAssumedDuplicate(record, batch);
           removePending(record.getId(), copy -> copy == record, batch);
           output.addReject(record, conflict ? "sequence_conflict" : "unverified_duplicate");
           if (conflict) {
@@ -111,7 +115,7 @@ public final class ExclusionModel {
         }
       }
     }
-    duplicateIds.forEach(id -> removePending(id, this::isDuplicate, batch));
+    duplicateIds.forEach(id -> assumedDuplicates.add(removePending(id, this::isDuplicate, batch)));
     check(
         manifest.getConflictCount() == conflicts.size()
             && manifest.getUnverifiedCount() == unverifiedCount,
@@ -141,7 +145,16 @@ public final class ExclusionModel {
     check(difference.isEmpty(), () -> "conflict_originals has " + difference.orElseThrow());
   }
 
-  private void removePending(SentRecord.Id id, Predicate<SentRecord> isDecided, long batch) {
+  /** If {@code rejected} was taken as a duplicate, that outcome was another pending copy's. */
+  private void correctAssumedDuplicate(SentRecord rejected, long batch) {
+    List<SentRecord> copies = pendingById.get(rejected.getId());
+    if (copies != null && !copies.contains(rejected) && assumedDuplicates.remove(rejected)) {
+      assumedDuplicates.add(removePending(rejected.getId(), this::isDuplicate, batch));
+      pendingById.computeIfAbsent(rejected.getId(), id -> new ArrayList<>()).add(rejected);
+    }
+  }
+
+  private SentRecord removePending(SentRecord.Id id, Predicate<SentRecord> isDecided, long batch) {
     List<SentRecord> copies = pendingById.getOrDefault(id, List.of());
     // An empty placeholder is a duplicate whatever the original, so it is the safer guess.
     Optional<SentRecord> decided =
@@ -159,6 +172,7 @@ public final class ExclusionModel {
     if (!record.isPlanned()) {
       record.setBatch(batch);
     }
+    return record;
   }
 
   private boolean isDuplicate(SentRecord copy) {
