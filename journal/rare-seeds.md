@@ -38,6 +38,7 @@ Status 413 would have refused requests that 0.1 accepted when the logs had room.
 | 16500321 | A disk fault has ended in the liveness phase. One write of 219 kB, begun under a 2 s limit of 1 kB/s, blocked for 199 s. | Like every other slowdown, it delays one call by at most 10 s. |
 | 66300719 | A node keeps the winners of a shard. The leader had dropped its copy, and later promoted it empty. | Winners are compared between two drops of that copy. |
 | 60601390 | Of two pending source errors under one id, a `duplicate` outcome is the first one's. It was the second's, and the first was later rejected as unverified. | Such a reject moves the earlier outcome to another copy that is a duplicate. |
+| 70902659 | A worker's retained originals leave when the operator hears of its removal. They leave when it is logged, and a resend was unverified in between. | Logged removals count. |
 | 11403210 | A removed worker has run before. | It is not rebooted. |
 
 ## The relaxed checks

@@ -14,6 +14,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.simulation.model.JobModel;
@@ -133,7 +134,6 @@ public final class SimulatedCluster {
     return damagedDomains;
   }
 
-  /** Notes that a scenario has altered a worker's output, which is beyond the fault model. */
   /**
    * Returns whether every copy of a released block may be gone. Nothing repairs those, so losses
    * add up over the whole run.
@@ -142,7 +142,7 @@ public final class SimulatedCluster {
     SortedMap<String, Long> counts = simulator.getOccurrenceCounts();
     long lossCount =
         listNodes(Role.WORKER).stream().mapToLong(SimulatedNode::getDamageCount).sum()
-            + 2 * counts.getOrDefault("worker_removed", 0L);
+            + 2 * Math.max(counts.getOrDefault("worker_removed", 0L), countLoggedRemovals());
     return lossCount >= spec.getDurableDomainCount()
         || listNodes(Role.WORKER).stream()
             .anyMatch(node -> node.getHost().getDisk().wasCapacityLimited())
@@ -150,6 +150,19 @@ public final class SimulatedCluster {
         || spec.settings().containsKey(StorageSettings.RESEND_INDEX_BYTES.name());
   }
 
+  /** A removal takes effect when it is logged, which is before its operator hears of it. */
+  private long countLoggedRemovals() {
+    return listNodes(Role.COORDINATOR).stream()
+        .map(SimulatedNode::findCoordinator)
+        .filter(Objects::nonNull)
+        .flatMap(coordinator -> coordinator.getMetadata().getMembership().getWorkersList().stream())
+        .filter(member -> member.getState() == WorkerMember.State.REMOVED)
+        .map(WorkerMember::getName)
+        .distinct()
+        .count();
+  }
+
+  /** Notes that a scenario has altered a worker's output, which is beyond the fault model. */
   public void recordAlteredOutput() {
     hasAlteredOutput = true;
   }
