@@ -38,6 +38,7 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The configuration is logged, and each start is confirmed](logged-configuration.md) | A worker acknowledges only after a majority of the coordinators or a confirmed peer has confirmed it, and a node's entry changes only if its own file and the leader's agree. |
 | [Long stalls after a restart of all nodes](long-stalls.md) | A replay that exceeded the replay window mapped each later batch many times, once for every group of partitions that became ready; the leader now waits and maps it once. |
 | [Hundreds of workers on one machine](many-workers-on-one-machine.md) | A worker's cost is its wake-ups, about 250 µs each on cold caches; halving them brought 300 workers from 12 cores to under 8, and let 1,000 nodes keep up once their code is compiled. |
+| [Losing a machine with the leader, a ledger node and a worker](machine-loss.md) | Detection overlaps the election, sites no longer feed their own timeouts, and several shards per node stay off, since warm states gain as much for less. |
 | [Map output and its checks](map-output.md) | A map task sends each partition one bit-packed section with only the fields that the reducer uses, puts its control totals in one home partition, and adds a checksum that proves all partitions saw the same execution. |
 | [The metadata log](metadata-log.md) | MicroRaft 0.9 runs behind the project's own store, transport and snapshots, and a restart gate makes it safe on an old, empty or damaged disk. |
 | [A first-time trial from the README](new-user-trial.md) | A first-time trial from the README found no wrong total and no departure from the specified interface, but three examples that did not work as written and several misleading answers to mistakes. |

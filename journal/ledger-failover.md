@@ -47,11 +47,11 @@ with its coordinator, its worker and its ledger node. The stall includes the 1 s
 
 The first version made a new leader wait the whole timeout for a holder that had died with the old one. The copy now reports how long its holder has been silent.
 The stall still misses the target of 2 s. The shard moves within 0.9 s of the loss; the rest was not broken down, and includes the replay of a third of the partitions on two machines.
-Attempts start only once a new leader has fenced every shard, so that replay does not overlap the failover.
+[machine-loss.md](machine-loss.md) breaks it down at full scale.
 In the simulator, where a replay costs nothing, the loss of a ledger node alone stalls for under 2 s. With PostgreSQL, 100 ms batches and 20,000 records a second, a paused ledger node cost 0.95 s (one run, on a busy machine).
 
 With the leader's disk capped at 10 operations a second, its shard moved 0.7 s after the election. The onset fell into the warm-up, which is not measured;
-afterwards the visible p99 was 1.3 s. The copies on that disk lagged and raised the alarm, but were not replaced, because their node kept answering.
+afterwards the visible p99 was 1.3 s. The copies on that disk lagged and raised the alarm, but were not replaced, because their node kept answering; they now are.
 
 On one 8-core machine with ten nodes, 40,000 sites and 1 million records a second, three shards with copies took 0.69 ledger cores, against 0.16 for one shard and 0.52 for
 three shards of release 0.1. Nodes sent 62 bytes a record to nodes, against 44 with one shard. These are single runs, and the machine was saturated at the start of each, so
@@ -65,5 +65,5 @@ they say nothing about stalls. Every shard stores every manifest, which is why `
 
 ## Not done
 
-A shard moves whole, so a lost node's load falls on one other node. More shards than nodes would spread it, at the price of more copies of each manifest.
+A shard moves whole, so a lost node's load falls on one other node. More shards than nodes [spread it](machine-loss.md), at the price of more copies of each manifest.
 Ledger nodes cannot be added or removed.
