@@ -39,6 +39,15 @@ With a hot copy of the ledger, a record took 60 bytes between nodes, against 52 
 | Speculation waits for the time of a replay | 794 speculative attempts in a run became 290, in a build with other changes too. |
 | Sockets with bulk data wake the loop | A polled socket moved one buffer per 10 ms, which held one sender to 1.6 million/s at a round trip of 30 ms. |
 
+## Five minutes at 20 million/s
+
+| build, and ledger shards per node | visible p99 by minute, s | acknowledgement p99, s | shard moves | totals |
+|---|---|---|---|---|
+| `e68e44c`, 5 | 4.2, 61, 19, 1.6, 1.4 | 24 | 76 | exact |
+| `6c73c36`, 5 | 2.8, 1.8, 2.3, 1.7, 1.8 | 0.55 | 62 | manifests only |
+
+No fault was injected, so every move was needless. In the first build, an integer division broke a decay in the admission controller; that this explains the difference was not shown.
+
 ## Thirty machines
 
 Machines of 4 cores, 40,000 sites, eight feed machines.
