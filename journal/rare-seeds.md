@@ -20,6 +20,7 @@ At `5eb8b31`, 9 of 32,700 new seeds failed. Seeds refer to the sources of the ti
 | 13400904 | `slow_disk` after the waits had ended. | A repair kept the disk busy for 8 s, and the wait for the load test made it 10. | Time without findings counts only after a failed test. `SuspicionTest` |
 | 36002799 | The same, for a new worker. | A repair page of thousands of small blocks was one group commit of seconds. | A page has at most 32 blocks. The seed passes with this alone. |
 | 30601141 | After a restore of the coordinators and the ledger, a read showed the older batch. | Shards answered after 5 s without a worker, and the workers took longer to recover their logs. | 30 s. Waiting for ever would end reads after a restart without workers, so a longer absence still has this effect. `ForkTest` |
+| 60503016 | A worker halted once on a missing recycled file. | A file id was used again, so one recycled name was listed twice. | It is listed once. The seed passes with this alone. |
 | 16400360 | Manifests and rejects answered 410, in 5 of 1,000 seeds. | A new rule expired the audit trail on a nearly full disk, also one that another process filled for 105 ms. | The estimate of the free space falls by at most 1/32 a commit. Waiting for 128 commits instead let a small disk fill up. `SmallDiskTest` |
 | 7102564 | A request of 270 kB with `max_log_bytes=8202` timed out for ever. | Its later blocks exceeded the replicas' margin, and each retry began with the first block. | A replica accepts the last blocks of a writer whose own log is full. `HttpIngestTest` |
 | none | A stall in which a batch was never launched again had been seen once. | By reading, not by a seed: an attempt behind a release lost its launches, and could then catch up on input that it had. | Its launches start again. `MapPolicyTest` |

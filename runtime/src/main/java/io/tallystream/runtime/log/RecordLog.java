@@ -264,6 +264,8 @@ public final class RecordLog implements Closeable {
         && fileSize >= options.maxFileBytes() / 2) {
       String recycledName = options.prefix() + "-recycled-" + fileId;
       disk.renameFile(file.name(), recycledName);
+      // After the loss of the last files, an id is used again and its earlier file is replaced.
+      recycledFileNames.remove(recycledName);
       recycledFileNames.add(recycledName);
     } else {
       disk.deleteFile(file.name());
