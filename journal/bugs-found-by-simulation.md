@@ -214,4 +214,4 @@ Each run but one used new seeds, and the sources changed in between.
 | 3,300,001 | 0 | 0 | Commit 08453d8, which has the fix. |
 
 Most runs found something new, and the worst bug passed two clean runs, so one clean run does not show that no bug of
-this rarity is left. [simulation-coverage.txt](simulation-coverage.txt) has the last run's counts.
+this rarity is left. [Later runs](rare-seeds.md) tested the protocols that were added since.

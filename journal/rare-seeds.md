@@ -7,6 +7,8 @@ No wrong total; but a stale read after a restore, a drain that never ended under
 After clocks, replans, health and ledger failover were added, a few seeds in every thousand were thought to fail, and two checks had been relaxed to get past some of them.
 At `5eb8b31`, 9 of 32,700 new seeds failed. Seeds refer to the sources of the time.
 
+After the fixes, 0 of 20,900 failed at `c102e4f`, 2 of 36,300 at `b88c906` and 5 of 51,000 at `ee3cb0e`, with other changes in between. No run of 100,000 was made.
+
 ## Bugs of the product
 
 | Seed | Symptom | Cause | Fix, and its test |
