@@ -1,6 +1,6 @@
 # The peak rate on several machines
 
-Fewer bytes, two batches per interval and less background work took six machines from a collapse at 12 million records/s to 20 million. Thirty machines level off at 85 million, so **the target of 100 million is missed.**
+Fewer bytes, two batches per interval and less background work took six machines from a collapse at 12 million records/s to 20 million, though not at a steady p99 of 2 s. Thirty machines level off at 85 million, so **the target of 100 million is missed.**
 
 ## Method
 
@@ -45,8 +45,9 @@ With a hot copy of the ledger, a record took 60 bytes between nodes, against 52 
 |---|---|---|---|---|
 | `e68e44c`, 5 | 4.2, 61, 19, 1.6, 1.4 | 24 | 76 | exact |
 | `6c73c36`, 5 | 2.8, 1.8, 2.3, 1.7, 1.8 | 0.55 | 62 | manifests only |
+| `6c73c36`, 1, the default | 10.7, 1.7, 1.7, 34, 6.9 | 5.4 | 20 | manifests only |
 
-No fault was injected, so every move was needless. In the first build, an integer division broke a decay in the admission controller; that this explains the difference was not shown.
+No fault was injected, so every move was needless. In the first build, an integer division broke a decay in the admission controller, but the third run has the same tail without that bug. The median stayed under 1.2 s, so a few sites bear the wait.
 
 ## Thirty machines
 
