@@ -1,6 +1,6 @@
 # What one seed in 3,000 found in the new protocols
 
-No wrong total; but a stale read after a restore, a drain that never ended under load, replans limited to one a second, false alarms, and several errors of the checks.
+No wrong total; but a record lost with a removed worker (not fixed), a stale read after a restore, a drain that never ended under load, replans limited to one a second, false alarms, and several errors of the checks.
 
 ## The problem
 
@@ -54,6 +54,13 @@ Status 413 would have refused requests that 0.1 accepted when the logs had room.
 
 Seed 70500583 at `ee3cb0e` misses the liveness timeout while it makes steady progress. It has a poison record in almost every batch, a window of one batch and polls
 400 ms apart, so each of its 150 replans costs about two polls, 0.9 s. Workers could report a failed task and a finished screening at once instead of at the next poll.
+
+Three of 10,000 seeds then failed at `8c86b7e`:
+
+- **100600071 loses an acknowledged record.** One copy's disk was wiped. Before repair, the other holder was refused for its configuration file and was removed. A new leader had no
+  inventory of it, so the removal finished, and its disk was deleted. Its membership requests list its blocks, so the leader could hold the removal until members have them.
+- 100600013 rejects a resend as unverified after a wipe and bit flips on the other worker. The model probably does not count damage that is still latent; this is not confirmed.
+- 100600501 does not reach `fully_replicated` under continued input. It is not diagnosed.
 
 ## Rules that random seeds do not test
 
