@@ -1,6 +1,6 @@
 # What one seed in 3,000 found in the new protocols
 
-No wrong total; but a record lost with a removed worker (not fixed), a stale read after a restore, a drain that never ended under load, replans limited to one a second, false alarms, and several errors of the checks.
+No wrong total; but a record lost with a removed worker, a stale read after a restore, a drain that never ended under load, replans limited to one a second, false alarms, and several errors of the checks.
 
 ## The problem
 
@@ -57,8 +57,9 @@ Seed 70500583 at `ee3cb0e` misses the liveness timeout while it makes steady pro
 
 Three of 10,000 seeds then failed at `8c86b7e`:
 
-- **100600071 loses an acknowledged record.** One copy's disk was wiped. Before repair, the other holder was refused for its configuration file and was removed. A new leader had no
-  inventory of it, so the removal finished, and its disk was deleted. Its membership requests list its blocks, so the leader could hold the removal until members have them.
+- **100600071 lost an acknowledged record.** One copy's disk was wiped. Before repair, the other holder was refused for its configuration file and was removed. A new leader had no
+  inventory of it, so the removal finished, and its disk was deleted. Its membership requests list its blocks, so the leader now holds the removal until members have them, and the seed passes.
+  A holder that sends nothing can still be removed with the only copy; the manual says to keep its disk.
 - 100600013 rejects a resend as unverified after a wipe and bit flips on the other worker. The model probably does not count damage that is still latent; this is not confirmed.
 - 100600501 does not reach `fully_replicated` under continued input. It is not diagnosed.
 

@@ -57,7 +57,13 @@ public final class MembershipManager {
     }
     String name = request.getNode().getName();
     storedVersionsByCoordinator.replace(name, request.getStoredVersion());
-    Decision decision = policy.planRequest(logged, request, holdsUnknownBlocks(request));
+    boolean hasOnlyCopies = holdsUnknownBlocks(request);
+    WorkerView sender = state.workers.findWorker(name);
+    if (hasOnlyCopies && sender != null && sender.isDraining() && !sender.isLive()) {
+      // A worker that is refused for its file sends no inventory, so repair cannot see its blocks.
+      incompleteMillis = context.getMonotonicMillis();
+    }
+    Decision decision = policy.planRequest(logged, request, hasOnlyCopies);
     if (decision instanceof Refusal refusal) {
       context.alarms.raiseAlarm(refusal.alarm());
       return;
