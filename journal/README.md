@@ -87,3 +87,4 @@ code at the time they were written; [docs/](../docs/architecture.md) describes i
 | [The leader's decisions are functions of its state](pure-scheduler.md) | Policies return commands and are tested by tables; measuring them found that one slow CPU stalled every batch for 10 s. |
 | [Half the settings, and one scale of times](settings-and-timeouts.md) | Limits that only tests need are fixed for other clusters, and the roles share nine times. |
 | [The commit is the state's changelog](state-changelog.md) | Lost partitions are read from the ledger and kept warm, and checkpoints are rare; the byte targets are still missed. |
+| [The comparison with 0.1 on 32 cores](comparison-with-0.1.md) | The reference workload takes 0.92 times the CPU and 53% of the disk bytes; hundreds of workers and a restart got worse. |

@@ -74,7 +74,7 @@ The admitted rate also swung between 20 and 120. The figures are the worst 20 s 
 
 Balancing across batches cost the even seeds about 5%. The likely cause is that it counts finished tasks, so a worker that just ended a long batch looks idle. The one seed at 68 was not diagnosed.
 
-With both changes (`93eecef`), the pauses of `overload-pauses.json` gave these figures on 2 CPUs; one run each, all exact, with 1.00 records mapped per record.
+With both changes (about `96a51e0` for the first two rows and the last, else `93eecef`), the pauses of `overload-pauses.json` gave these figures on 2 CPUs; one run each, all exact, with 1.00 records mapped per record.
 
 | machine; offered million/s | million/s visible, per 20 s | stall, s | acknowledged to visible, s |
 |---|---|---|---|

@@ -42,8 +42,8 @@ Each cell has one run on each of three machines. In two other runs at 60 ms a wo
 **Part of the gain moves to the sites.** An answer that takes over 40 ms misses Linux's delayed acknowledgement, so two thirds of the frames get an empty
 segment as well. With one-record frames, the cluster and its feed together gained nothing. No way to lengthen that timer was found.
 
-The interval is long only above 500 frames/s. A connection is synchronous if three rounds of frames in a row have the same size and arrive within 75 ms of an answer. Without the test of the size, the
-eight gateways that send the benchmark's resends counted as synchronous at 4% of resends, which kept every worker at 30 ms. One such
+The interval is long only above 500 frames/s. A connection is synchronous if three rounds of frames in a row have the same size and arrive within 75 ms of an answer. The test of the size was added because
+4% of resends kept every worker at 30 ms, presumably through the eight gateways that send them. It did not cure that: with 8 workers the median acknowledgement is still 23 ms, against 40 with few resends. One such
 connection or HTTP request restores 30 ms at once. Sockets are still read only before each commit; polls every 25 ms would separate a read from its answer.
 
 ## Changes to the code

@@ -235,3 +235,5 @@ The ratio to Flink's best run therefore fell from 3.4 to 2.8, below the target. 
 | Blocks: two sends, two answers, one sync | about 0.4 | A lazy third copy, about 0.07, at the price of the acknowledgement's p99 |
 | Map and reduce | 0.43 | Half is cache misses on state rows, and Java 17 has no prefetch instruction. |
 | Sequence index, on three coordinators | 0.05 | A flat table, [since built](cpu-profile.md) |
+
+![Each run's figure as a share of its target](performance-0.1.svg)
