@@ -53,6 +53,9 @@ final class FakeWorker {
   /** Whether its attempts apply no batch. */
   boolean stalled;
 
+  /** Whether it drops received messages, and so sends no report. */
+  boolean dropsMessages;
+
   WorkerPoll lastPoll = WorkerPoll.getDefaultInstance();
 
   private final FakeCluster cluster;
@@ -104,6 +107,9 @@ final class FakeWorker {
   }
 
   private void handleMessage(String sender, Envelope envelope) {
+    if (dropsMessages) {
+      return;
+    }
     received.add(envelope);
     if (envelope.hasWorkerPoll()) {
       handlePoll(envelope.getWorkerPoll());

@@ -110,6 +110,30 @@ class LeaderOperationsTest {
   }
 
   @Test
+  void defersRemovalOfRefusedWorkerUntilItsOnlyCopyIsReplicated() {
+    FakeWorker refusedWorker = cluster.getWorker(1);
+    refusedWorker.dropsMessages = true;
+    cluster.writeFrame(20, 10, List.of(refusedWorker));
+    // The new leader has no inventory of w1, and learns of block 2 only from membership requests.
+    cluster.restartCoordinator();
+    assertThat(removeWorker("w1")).isEqualTo(MembershipResult.PENDING);
+    for (int requestIndex = 0; requestIndex < 120; requestIndex++) {
+      sendMembershipRequest(
+          new NodeSpec("w1", Role.WORKER, "other", "w1", 1, 2, 3),
+          List.of(TestCluster.createBlocks(2, 3)));
+      cluster.simulator.runFor(500);
+    }
+    // A request after a removal starts another drain, so the current state could hide the removal.
+    assertThat(cluster.getMetric("membership_changes_total")).isEqualTo(1);
+    assertThat(removeWorker("w1")).isEqualTo(MembershipResult.PENDING);
+
+    refusedWorker.dropsMessages = false;
+    cluster.waitUntil("the removal", () -> cluster.getStatus().workers().size() == 3);
+    cluster.waitUntil("publication", () -> cluster.ledger.getPublishedBatch() == 3);
+    assertThat(cluster.getMetadata().countRecords(2, 3)).isEqualTo(10);
+  }
+
+  @Test
   void quarantinesRecordOnceTwoWorkersHaveFoundIt() {
     TaskId task = planFailingBatch(false);
     reportScreening(0, TaskScreening.newBuilder().setTask(task).setFailed(true));
