@@ -22,6 +22,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** A receiver whose answers and their delay a test controls. */
@@ -31,6 +32,7 @@ final class FakeReceiver {
 
   final List<DataFrame> frames = new CopyOnWriteArrayList<>();
   volatile Function<DataFrame, SiteMessage> responder = FakeReceiver::acknowledgeFrame;
+  final AtomicInteger connectionCount = new AtomicInteger();
   volatile long answerDelayMillis;
   volatile List<Endpoint> workers = List.of();
 
@@ -99,6 +101,7 @@ final class FakeReceiver {
 
   private ConnectionHandler createHandler(
       NodeEnvironment environment, Connection connection, Endpoint endpoint) {
+    connectionCount.incrementAndGet();
     return new ConnectionHandler() {
       @Override
       public void handleMessage(ByteSlice message) {
@@ -125,7 +128,9 @@ final class FakeReceiver {
       }
 
       @Override
-      public void handleClose() {}
+      public void handleClose() {
+        connectionCount.decrementAndGet();
+      }
     };
   }
 }

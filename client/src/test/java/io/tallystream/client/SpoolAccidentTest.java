@@ -67,6 +67,8 @@ class SpoolAccidentTest {
     } else {
       truncateFile(file, keptPercent);
     }
+    // Frames of the closed client may still be unread, and must not count as acknowledged.
+    await().atMost(TIMEOUT).until(() -> receiver.connectionCount.get() == 0);
     acceptFrames();
 
     try (TallyClient client = openClient()) {
