@@ -67,8 +67,7 @@ class SpoolAccidentTest {
     } else {
       truncateFile(file, keptPercent);
     }
-    // Frames of the closed client may still be unread, and must not count as acknowledged.
-    await().atMost(TIMEOUT).until(() -> receiver.connectionCount.get() == 0);
+    waitUntilConnectionsClosed();
     acceptFrames();
 
     try (TallyClient client = openClient()) {
@@ -128,6 +127,7 @@ class SpoolAccidentTest {
       truncateFile(listFiles("spool-").get(0), 50);
       client.sendRecords(7, 1, 1, createBatch().getColumns()).join();
     }
+    waitUntilConnectionsClosed();
     acceptFrames();
     try (TallyClient client = openClient()) {
       assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("truncated");
@@ -183,6 +183,11 @@ class SpoolAccidentTest {
                 ? new Refusal(
                     frame.requestId(), RefusalCode.FORBIDDEN_SITE, "site_id=" + frame.siteId())
                 : FakeReceiver.acknowledgeFrame(frame);
+  }
+
+  /** Frames of a closed client may still be unread, and must not count as acknowledged. */
+  private void waitUntilConnectionsClosed() {
+    await().atMost(TIMEOUT).until(() -> receiver.connectionCount.get() == 0);
   }
 
   private void acceptFrames() {
