@@ -74,3 +74,7 @@ Three of 10,000 seeds then failed at `8c86b7e`:
 Removing the check of a fence's epoch, or a coordinator's abstention on an old disk, passed 1,000 seeds each: with file sinks, a second rule hides the harm.
 The first needed a new invariant, one holder per epoch, which is what PostgreSQL relies on. Seven other planted bugs name a scripted test instead; four of those tests are new.
 Removing the reader's comparison of view numbers also passed 1,000 seeds. No order of events was found in which it matters without a shared sink, so it has no planted bug.
+
+## After the last fix
+
+13,356 new seeds at `b25f341` had no failure. Each of the larger runs before it found something, so this is weak evidence.
