@@ -1,14 +1,27 @@
 package io.tallystream.engine.operator;
 
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.proto.BatchHeader;
 
 /** The semantics of a batch. A replay follows those of the release that planned it. */
 public enum PlanRules {
   /** Release 0.1, defects included, so that its batches keep their output hashes. */
   VERSION_1,
-  VERSION_2;
+  VERSION_2,
+  VERSION_3;
 
   public static PlanRules forHeader(BatchHeader header) {
-    return header.getPlanVersion() == 0 ? VERSION_1 : VERSION_2;
+    return switch (header.getPlanVersion()) {
+      case 0 -> VERSION_1;
+      case 2 -> VERSION_2;
+      case 3 -> VERSION_3;
+      default ->
+          throw new MalformedDataException(
+              "plan_version=%d, expected 0, 2 or 3".formatted(header.getPlanVersion()));
+    };
+  }
+
+  public boolean isAtLeast(PlanRules other) {
+    return compareTo(other) >= 0;
   }
 }
