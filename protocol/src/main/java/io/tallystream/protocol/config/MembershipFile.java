@@ -19,7 +19,10 @@ public final class MembershipFile {
   private static final String FILE_NAME = "membership";
 
   /** An empty file that exists from the start on an empty directory until the node has joined. */
-  private static final String NOT_JOINED_FILE_NAME = "not-joined";
+  private static final String NOT_JOINED_FILE_NAME = "join-pending";
+
+  /** Its name in directory format 1, whose releases would empty a later directory that has it. */
+  private static final String FORMAT_1_NOT_JOINED_FILE_NAME = "not-joined";
 
   private MembershipFile() {}
 
@@ -29,13 +32,19 @@ public final class MembershipFile {
    */
   public static void claimDirectory(Disk disk, String identity, String nodeName)
       throws IOException {
+    if (disk.hasFile(FORMAT_1_NOT_JOINED_FILE_NAME)) {
+      disk.renameFile(FORMAT_1_NOT_JOINED_FILE_NAME, NOT_JOINED_FILE_NAME);
+      disk.syncDirectory();
+    }
     List<String> names = disk.listFiles();
     if (!names.isEmpty()) {
       try {
         DirectoryIdentity.claimDirectory(disk, identity, nodeName);
         return;
       } catch (DirectoryIdentity.MismatchException mismatch) {
-        if (!names.contains(NOT_JOINED_FILE_NAME) || names.contains(FILE_NAME)) {
+        if (mismatch instanceof DirectoryIdentity.UnsupportedFormatException
+            || !names.contains(NOT_JOINED_FILE_NAME)
+            || names.contains(FILE_NAME)) {
           throw mismatch;
         }
       }

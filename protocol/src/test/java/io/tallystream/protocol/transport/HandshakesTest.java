@@ -9,15 +9,17 @@ import org.junit.jupiter.api.Test;
 class HandshakesTest {
   @Test
   void agreesOnOwnVersionWithLaterRelease() {
-    assertThat(Handshakes.negotiateVersion(createHandshake(2, 5))).isEqualTo(2);
+    assertThat(Handshakes.negotiateVersion(createHandshake(3, 5))).isEqualTo(3);
   }
 
   @Test
   void refusesReleaseWithoutCommonVersion() {
     assertThatThrownBy(() -> Handshakes.negotiateVersion(createHandshake(1, 0)))
-        .hasMessage("handshake has protocol_version=1 to 1, expected 2 to 2");
-    assertThatThrownBy(() -> Handshakes.negotiateVersion(createHandshake(3, 4)))
-        .hasMessage("handshake has protocol_version=3 to 4, expected 2 to 2");
+        .hasMessage("handshake has protocol_version=1 to 1, expected 3 to 3");
+    assertThatThrownBy(() -> Handshakes.negotiateVersion(createHandshake(2, 2)))
+        .hasMessage("handshake has protocol_version=2 to 2, expected 3 to 3");
+    assertThatThrownBy(() -> Handshakes.negotiateVersion(createHandshake(4, 5)))
+        .hasMessage("handshake has protocol_version=4 to 5, expected 3 to 3");
   }
 
   private static Handshake createHandshake(int minimum, int maximum) {

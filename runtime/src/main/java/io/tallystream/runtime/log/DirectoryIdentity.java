@@ -12,11 +12,14 @@ import java.util.List;
  * name of an empty file, so it has no content that a torn write or bit rot could damage.
  */
 public final class DirectoryIdentity {
-  private static final int FORMAT_VERSION = 1;
+  /** Raised by every release that stores something which the one before would misread. */
+  private static final int FORMAT_VERSION = 2;
+
+  private static final int PREVIOUS_FORMAT_VERSION = 1;
   private static final String NAME_PREFIX = "identity,";
 
   /** The directory is readable, but is not this node's. */
-  public static final class MismatchException extends IOException {
+  public static class MismatchException extends IOException {
     private static final long serialVersionUID = 1;
 
     private MismatchException(String message) {
@@ -24,35 +27,63 @@ public final class DirectoryIdentity {
     }
   }
 
+  /** A release with another format has opened the directory. */
+  public static final class UnsupportedFormatException extends MismatchException {
+    private static final long serialVersionUID = 1;
+
+    private UnsupportedFormatException(String identity) {
+      super(
+          "the data directory has the identity [%s], but this release reads only format=%d to %d; start the release that last opened it"
+              .formatted(identity, PREVIOUS_FORMAT_VERSION, FORMAT_VERSION));
+    }
+  }
+
   private DirectoryIdentity() {}
 
   /**
-   * Marks an empty directory with this identity, or verifies the mark of a used one.
+   * Marks an empty directory with this identity, or verifies the mark of a used one and raises its
+   * format version, so that earlier releases refuse it. Call it before any other write.
    *
    * @throws MismatchException if the directory has another identity, or has files but no identity
    */
   public static void claimDirectory(Disk disk, String clusterId, String nodeName)
       throws IOException {
-    String expected =
-        "format=%s,cluster=%s,node=%s"
-            .formatted(
-                FORMAT_VERSION,
-                URLEncoder.encode(clusterId, UTF_8),
-                URLEncoder.encode(nodeName, UTF_8));
+    String owner =
+        "cluster=%s,node=%s"
+            .formatted(URLEncoder.encode(clusterId, UTF_8), URLEncoder.encode(nodeName, UTF_8));
+    String currentName = formatName(FORMAT_VERSION, owner);
+    String previousName = formatName(PREVIOUS_FORMAT_VERSION, owner);
     List<String> names = disk.listFiles();
     for (String name : names) {
-      if (name.startsWith(NAME_PREFIX) && !name.equals(NAME_PREFIX + expected)) {
-        throw new MismatchException(
-            "the data directory belongs to [%s], expected [%s]"
-                .formatted(name.substring(NAME_PREFIX.length()), expected));
+      if (name.startsWith(NAME_PREFIX) && !name.equals(currentName) && !name.equals(previousName)) {
+        throw createMismatch(name, owner);
       }
     }
-    if (!names.isEmpty() && !names.contains(NAME_PREFIX + expected)) {
+    if (names.contains(previousName)) {
+      disk.renameFile(previousName, currentName);
+    } else if (names.isEmpty()) {
+      disk.openFile(currentName).close();
+    } else if (!names.contains(currentName)) {
       throw new MismatchException(
           "the data directory contains %s but no identity file; expected it to be empty or of [%s]"
-              .formatted(names.get(0), expected));
+              .formatted(names.get(0), owner));
     }
-    disk.openFile(NAME_PREFIX + expected).close();
     disk.syncDirectory();
+  }
+
+  private static MismatchException createMismatch(String fileName, String expectedOwner) {
+    for (int version : List.of(PREVIOUS_FORMAT_VERSION, FORMAT_VERSION)) {
+      String prefix = formatName(version, "");
+      if (fileName.startsWith(prefix)) {
+        return new MismatchException(
+            "the data directory belongs to [%s], expected [%s]"
+                .formatted(fileName.substring(prefix.length()), expectedOwner));
+      }
+    }
+    return new UnsupportedFormatException(fileName.substring(NAME_PREFIX.length()));
+  }
+
+  private static String formatName(int formatVersion, String owner) {
+    return NAME_PREFIX + "format=" + formatVersion + "," + owner;
   }
 }

@@ -78,6 +78,29 @@ class DataDirectoryTest {
   }
 
   @Test
+  void raisesTheFormatVersionOfAnEarlierDirectory() throws IOException {
+    Files.createFile(directory.resolve("identity,format=1,cluster=a,node=worker-0"));
+    try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
+      assertThatThrownBy(() -> DirectoryIdentity.claimDirectory(disk, "a", "worker-1"))
+          .hasMessageContainingAll("node=worker-0", "node=worker-1");
+      assertThat(disk.listFiles()).containsExactly("identity,format=1,cluster=a,node=worker-0");
+
+      DirectoryIdentity.claimDirectory(disk, "a", "worker-0");
+
+      assertThat(disk.listFiles()).containsExactly("identity,format=2,cluster=a,node=worker-0");
+    }
+  }
+
+  @Test
+  void refusesALaterFormatVersion() throws IOException {
+    Files.createFile(directory.resolve("identity,format=3,cluster=a,node=worker-0"));
+    try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
+      assertThatThrownBy(() -> DirectoryIdentity.claimDirectory(disk, "a", "worker-0"))
+          .hasMessageContainingAll("format=3", "reads only format=1 to 2");
+    }
+  }
+
+  @Test
   void atomicFileDetectsDamage() throws IOException {
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
       assertThat(AtomicFiles.readFile(disk, "state")).isEmpty();
