@@ -26,7 +26,8 @@ final class VersionedJob implements CompiledJob {
   private static final int MAX_CACHED_VERSION_COUNT = 4;
   private static final int MAX_CACHED_JAR_COUNT = 16;
 
-  private record ProgramKey(long versionNumber, PlanRules rules) {}
+  /** Holds the whole version, because version numbers are used again after a fork resolution. */
+  private record ProgramKey(JobVersion version, PlanRules rules) {}
 
   /** A program, and the context class loader of its functions if they come from a JAR. */
   private record LoadedProgram(Program program, Optional<ClassLoader> classLoader) {}
@@ -171,8 +172,7 @@ final class VersionedJob implements CompiledJob {
       programs.clear();
       resolver.discardClassLoaders();
     }
-    ProgramKey key =
-        new ProgramKey(header.getJobVersion().getNumber(), PlanRules.forHeader(header));
+    ProgramKey key = new ProgramKey(header.getJobVersion(), PlanRules.forHeader(header));
     LoadedProgram loaded = programs.get(key);
     if (loaded == null) {
       loaded = loadProgram(header.getJobVersion(), key.rules());

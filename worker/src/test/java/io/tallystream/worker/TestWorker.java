@@ -7,6 +7,8 @@ import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
@@ -16,6 +18,7 @@ import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.TestRecords.StoredRow;
 import io.tallystream.worker.admission.InputRateLimiter;
+import io.tallystream.worker.context.HistoryWitness;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.ingest.HttpIngest;
 import io.tallystream.worker.ingest.Receiver;
@@ -40,6 +43,7 @@ public final class TestWorker {
   private final Simulator simulator;
   private StorageService storage;
   private HttpRoutes routes;
+  private HistoryWitness history;
 
   TestWorker(Simulator simulator, MessageFaults faults, ClusterSpec cluster, NodeSpec node) {
     this.simulator = simulator;
@@ -52,6 +56,7 @@ public final class TestWorker {
               WorkerContext.createContext(
                   environment, cluster, node.name(), faults.wrapMessenger(host, messenger));
           inputLimiter = context.inputLimiter();
+          history = context.history();
           StorageService service = StorageService.start(context);
           MembershipTracker tracker = context.roster().getTracker();
           tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));
@@ -87,6 +92,14 @@ public final class TestWorker {
 
   public StorageInventory getInventory() {
     return applyCommands(StorageCommands.newBuilder());
+  }
+
+  public void resolveFork(int historyNumber) {
+    HistoryUpdate update =
+        HistoryUpdate.newBuilder()
+            .setMark(HistoryMark.newBuilder().setHistoryNumber(historyNumber))
+            .build();
+    host.callOnEventLoop(() -> history.applyUpdate(update));
   }
 
   public void releaseAllBlocks() {

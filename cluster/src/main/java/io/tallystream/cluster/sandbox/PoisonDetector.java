@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.engine.TaskScreen;
+import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.ScreeningRequest;
 import io.tallystream.protocol.proto.ScreeningResult;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ final class PoisonDetector {
   private static final int MAX_STOP_COUNT = 200;
 
   /** The job's frames of a stack, in one version of the job, and how a call there failed. */
-  private record Site(long versionNumber, List<String> frames, String cause) {}
+  private record Site(JobVersion version, List<String> frames, String cause) {}
 
   private final CompiledJob job;
   private final long timeoutMillis;
@@ -51,7 +52,7 @@ final class PoisonDetector {
   private boolean callFailed;
   private String stopCause = "";
   private int stopCount;
-  private long versionNumber;
+  private JobVersion version = JobVersion.getDefaultInstance();
   private long maxReturnedMillis;
   private long maxReturnedBytes;
   private boolean usable = true;
@@ -69,7 +70,7 @@ final class PoisonDetector {
 
   ScreeningResult screenTask(
       ScreeningRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs) {
-    startTask(request.getHeader().getJobVersion().getNumber());
+    startTask(request.getHeader().getJobVersion());
     TaskScreen screen = new TaskScreen(request, this::describeError);
     Future<ScreeningResult> result =
         thread.submitTask(() -> screen.runTask(job, stateChunks, inputs));
@@ -85,8 +86,8 @@ final class PoisonDetector {
     return JobThread.getResult(result);
   }
 
-  private synchronized void startTask(long taskVersionNumber) {
-    versionNumber = taskVersionNumber;
+  private synchronized void startTask(JobVersion taskVersion) {
+    version = taskVersion;
   }
 
   /** Returns false if the call in progress must be stopped and cannot be. */
@@ -140,7 +141,7 @@ final class PoisonDetector {
   }
 
   private boolean isKnownSite(List<String> frames, String cause) {
-    return failureCounts.getOrDefault(new Site(versionNumber, frames, cause), 0)
+    return failureCounts.getOrDefault(new Site(version, frames, cause), 0)
         >= KNOWN_SITE_FAILURE_COUNT;
   }
 
@@ -162,7 +163,7 @@ final class PoisonDetector {
     if (observed) {
       callFailed = true;
       callStacks.forEach(
-          frames -> failureCounts.merge(new Site(versionNumber, frames, cause), 1, Integer::sum));
+          frames -> failureCounts.merge(new Site(version, frames, cause), 1, Integer::sum));
     }
     return cause;
   }

@@ -106,9 +106,24 @@ class JobLoaderTest {
     }
   }
 
+  /** A fork resolution abandons versions, and later upgrades take their numbers. */
+  @Test
+  void distinguishesVersionsWithEqualNumbers() throws IOException {
+    CompiledJob job = compileJob(buildJar("1"));
+    Path currentJar = buildJar("3");
+    long abandonedCents = computeCents(job, buildJar("2"), 1, 2);
+    assertThat(computeCents(job, currentJar, 1, 2))
+        .isEqualTo(computeCents(currentJar, 1, 2))
+        .isNotEqualTo(abandonedCents);
+  }
+
   private static long computeCents(Path jar, int versionNumber, int planVersion)
       throws IOException {
-    CompiledJob job = compileJob(jar);
+    return computeCents(compileJob(jar), jar, versionNumber, planVersion);
+  }
+
+  private static long computeCents(CompiledJob job, Path jar, int versionNumber, int planVersion)
+      throws IOException {
     job.addJar(ByteSlice.wrap(Files.readAllBytes(jar)));
     PartitionOutput output =
         new LocalRunner(job, 1)

@@ -81,12 +81,18 @@ public final class HistoryWitness {
 
   /**
    * Returns {@code commands}, without the deletions until the stored mark proves that the released
-   * batches existed. The leader repeats them.
+   * batches existed, and without block copies until it has the current history number, since a
+   * start would apply the abandoned history's releases to them. The leader repeats both.
    */
   public StorageCommands filterCommands(StorageCommands commands, HistoryUpdate update) {
-    return !isForked() && stored.getMark().getBatch() >= update.getReleasedBatch()
-        ? commands
-        : commands.toBuilder().clearReleasedBlocks().clearObsoleteCheckpoints().build();
+    StorageCommands.Builder allowed = commands.toBuilder();
+    if (isForked() || stored.getMark().getBatch() < update.getReleasedBatch()) {
+      allowed.clearReleasedBlocks().clearObsoleteCheckpoints();
+    }
+    if (stored.getMark().getHistoryNumber() != getMark().getHistoryNumber()) {
+      allowed.clearBlockCopies();
+    }
+    return allowed.build();
   }
 
   private void setState(HistoryMark mark, boolean forked) {

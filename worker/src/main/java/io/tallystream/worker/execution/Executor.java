@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The worker's side of scheduling: follows the leader of the highest epoch, and keeps its state
@@ -62,7 +63,7 @@ public final class Executor {
   private long publishedBatch;
   private int replanCount;
   private boolean advanceScheduled;
-  private boolean replaced;
+  private @Nullable Executor successor;
 
   private Executor(
       ExecutorContext context, WorkerContext worker, SiteRedirector steering, WorkerHealth health) {
@@ -116,7 +117,15 @@ public final class Executor {
 
   /** Adds {@code GET /v1/lookup-table} to {@code routes}. */
   public void addRoutes(HttpRoutes routes) {
-    new LookupTableRoutes(context, attempts, this::scheduleAdvance).addRoutes(routes);
+    new LookupTableRoutes(
+            context,
+            () -> getCurrentExecutor().attempts,
+            () -> getCurrentExecutor().scheduleAdvance())
+        .addRoutes(routes);
+  }
+
+  private Executor getCurrentExecutor() {
+    return successor == null ? this : successor.getCurrentExecutor();
   }
 
   private void registerHandlers(Messenger messenger) {
@@ -237,10 +246,10 @@ public final class Executor {
 
   /** Continues with a new executor, because anything in memory may be of an abandoned history. */
   private void abandonState() {
-    replaced = true;
     mapRunner.cancelTasks(Long.MAX_VALUE);
     attempts.applyAssignment(Assignment.getDefaultInstance());
-    start(worker, context.job(), context.sandbox(), context.storage(), steering, health);
+    successor =
+        start(worker, context.job(), context.sandbox(), context.storage(), steering, health);
   }
 
   private void handleLaunch(BatchLaunch launch) {
@@ -259,7 +268,7 @@ public final class Executor {
   }
 
   private void runTick() {
-    if (replaced) {
+    if (successor != null) {
       return;
     }
     worker.getEventLoop().schedule(TICK_MILLIS, this::runTick);
@@ -308,7 +317,7 @@ public final class Executor {
   }
 
   private void sendUnaskedReport() {
-    if (!replaced && !leader.isEmpty()) {
+    if (successor == null && !leader.isEmpty()) {
       sendReport(StorageCommands.getDefaultInstance(), List.of());
     }
   }

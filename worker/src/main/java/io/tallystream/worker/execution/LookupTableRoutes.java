@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.LookupTablePage;
 import io.tallystream.worker.execution.PartitionAttempt.Task;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Serves {@code GET /v1/lookup-table?name=NAME}, a {@link LookupTablePage} of row counts, and with
@@ -20,11 +21,11 @@ import java.util.function.Consumer;
  */
 final class LookupTableRoutes {
   private final ExecutorContext context;
-  private final AttemptSet attempts;
+  private final Supplier<AttemptSet> attempts;
   private final Runnable onIdle;
 
   /** {@code onIdle} runs when a read has released a partition's state. */
-  LookupTableRoutes(ExecutorContext context, AttemptSet attempts, Runnable onIdle) {
+  LookupTableRoutes(ExecutorContext context, Supplier<AttemptSet> attempts, Runnable onIdle) {
     this.context = context;
     this.attempts = attempts;
     this.onIdle = onIdle;
@@ -48,7 +49,7 @@ final class LookupTableRoutes {
       sendRows(name.get(), Integer.parseInt(partition.get()), responder);
     } else {
       LookupTablePage.Builder page = LookupTablePage.newBuilder();
-      for (PartitionAttempt attempt : attempts.getAttempts()) {
+      for (PartitionAttempt attempt : attempts.get().getAttempts()) {
         if (attempt.canStartTask(Task.READ_LOOKUP_TABLE)) {
           page.addPartitions(describePartition(attempt.partition, attempt.getState(), name.get()));
         }
@@ -58,7 +59,7 @@ final class LookupTableRoutes {
   }
 
   private void sendRows(String name, int partition, HttpResponder responder) {
-    PartitionAttempt attempt = attempts.findAttempt(partition);
+    PartitionAttempt attempt = attempts.get().findAttempt(partition);
     if (attempt == null || !attempt.canStartTask(Task.READ_LOOKUP_TABLE)) {
       responder.sendResponse(createResponse(LookupTablePage.newBuilder()));
       return;

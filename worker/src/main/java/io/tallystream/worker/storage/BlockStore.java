@@ -61,7 +61,7 @@ final class BlockStore implements BlobStore.Owner {
     store = new BlobStore(context, "block", BlockKey.BYTES, syncDelayMillis, this);
     retainedBlocks = new RetainedBlocks(context, store);
     store.replayRecords();
-    releaseBlocks(RetainedBlocks.readList(context.environment().getDisk()));
+    releaseBlocks(retainedBlocks.readList(context.environment().getDisk()));
   }
 
   BlobStore getStore() {

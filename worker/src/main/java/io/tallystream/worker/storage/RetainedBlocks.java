@@ -12,6 +12,7 @@ import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.log.AtomicFiles;
 import io.tallystream.worker.blob.BlobStore;
 import io.tallystream.worker.blob.StoredBlob;
+import io.tallystream.worker.context.HistoryWitness;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
@@ -41,16 +42,22 @@ final class RetainedBlocks {
   private static final int HEAP_BYTES_PER_BLOCK = 320;
 
   private final BlobStore store;
+  private final HistoryWitness history;
   private final long maxBytes;
   private final long maxBlockCount;
   private final long maxUnlistedBytes;
   private final Metric bytesGauge;
   private final Map<BlockKey, StoredBlob> recordsByKey = new LinkedHashMap<>();
+
+  /** The blocks that history {@link #historyNumber} released. A later one may plan them again. */
   private final Map<SegmentId, IntervalSet> indexesBySegment = new TreeMap<>();
+
+  private int historyNumber;
   private long unlistedBytes;
 
   RetainedBlocks(WorkerContext context, BlobStore store) {
     this.store = store;
+    history = context.history();
     maxBytes = context.getScaledSetting(StorageSettings.RETAINED_BLOCK_BYTES);
     maxBlockCount = StorageSettings.getFrameIndexBytes(context) / 2 / HEAP_BYTES_PER_BLOCK;
     maxUnlistedBytes = context.getSetting(StorageSettings.MAX_LOG_BYTES) / 32;
@@ -58,11 +65,14 @@ final class RetainedBlocks {
         context.getMetric("retained_block_bytes", "Released blocks kept to compare resends with.");
   }
 
-  /** Returns the blocks that an earlier start listed. Blocks. */
-  static List<BlockInterval> readList(Disk disk) {
+  /** Returns the blocks that an earlier start listed in the current history. Blocks. */
+  List<BlockInterval> readList(Disk disk) {
     try {
       ByteSlice encoded = AtomicFiles.readFile(disk, FILE_NAME).orElse(ByteSlice.EMPTY);
-      return ByteStrings.parseMessage(RetainedBlockList.parser(), encoded).getBlocksList();
+      RetainedBlockList list = ByteStrings.parseMessage(RetainedBlockList.parser(), encoded);
+      return list.getHistoryNumber() == history.getMark().getHistoryNumber()
+          ? list.getBlocksList()
+          : List.of();
     } catch (IOException | MalformedDataException failure) {
       LOGGER.warn(
           "Ignoring {}, which the leader's releases replace: {}", FILE_NAME, failure.toString());
@@ -71,14 +81,15 @@ final class RetainedBlocks {
   }
 
   void addBlock(BlockKey key, StoredBlob record) {
+    discardAbandonedReleases();
+    indexesBySegment
+        .computeIfAbsent(key.segment(), id -> new IntervalSet())
+        .addInterval(key.index(), key.index() + 1);
     if (recordsByKey.putIfAbsent(key, record) != null) {
       store.deleteRecord(record);
       return;
     }
     store.releaseRecord(record);
-    indexesBySegment
-        .computeIfAbsent(key.segment(), id -> new IntervalSet())
-        .addInterval(key.index(), key.index() + 1);
     unlistedBytes += record.getStoredBytes();
   }
 
@@ -88,11 +99,12 @@ final class RetainedBlocks {
 
   void deleteBlock(BlockKey key) {
     store.deleteRecord(Objects.requireNonNull(recordsByKey.remove(key)));
-    IntervalSet indexes = Objects.requireNonNull(indexesBySegment.get(key.segment()));
-    indexes.removeInterval(key.index(), key.index() + 1);
-    if (indexes.isEmpty()) {
-      indexesBySegment.remove(key.segment());
-    }
+    indexesBySegment.computeIfPresent(
+        key.segment(),
+        (segment, indexes) -> {
+          indexes.removeInterval(key.index(), key.index() + 1);
+          return indexes.isEmpty() ? null : indexes;
+        });
   }
 
   /** Deletes the oldest blocks until the rest fit the settings and {@code spareDiskBytes}. */
@@ -108,8 +120,16 @@ final class RetainedBlocks {
     }
   }
 
+  private void discardAbandonedReleases() {
+    if (historyNumber != history.getMark().getHistoryNumber()) {
+      historyNumber = history.getMark().getHistoryNumber();
+      indexesBySegment.clear();
+    }
+  }
+
   private void writeList() {
-    RetainedBlockList.Builder list = RetainedBlockList.newBuilder();
+    discardAbandonedReleases();
+    RetainedBlockList.Builder list = RetainedBlockList.newBuilder().setHistoryNumber(historyNumber);
     indexesBySegment.forEach(
         (segment, indexes) ->
             indexes

@@ -13,6 +13,8 @@ import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CheckpointCommand;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.CommitStatus;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.LookupTablePage;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -166,6 +168,15 @@ class ExecutorCommitTest {
     assertThat(cluster.listTotals(2))
         .as("after the read has released the state")
         .hasSize(KEY_COUNT);
+  }
+
+  @Test
+  void servesLookupTablesAfterForkResolution() {
+    cluster.commonPoll.setHistory(
+        HistoryUpdate.newBuilder().setMark(HistoryMark.newBuilder().setHistoryNumber(1)));
+    cluster.pollWorker(0);
+    cluster.assignBothPartitions();
+    assertThat(readPage(Map.of("name", List.of("rates"))).getPartitionsList()).hasSize(1);
   }
 
   private LookupTablePage readPage(Map<String, List<String>> query) {

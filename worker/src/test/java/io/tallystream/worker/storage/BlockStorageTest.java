@@ -259,6 +259,29 @@ class BlockStorageTest {
     cluster.connectSite(0).sendAcknowledgedFrames(10, 200);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresReleasesOfAbandonedHistoryAtRestart(boolean rewritesList) {
+    TestWorkers cluster = new TestWorkers(1, "a", Map.of(StorageSettings.MAX_LOG_BYTES, 50_000));
+    TestWorker worker = cluster.getWorker(0);
+    TestSite site = cluster.connectSite(0);
+    site.sendAcknowledgedFrames(10, 200);
+    List<BlockInterval> expectedBlocks = worker.getInventory().getBlocksList();
+    worker.releaseAllBlocks();
+    cluster.simulator.runFor(3_000);
+
+    worker.resolveFork(1);
+    if (rewritesList) {
+      site.sendAcknowledgedFrames(10, 200);
+      worker.releaseAllBlocks();
+    }
+    cluster.simulator.runFor(3_000);
+    worker.host.cutPower();
+    worker.restartProcess();
+
+    assertThat(worker.getInventory().getBlocksList()).isEqualTo(expectedBlocks);
+  }
+
   @Test
   void deletesRetainedBlocksWhenTheDiskFills() {
     TestWorkers cluster =
