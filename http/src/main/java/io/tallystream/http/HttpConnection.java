@@ -1,5 +1,7 @@
 package io.tallystream.http;
 
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -53,6 +55,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean requestComplete;
   private boolean refused;
   private boolean responseComplete;
+  private boolean inputClosed;
 
   private HttpConnection(HttpServer server, Channel channel, @Nullable TlsSession tlsSession) {
     this.tlsSession = tlsSession;
@@ -66,6 +69,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             .setMaxInitialLineLength(RequestFilter.MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(RequestFilter.MAX_HEADER_BYTES)
             .setMaxChunkSize(MIN_PROGRESS_BYTES);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel
         .pipeline()
         .addLast(new HttpServerCodec(config), new HttpConnection(server, channel, tlsSession));
@@ -79,7 +83,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (tlsSession != null
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputClosed = true;
+      processInput();
+    } else if (tlsSession != null
         && event instanceof SslHandshakeCompletionEvent handshake
         && handshake.isSuccess()) {
       try {
@@ -145,7 +152,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     server.setIdle(this, channel.isActive());
     setAwaitingClient(true);
     // Closing with unread input would reset the connection before the client reads the response.
-    if (requestComplete && !keepAlive) {
+    if (requestComplete ? !keepAlive : inputClosed) {
       closeConnection();
     } else if (requestComplete) {
       exchange = null;
@@ -175,6 +182,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     }
     channel.config().setAutoRead(pipelinedInput.isEmpty());
+    if (inputClosed && !requestComplete && pipelinedInput.isEmpty() && (!refused || responseComplete)) {
+      closeConnection();
+    }
   }
 
   private void startRequest(io.netty.handler.codec.http.HttpRequest head)

@@ -1,5 +1,7 @@
 package io.tallystream.http;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -265,6 +267,34 @@ class HttpServerTest {
   private String exchangeText(String request) throws IOException {
     try (Socket socket = sendText(request)) {
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  @Test
+  void answersCompleteRequestsAfterHalfClose() throws IOException {
+    AtomicReference<HttpResponder> pendingResponder = new AtomicReference<>();
+    routes.addRoute("POST", "/deferred", Access.INGEST, (request, responder) -> pendingResponder.set(responder));
+    try (Socket socket =
+        sendText(
+            "POST /deferred HTTP/1.1\r\nContent-Length: 1\r\n\r\na")) {
+      socket.shutdownOutput();
+      await().until(() -> pendingResponder.get() != null);
+      // The server's one thread reads the end of the input before it answers another connection.
+      assertThat(exchangeText("GET /items/1 HTTP/1.1\r\n" + CLOSE)).contains("<1>");
+      Objects.requireNonNull(pendingResponder.get()).sendResponse(HttpResponse.createJson(200, "<stored>"));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("<stored>");
+    }
+  }
+
+  @Test
+  void discardsIncompleteRequestAfterHalfClose() throws IOException {
+    try (Socket socket =
+        sendText("GET /items/1 HTTP/1.1\r\n\r\nGET /items/2 HTTP/1.1\r\n\r\nPOST /upload HTTP/1.1\r\nContent-Length: 2\r\n\r\na")) {
+      socket.shutdownOutput();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).containsSubsequence("<1>", "<2>");
+      assertThat(uploadCount).hasValue(0);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.tallystream.worker.ingest;
 
+import java.util.stream.IntStream;
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpRequest;
@@ -34,6 +36,14 @@ public final class HttpIngest {
       responder.sendResponse(
           HttpResponse.createError(
               415, "Content-Encoding=\"%s\" must be identity".formatted(encoding)));
+    } else if (request.body().length() == 0
+        && request.findHeader("content-length").isEmpty()
+        && request.findHeader("transfer-encoding").isEmpty()) {
+      responder.sendResponse(
+          HttpResponse.createError(411, "the request needs Content-Length or Transfer-Encoding: chunked"));
+    } else if (format.get() == TextFormat.CSV && !containsLineBreak(request.body())) {
+      responder.sendResponse(
+          HttpResponse.createError(400, "line 1: the CSV body has no line break after its header; with curl, use --data-binary instead of -d"));
     } else {
       ingest.submitRecords(
           format.get(),
@@ -41,6 +51,11 @@ public final class HttpIngest {
           request.principal(),
           result -> responder.sendResponse(createResponse(result)));
     }
+  }
+
+  private static boolean containsLineBreak(ByteSlice body) {
+    return IntStream.range(body.offset(), body.offset() + body.length())
+        .anyMatch(index -> body.array()[index] == '\n' || body.array()[index] == '\r');
   }
 
   private static HttpResponse createResponse(IngestResult result) {

@@ -123,6 +123,20 @@ class HttpIngestTest {
   }
 
   @Test
+  void refusesCsvWhoseLineBreaksWereRemoved() {
+    String csv = HEADER.strip() + ",cell" + "1,1,0,01,0,5,north";
+    assertThat(getText(postRecords("text/csv", csv, Principal.LOCAL)))
+        .startsWith("400")
+        .contains("--data-binary");
+  }
+
+  @Test
+  void refusesRequestWithoutBodyLength() {
+    assertThat(postRecords(Map.of("content-type", "application/x-ndjson"), "", Principal.LOCAL).status())
+        .isEqualTo(411);
+  }
+
+  @Test
   void answersUnavailableWithoutSecondDomain() {
     cluster.getWorker(1).host.killProcess();
     HttpResponse response = postRecords("text/csv", HEADER + "1,1,0,01,0,5", Principal.LOCAL);
@@ -131,13 +145,18 @@ class HttpIngestTest {
   }
 
   private HttpResponse postRecords(String contentType, String text, Principal sender) {
+    String length = Integer.toString(text.getBytes(UTF_8).length);
+    return postRecords(Map.of("content-type", contentType, "content-length", length), text, sender);
+  }
+
+  private HttpResponse postRecords(Map<String, String> headers, String text, Principal sender) {
     HttpRequest request =
         new HttpRequest(
             "POST",
             "/v1/records",
             Map.of(),
             Map.of(),
-            Map.of("content-type", contentType),
+            headers,
             ByteSlice.wrap(text.getBytes(UTF_8)),
             sender);
     RecordingResponder responder = new RecordingResponder();
