@@ -157,7 +157,8 @@ public final class RecordExporter {
     List<Field> fields = schemas.getRejectSchema().fields();
     try (OutputStream file = Files.newOutputStream(outputDirectory.resolve(RECORDS_FILE))) {
       RowWriter writer =
-          TextFormat.CSV.openWriter(file, new Schema(fields.subList(0, fields.size() - 1)));
+          TextFormat.CSV.openRoundTripWriter(
+              file, new Schema(fields.subList(0, fields.size() - 1)));
       for (OverlayDisk disk : disks) {
         StoredBlocks.visitBlocks(
             disk,

@@ -19,6 +19,7 @@ import java.util.TreeMap;
  *
  * @param fieldIndexes by column, the schema's field, or {@link FieldNames#UNKNOWN_FIELD}
  * @param namedColumnCount the number of columns up to the last one that has a name
+ * @param escapedColumns by column, whether its name has the mark of a {@link FormulaEscape}
  * @param rejectedIdColumns by column, the names of the fields of a {@link RejectedId}
  */
 record CsvHeader(
@@ -26,6 +27,7 @@ record CsvHeader(
     long lineNumber,
     int[] fieldIndexes,
     int namedColumnCount,
+    boolean[] escapedColumns,
     Map<Integer, String> rejectedIdColumns) {
   /** The header must lie within this many bytes of the start. */
   static final int SEARCH_BYTES = 64 << 10;
@@ -33,14 +35,18 @@ record CsvHeader(
   private static final char[] DELIMITERS = {',', ';', '\t', '|'};
   private static final int MAX_SEARCH_ROWS = 100;
 
-  /** The search ignores quoting, because a title need not be valid CSV. */
-  private static final char NO_QUOTE = '\uffff';
+  /**
+   * The search ignores quoting, because a title need not be valid CSV. No decoded value starts with
+   * a low surrogate.
+   */
+  private static final char NO_QUOTE = Character.MIN_LOW_SURROGATE;
 
   static CsvReader.CsvReaderBuilder createParserBuilder(char delimiter) {
     return CsvReader.builder()
         .fieldSeparator(delimiter)
         .detectBomHeader(true)
         .allowUnclosedQuote(false)
+        .trimWhitespacesAroundQuotes(true)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .maxBufferSize(RowReader.MAX_VALUE_LENGTH);
@@ -54,10 +60,7 @@ record CsvHeader(
     for (char delimiter : DELIMITERS) {
       List<CsvRecord> rows = readLeadingRows(prefix, delimiter);
       for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
-        long matchCount =
-            rows.get(rowIndex).getFields().stream()
-                .filter(name -> names.findFieldIndex(name.replace("\"", "")) != UNKNOWN_FIELD)
-                .count();
+        long matchCount = countFieldNames(rows.get(rowIndex), names);
         if (matchCount > bestMatchCount) {
           bestMatchCount = matchCount;
           bestDelimiter = delimiter;
@@ -74,8 +77,12 @@ record CsvHeader(
     long lineNumber = rowsThroughHeader.get(rowsThroughHeader.size() - 1).getStartingLineNumber();
     CsvHeader header =
         parseHeader(readRow(prefix, bestDelimiter, lineNumber), bestDelimiter, names);
-    checkTitleRows(rowsThroughHeader.subList(0, rowsThroughHeader.size() - 1), lineNumber, names);
+    header.checkTitleRows(prefix, names);
     return header;
+  }
+
+  private static int findFieldIndex(String columnName, FieldNames names) {
+    return names.findFieldIndex(FormulaEscape.unmarkColumnName(columnName));
   }
 
   private static CsvRecord readRow(byte[] prefix, char delimiter, long lineNumber) {
@@ -99,7 +106,9 @@ record CsvHeader(
   }
 
   private static CsvHeader parseHeader(CsvRecord header, char delimiter, FieldNames names) {
-    int[] fieldIndexes = header.getFields().stream().mapToInt(names::findFieldIndex).toArray();
+    int[] fieldIndexes =
+        header.getFields().stream().mapToInt(name -> findFieldIndex(name, names)).toArray();
+    boolean[] escapedColumns = new boolean[fieldIndexes.length];
     boolean[] presentFields = new boolean[names.getSchema().getFieldCount()];
     String unknownName = null;
     int namedColumnCount = 0;
@@ -119,6 +128,8 @@ record CsvHeader(
           }
         } else {
           names.markPresent(presentFields, fieldIndex);
+          escapedColumns[columnIndex] =
+              FormulaEscape.isMarkedColumnName(header.getField(columnIndex));
         }
       }
       names.checkMissingFields(presentFields, unknownName);
@@ -130,20 +141,37 @@ record CsvHeader(
         header.getStartingLineNumber(),
         fieldIndexes,
         namedColumnCount,
+        escapedColumns,
         rejectedIdColumns);
   }
 
-  /** Refuses a row with enough values to be a record, which would otherwise be skipped. */
-  private static void checkTitleRows(
-      List<CsvRecord> rows, long headerLineNumber, FieldNames names) {
-    for (CsvRecord row : rows) {
-      if (countValues(row) >= Math.max(2, names.countRequiredFields())) {
-        throw createLineError(
-            row.getStartingLineNumber(),
-            "a row of %d values precedes the header on line %d; only a title may"
-                .formatted(countValues(row), headerLineNumber));
+  /**
+   * Refuses a row that has enough values to be a record under any delimiter, which would otherwise
+   * be skipped. A title may contain another delimiter than the header's once.
+   */
+  private void checkTitleRows(byte[] prefix, FieldNames names) {
+    if (lineNumber == 1) {
+      return;
+    }
+    for (char rowDelimiter : DELIMITERS) {
+      int minValueCount = Math.max(rowDelimiter == delimiter ? 2 : 3, names.countRequiredFields());
+      for (CsvRecord row : readLeadingRows(prefix, rowDelimiter)) {
+        if (row.getStartingLineNumber() < lineNumber
+            && (countValues(row) >= minValueCount
+                || countFieldNames(row, names) >= Math.max(2, names.countRequiredFields()))) {
+          throw createLineError(
+              row.getStartingLineNumber(),
+              "a row of %d values precedes the header on line %d; only a title may"
+                  .formatted(countValues(row), lineNumber));
+        }
       }
     }
+  }
+
+  private static long countFieldNames(CsvRecord row, FieldNames names) {
+    return row.getFields().stream()
+        .filter(name -> findFieldIndex(name.replace("\"", ""), names) != UNKNOWN_FIELD)
+        .count();
   }
 
   private static long countValues(CsvRecord row) {

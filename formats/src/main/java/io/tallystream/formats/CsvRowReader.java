@@ -23,8 +23,6 @@ import java.util.stream.IntStream;
 
 /** Reads CSV with a header row. Title rows above the header and empty rows are skipped. */
 final class CsvRowReader implements RowReader {
-  private static final char REPLACEMENT_CHARACTER = '\ufffd';
-
   private final Schema schema;
   private final FieldNames names;
   private final CsvHeader header;
@@ -41,7 +39,7 @@ final class CsvRowReader implements RowReader {
         IntStream.range(0, schema.getFieldCount())
             .filter(field -> Arrays.stream(header.fieldIndexes()).noneMatch(each -> each == field))
             .toArray();
-    row = new RowBuffer(header.fieldIndexes().length);
+    row = new RowBuffer(header);
     CsvReader<RowBuffer> parser =
         CsvHeader.createParserBuilder(header.delimiter())
             .build(row, new SequenceInputStream(new ByteArrayInputStream(prefix), input));
@@ -100,6 +98,11 @@ final class CsvRowReader implements RowReader {
           "the row has %d values but the header names %d, so its values may be in the wrong columns"
               .formatted(row.columnCount, header.namedColumnCount()));
     }
+    if (row.columnCount != fieldIndexes.length && allowsEmptyLastValue()) {
+      throw new MalformedDataException(
+          "the row has %d values but the header has %d, counting empty ones at the end, so its values may be in the wrong columns; quote a value that contains the delimiter, and end the header and the rows alike"
+              .formatted(row.columnCount, fieldIndexes.length));
+    }
     for (int fieldIndex : absentFields) {
       target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex));
     }
@@ -110,6 +113,14 @@ final class CsvRowReader implements RowReader {
               (columnIndex, name) ->
                   names.getRejectedId().setField(name, row.getValue(columnIndex)));
     }
+  }
+
+  /** If so, an empty last value cannot be told from a trailing delimiter. */
+  private boolean allowsEmptyLastValue() {
+    int fieldIndex = header.fieldIndexes()[header.namedColumnCount() - 1];
+    return fieldIndex == UNKNOWN_FIELD
+        || schema.getField(fieldIndex).optional()
+        || schema.getField(fieldIndex).type() == FieldType.STRING;
   }
 
   private void checkLineBreaks() {
@@ -131,26 +142,44 @@ final class CsvRowReader implements RowReader {
               .formatted(
                   schema.getField(fieldIndex).name(), row.columnCount, header.namedColumnCount()));
     }
+    if (schema.getField(fieldIndex).type() == FieldType.STRING) {
+      FieldValues.parseCell(target, fieldIndex, rowIndex, readString(fieldIndex, columnIndex));
+    } else {
+      FieldValues.parseCell(
+          target,
+          fieldIndex,
+          rowIndex,
+          row.text,
+          row.offsets[columnIndex],
+          row.offsets[columnIndex + 1]);
+    }
+  }
+
+  private String readString(int fieldIndex, int columnIndex) {
     int start = row.offsets[columnIndex];
     int end = row.offsets[columnIndex + 1];
-    if (schema.getField(fieldIndex).type() == FieldType.STRING) {
-      String value = new String(row.text, start, end - start);
-      if (value.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-        throw new MalformedDataException(
-            "%s=%s is not valid UTF-8; save the file as UTF-8"
-                .formatted(schema.getField(fieldIndex).name(), FieldValues.quoteText(value)));
-      }
-      if (names.isRejectExport()) {
-        FieldValues.parseCell(target, fieldIndex, rowIndex, FormulaEscape.unescapeValue(value));
-        return;
-      }
+    // Exports of rejects by earlier releases do not quote padding.
+    if (!row.quotedColumns[columnIndex] && !names.isRejectExport()) {
+      start = FieldValues.findValueStart(row.text, start, end);
+      end = FieldValues.findValueEnd(row.text, start, end);
     }
-    FieldValues.parseCell(target, fieldIndex, rowIndex, row.text, start, end);
+    String value = new String(row.text, start, end - start);
+    if ((names.isRejectExport() || header.escapedColumns()[columnIndex]) && value.startsWith("'")) {
+      return FormulaEscape.unescapeValue(value);
+    }
+    if (value.indexOf(FormulaEscape.REPLACEMENT_CHARACTER) >= 0) {
+      throw new MalformedDataException(
+          "%s=%s contains U+FFFD, the replacement character, or bytes that are not valid UTF-8; save the file as UTF-8, or use JSON Lines for a value with that character"
+              .formatted(schema.getField(fieldIndex).name(), FieldValues.quoteText(value)));
+    }
+    return value;
   }
 
   /** Collects one row's values without creating strings. */
   private static final class RowBuffer extends CsvCallbackHandler<RowBuffer> {
     private final int[] offsets;
+    private final boolean[] escapedColumns;
+    private final boolean[] quotedColumns;
     private char[] text = new char[256];
     private long lineNumber;
     private int columnCount;
@@ -159,8 +188,10 @@ final class CsvRowReader implements RowReader {
     /** The number of columns up to the last one that is not blank. */
     private int valueColumnCount;
 
-    RowBuffer(int headerColumnCount) {
-      offsets = new int[headerColumnCount + 1];
+    RowBuffer(CsvHeader header) {
+      escapedColumns = header.escapedColumns();
+      quotedColumns = new boolean[escapedColumns.length];
+      offsets = new int[escapedColumns.length + 1];
     }
 
     String getValue(int columnIndex) {
@@ -190,6 +221,10 @@ final class CsvRowReader implements RowReader {
       }
       if (columnCount >= offsets.length) {
         return;
+      }
+      quotedColumns[columnCount - 1] = quoted;
+      if (quoted && escapedColumns[columnCount - 1]) {
+        valueColumnCount = columnCount;
       }
       int start = offsets[columnCount - 1];
       int end = start + length;

@@ -1,8 +1,8 @@
 package io.tallystream.formats;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import java.io.IOException;
@@ -13,14 +13,25 @@ import java.util.Objects;
 /** Writes RFC 4180 CSV with a header row. */
 final class CsvRowWriter implements RowWriter {
   private final Schema schema;
+  private final boolean reversible;
   private final CsvWriter writer;
   private final String[] values;
 
-  CsvRowWriter(OutputStream output, Schema schema) {
+  /** With {@code marksColumns}, the header names the columns whose values are escaped. */
+  CsvRowWriter(OutputStream output, Schema schema, boolean marksColumns) {
     this.schema = schema;
+    reversible = marksColumns || schema.findFieldIndex(FormulaEscape.REJECT_EXPORT_FIELD) >= 0;
     values = new String[schema.getFieldCount()];
-    writer = CsvWriter.builder().build(output);
-    writer.writeRecord(schema.fields().stream().map(Field::name).toList());
+    writer =
+        CsvWriter.builder().quoteStrategy(new PaddingQuoteStrategy(marksColumns)).build(output);
+    writer.writeRecord(
+        schema.fields().stream()
+            .map(
+                field ->
+                    marksColumns && field.type() == FieldType.STRING
+                        ? FormulaEscape.markColumnName(field.name())
+                        : field.name())
+            .toList());
   }
 
   @Override
@@ -28,7 +39,7 @@ final class CsvRowWriter implements RowWriter {
     for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
       String value = FieldValues.formatCell(source, fieldIndex, rowIndex);
       boolean text = schema.getField(fieldIndex).type() == FieldType.STRING;
-      values[fieldIndex] = text ? FormulaEscape.escapeValue(value) : value;
+      values[fieldIndex] = text ? FormulaEscape.escapeValue(value, reversible) : value;
     }
     try {
       writer.writeRecord(values);
@@ -40,5 +51,20 @@ final class CsvRowWriter implements RowWriter {
   @Override
   public void flush() throws IOException {
     writer.flush();
+  }
+
+  /** Quotes the values that a reader would trim, or skip as an empty row. */
+  private record PaddingQuoteStrategy(boolean quotesEmptyValues) implements QuoteStrategy {
+    @Override
+    public boolean quoteEmpty(int lineNumber, int fieldIndex) {
+      return quotesEmptyValues;
+    }
+
+    @Override
+    public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
+      return !value.isEmpty()
+          && (FieldValues.isPadding(value.charAt(0))
+              || FieldValues.isPadding(value.charAt(value.length() - 1)));
+    }
   }
 }

@@ -31,6 +31,9 @@ final class EnclosedRows {
     }
     cells.remove(columnIndex);
     Collections.addAll(cells, lines[0].split(delimiter, -1));
+    while (cells.size() > header.fieldIndexes().length && cells.get(cells.size() - 1).isBlank()) {
+      cells.remove(cells.size() - 1);
+    }
     if (cells.size() < Math.max(2, header.namedColumnCount())
         || cells.size() > header.fieldIndexes().length) {
       return false;

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,10 @@ final class FieldNames {
 
   /** The cell of an omissible field that the input does not have. */
   static final long OMITTED = -1;
+
+  /** An export appends underscores to a name that the job's input has too. */
+  private static final Pattern REJECT_EXPORT_NAME =
+      Pattern.compile(FormulaEscape.REJECT_EXPORT_FIELD + "_*", Pattern.CASE_INSENSITIVE);
 
   private final Schema schema;
   private final int firstOmissibleField;
@@ -57,7 +62,9 @@ final class FieldNames {
   }
 
   void markUnknown(String name) {
-    rejectExport |= name.strip().equalsIgnoreCase(FormulaEscape.REJECT_EXPORT_FIELD);
+    rejectExport |=
+        name.length() >= FormulaEscape.REJECT_EXPORT_FIELD.length()
+            && REJECT_EXPORT_NAME.matcher(name.strip()).matches();
   }
 
   /** Returns whether the names so far show that the input is an export of rejected records. */

@@ -49,14 +49,8 @@ public final class FieldValues {
       }
       return;
     }
-    int first = start;
-    int limit = end;
-    while (first < limit && isPadding(text[first])) {
-      first++;
-    }
-    while (first < limit && isPadding(text[limit - 1])) {
-      limit--;
-    }
+    int first = findValueStart(text, start, end);
+    int limit = findValueEnd(text, first, end);
     long value;
     try {
       value = first == limit && field.optional() ? 0 : parseValue(field, text, first, limit);
@@ -64,6 +58,24 @@ public final class FieldValues {
       throw createValueError(field, new String(text, start, end - start));
     }
     target.setLong(fieldIndex, rowIndex, value);
+  }
+
+  /** Returns the index after the leading padding of {@code [start, end)}. */
+  static int findValueStart(char[] text, int start, int end) {
+    int index = start;
+    while (index < end && isPadding(text[index])) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Returns the index of the trailing padding of {@code [start, end)}. */
+  static int findValueEnd(char[] text, int start, int end) {
+    int index = end;
+    while (index > start && isPadding(text[index - 1])) {
+      index--;
+    }
+    return index;
   }
 
   static boolean isPadding(char character) {

@@ -41,6 +41,15 @@ public enum TextFormat {
 
   /** Returns a writer to {@code output}, which the caller closes. */
   public RowWriter openWriter(OutputStream output, Schema schema) throws IOException {
-    return this == CSV ? new CsvRowWriter(output, schema) : new JsonRowWriter(output, schema);
+    return this == CSV
+        ? new CsvRowWriter(output, schema, /* marksColumns= */ false)
+        : new JsonRowWriter(output, schema);
+  }
+
+  /** As {@link #openWriter}, for output from which {@link #openReader} restores every value. */
+  public RowWriter openRoundTripWriter(OutputStream output, Schema schema) throws IOException {
+    return this == CSV
+        ? new CsvRowWriter(output, schema, /* marksColumns= */ true)
+        : openWriter(output, schema);
   }
 }

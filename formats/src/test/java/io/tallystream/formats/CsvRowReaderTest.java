@@ -38,6 +38,9 @@ class CsvRowReaderTest {
         CLEAN.replace(',', '\t'),
         CLEAN.replace(",", " , "),
         CLEAN.replace("\n", ",,\n"),
+        HEADER + ROW.replace("\n", ",\n"),
+        HEADER.replace("\n", ",\n") + ROW,
+        "\uffffTitle\n" + CLEAN,
         "\n" + HEADER + "\n,,\n  \n" + ROW + "\n\n",
         "Usage report, January\n\n" + CLEAN.replace(',', ';'),
         "\"Usage\" report for 5\" tablets\n" + CLEAN,
@@ -76,6 +79,7 @@ class CsvRowReaderTest {
 
   static Stream<Arguments> listInvalidFiles() {
     String noteHeader = HEADER.strip() + ",note\n";
+    String groupHeader = HEADER.strip() + ",rating_group";
     return Stream.of(
         arguments("", "line 1: no header row"),
         arguments(ROW, "line 1: no header row"),
@@ -99,6 +103,21 @@ class CsvRowReaderTest {
         arguments(
             noteHeader + "1,0,1,\"Tab\r\n1,0,10,Tab 10\"\r\n",
             "line 2: the quote that opens column 4 encloses later rows"),
+        arguments(
+            groupHeader + "\n1,0,1,200,\n", "line 2: the row has 5 values but the header has 4"),
+        arguments(
+            groupHeader + ",\n1,0,1,7,\n1,0,7,\n",
+            "line 3: the row has 4 values but the header has 5"),
+        arguments(
+            CLEAN.replace(',', ';') + CLEAN,
+            "line 1: a row of 3 values precedes the header on line 3"),
+        arguments(
+            noteHeader + "1,0,1,\",\n1,0,2,x,\n1,0,3,\",\n",
+            "line 2: the quote that opens column 4 encloses later rows"),
+        arguments(
+            "subscriber_id,event_time,note,volume\n1,0,\",1,\n1,0,\",3,\n",
+            "line 2: the quote that opens column 3 encloses later rows"),
+        arguments(noteHeader + "1,0,1,a\ufffd", "line 2: note=\"a\ufffd\" contains U+FFFD"),
         arguments(HEADER + "1,0,", "line 2: volume=\"\""),
         arguments(HEADER + "1,0", "line 2: volume is missing"),
         arguments(HEADER + "1,0,1,234", "line 2: the row has 4 values but the header names 3"),
@@ -127,5 +146,21 @@ class CsvRowReaderTest {
     byte[] file = (HEADER.strip() + ",note\n1,0,1,café").getBytes(StandardCharsets.ISO_8859_1);
     assertThatThrownBy(() -> parseRows(CSV, file))
         .hasMessageContainingAll("line 2: note=", "UTF-8");
+  }
+
+  static Stream<Arguments> listStringCells() {
+    return Stream.of(
+        arguments(" alice\u00a0", "alice"),
+        arguments(" \"a, b\" ", "a, b"),
+        arguments("\" alice \"", " alice "),
+        arguments("'+49", "'+49"),
+        arguments("\uffff", "\uffff"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStringCells")
+  void removesOnlyPaddingOutsideQuotes(String cell, String expected) throws IOException {
+    assertThat(parseRows(CSV, HEADER.strip() + ",note\n1,0,1," + cell + "\n").getString(5, 0))
+        .isEqualTo(expected);
   }
 }

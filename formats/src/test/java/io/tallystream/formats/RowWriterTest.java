@@ -3,6 +3,7 @@ package io.tallystream.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import de.siegmar.fastcsv.reader.CsvReader;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
@@ -32,6 +33,29 @@ class RowWriterTest {
     format.openReader(new ByteArrayInputStream(text), INPUT).readRow(rows);
     assertThat(rows.getString(0, 0)).isEqualTo(key);
     assertThat(rows.getLong(1, 0)).isEqualTo(amount);
+  }
+
+  @Property
+  void roundTripExportReadsBackExactlyAndHasNoFormula(
+      @ForAll
+          @Chars({'\'', '+', '=', '-', '@', '\t', '\r', ' ', ',', '"', '9', '\ufffd'})
+          @StringLength(max = 5)
+          String key)
+      throws IOException {
+    Schema schema = Schema.of(Field.ofString("key"));
+    Columns rows = new Columns(schema, 1);
+    rows.setString(0, rows.addRows(1), key);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    RowWriter writer = TextFormat.CSV.openRoundTripWriter(output, schema);
+    writer.writeRows(rows);
+    writer.flush();
+
+    assertThat(CsvReader.builder().ofCsvRecord(output.toString(UTF_8)).stream())
+        .noneMatch(row -> row.getField(0).matches("(?s)[=+\\-@\t\r].*"));
+    RowReader reader =
+        TextFormat.CSV.openReader(new ByteArrayInputStream(output.toByteArray()), schema);
+    assertThat(reader.readRows(rows, 2)).isEqualTo(1);
+    assertThat(rows.getString(0, 1)).isEqualTo(key);
   }
 
   @Test

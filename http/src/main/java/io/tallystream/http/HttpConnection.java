@@ -1,12 +1,12 @@
 package io.tallystream.http;
 
-import io.netty.channel.ChannelOption;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -182,7 +182,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     }
     channel.config().setAutoRead(pipelinedInput.isEmpty());
-    if (inputClosed && !requestComplete && pipelinedInput.isEmpty() && (!refused || responseComplete)) {
+    if (inputClosed
+        && !requestComplete
+        && pipelinedInput.isEmpty()
+        && (!refused || responseComplete)) {
       closeConnection();
     }
   }

@@ -1,7 +1,5 @@
 package io.tallystream.http;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -19,8 +17,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -273,15 +273,18 @@ class HttpServerTest {
   @Test
   void answersCompleteRequestsAfterHalfClose() throws IOException {
     AtomicReference<HttpResponder> pendingResponder = new AtomicReference<>();
-    routes.addRoute("POST", "/deferred", Access.INGEST, (request, responder) -> pendingResponder.set(responder));
-    try (Socket socket =
-        sendText(
-            "POST /deferred HTTP/1.1\r\nContent-Length: 1\r\n\r\na")) {
+    routes.addRoute(
+        "POST",
+        "/deferred",
+        Access.INGEST,
+        (request, responder) -> pendingResponder.set(responder));
+    try (Socket socket = sendText("POST /deferred HTTP/1.1\r\nContent-Length: 1\r\n\r\na")) {
       socket.shutdownOutput();
       await().until(() -> pendingResponder.get() != null);
       // The server's one thread reads the end of the input before it answers another connection.
       assertThat(exchangeText("GET /items/1 HTTP/1.1\r\n" + CLOSE)).contains("<1>");
-      Objects.requireNonNull(pendingResponder.get()).sendResponse(HttpResponse.createJson(200, "<stored>"));
+      Objects.requireNonNull(pendingResponder.get())
+          .sendResponse(HttpResponse.createJson(200, "<stored>"));
 
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("<stored>");
     }
@@ -290,10 +293,12 @@ class HttpServerTest {
   @Test
   void discardsIncompleteRequestAfterHalfClose() throws IOException {
     try (Socket socket =
-        sendText("GET /items/1 HTTP/1.1\r\n\r\nGET /items/2 HTTP/1.1\r\n\r\nPOST /upload HTTP/1.1\r\nContent-Length: 2\r\n\r\na")) {
+        sendText(
+            "GET /items/1 HTTP/1.1\r\n\r\nGET /items/2 HTTP/1.1\r\n\r\nPOST /upload HTTP/1.1\r\nContent-Length: 2\r\n\r\na")) {
       socket.shutdownOutput();
 
-      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).containsSubsequence("<1>", "<2>");
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence("<1>", "<2>");
       assertThat(uploadCount).hasValue(0);
     }
   }

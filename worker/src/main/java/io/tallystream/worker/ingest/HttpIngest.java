@@ -1,6 +1,5 @@
 package io.tallystream.worker.ingest;
 
-import java.util.stream.IntStream;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.http.Access;
@@ -9,6 +8,7 @@ import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.http.HttpRoutes;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Serves {@code POST /v1/records}. */
 public final class HttpIngest {
@@ -40,10 +40,13 @@ public final class HttpIngest {
         && request.findHeader("content-length").isEmpty()
         && request.findHeader("transfer-encoding").isEmpty()) {
       responder.sendResponse(
-          HttpResponse.createError(411, "the request needs Content-Length or Transfer-Encoding: chunked"));
+          HttpResponse.createError(
+              411, "the request needs Content-Length or Transfer-Encoding: chunked"));
     } else if (format.get() == TextFormat.CSV && !containsLineBreak(request.body())) {
       responder.sendResponse(
-          HttpResponse.createError(400, "line 1: the CSV body has no line break after its header; with curl, use --data-binary instead of -d"));
+          HttpResponse.createError(
+              400,
+              "line 1: the CSV body has no line break after its header; with curl, use --data-binary instead of -d"));
     } else {
       ingest.submitRecords(
           format.get(),

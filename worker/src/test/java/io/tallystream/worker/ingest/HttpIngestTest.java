@@ -132,7 +132,9 @@ class HttpIngestTest {
 
   @Test
   void refusesRequestWithoutBodyLength() {
-    assertThat(postRecords(Map.of("content-type", "application/x-ndjson"), "", Principal.LOCAL).status())
+    assertThat(
+            postRecords(Map.of("content-type", "application/x-ndjson"), "", Principal.LOCAL)
+                .status())
         .isEqualTo(411);
   }
 
