@@ -32,7 +32,7 @@ post_usage() {
   done
 }
 
-run_tally cluster start --job period-totals --partitions 4 --batch-interval 100ms --base-port "$base_port" \
+run_tally cluster start --for-tests --job period-totals --partitions 4 --batch-interval 100ms --base-port "$base_port" \
   --set checkpoint_interval_millis=200 --set checkpoint_increment_percent=1000 \
   --set ledger_audit_checkpoint_batches=4 --set metadata_snapshot_interval_entries=10 \
   --set ledger_compaction_min_bytes=1 --set ledger_compaction_ratio_percent=100

@@ -45,7 +45,7 @@ class StoredFormatsIT {
   @TempDir Path directory;
 
   static List<String> listReleases() {
-    return List.of("0.1.0");
+    return List.of("0.1.0", "cb435ba5");
   }
 
   @BeforeAll

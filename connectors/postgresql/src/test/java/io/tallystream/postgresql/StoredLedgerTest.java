@@ -82,7 +82,7 @@ class StoredLedgerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
+  @ValueSource(strings = {"0.1.0", "cb435ba5"})
   void readsEveryRowAndContinues(String release) throws Exception {
     Database database = loadDump(release);
     try (Sink sink = openSink(database)) {
@@ -159,10 +159,15 @@ class StoredLedgerTest {
         .isEqualTo(304);
   }
 
-  private static Database loadDump(String release) throws IOException, SQLException {
+  private static Database loadDump(String release) throws IOException, InterruptedException {
     Database database = SERVER.getServer().getDatabase();
     database.dropSchema();
-    runSql(database, Files.readString(DUMPS.resolve(release + ".sql")));
+    runClientProgram(
+        database,
+        "psql",
+        "--no-psqlrc",
+        "--set=ON_ERROR_STOP=1",
+        "--file=" + DUMPS.resolve(release + ".sql"));
     return database;
   }
 
@@ -298,19 +303,26 @@ class StoredLedgerTest {
   }
 
   private static String dumpSchema(Database database) throws IOException, InterruptedException {
+    String dump =
+        runClientProgram(
+            database,
+            "pg_dump",
+            "--inserts",
+            "--no-owner",
+            "--schema=" + database.url().getSchemaName());
+    // Drops comments, blank lines, and the backslash commands that older versions of psql lack.
+    return dump.replaceAll("(?m)^(--.*|\\\\.*)?\\n", "");
+  }
+
+  private static String runClientProgram(Database database, String... arguments)
+      throws IOException, InterruptedException {
     ProcessBuilder command =
-        new ProcessBuilder(
-                "pg_dump",
-                "--inserts",
-                "--no-owner",
-                "--schema=" + database.url().getSchemaName(),
-                database.url().text().substring("jdbc:".length()))
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
+        new ProcessBuilder(arguments).redirectError(ProcessBuilder.Redirect.INHERIT);
+    command.command().add(database.url().text().substring("jdbc:".length()));
     command.environment().put("PGPASSWORD", Files.readString(database.passwordFile()).strip());
     Process process = command.start();
-    String dump = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as("exit code of pg_dump").isZero();
-    // Drops comments, blank lines, and the backslash commands that only psql runs.
-    return dump.replaceAll("(?m)^(--.*|\\\\.*)?\\n", "");
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as("exit code of %s", arguments[0]).isZero();
+    return output;
   }
 }
