@@ -61,6 +61,9 @@ final class JobCommand {
           "lookup table %s: loaded in batch %d, not joined by this version"
               .formatted(table.name(), table.version()));
     }
+    status
+        .pendingCommands()
+        .forEach(type -> lines.add("pending: a %s command awaits a batch".formatted(type)));
     options.printResult(status, String.join("\n", lines));
   }
 

@@ -67,6 +67,38 @@ class ExampleJobsIT {
   }
 
   @Test
+  void runningNodesIgnoreAnOverwrittenJar() throws IOException {
+    ExampleProject lazyProject = new ExampleProject(directory);
+    // The anonymous class is loaded for the first word.
+    lazyProject.replaceSourceText(
+        "WordCountJob",
+        "matcher.group()",
+        "new Object() { String getWord() { return matcher.group(); } }.getWord()");
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster(
+          "--job-jar", lazyProject.buildJar(false), "--job", "com.example.WordCountJob");
+      Path installedJar = cluster.openCluster().getConfig().job().classpath().get(0);
+      byte[] content = Files.readAllBytes(installedJar);
+      Files.write(installedJar, new byte[content.length]);
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          cluster
+                              .postRecords(
+                                  "worker-0",
+                                  "text/csv",
+                                  MESSAGE_HEADER + "1,1,0,2026-01-05T10:00:00Z,roaming\n")
+                              .statusCode())
+                      .isEqualTo(200));
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.getPath("ledger-0", "/v1/totals").body()).contains("roaming"));
+    }
+  }
+
+  @Test
   void thresholdAlertUsesALoadedLookupTable() throws IOException {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       cluster.createCluster("--job-jar", originalJar, "--job", "com.example.ThresholdAlertJob");

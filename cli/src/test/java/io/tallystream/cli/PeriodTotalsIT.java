@@ -3,12 +3,20 @@ package io.tallystream.cli;
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.Json;
+import io.tallystream.cluster.job.CycleDayUpload;
+import io.tallystream.cluster.job.JobClient;
+import io.tallystream.cluster.job.LookupTableUpload;
+import io.tallystream.formats.TextFormat;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -103,6 +111,56 @@ class PeriodTotalsIT {
     }
   }
 
+  @Test
+  void noLoadBillsInAPeriodThatTheSubscriberNeverHad() throws IOException {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--job", "period-totals");
+      loadRows(cluster, "01,15,\n02,15,\n03,15,", "--merge").requireSuccess();
+      cluster.postCsvRows("worker-0", "1,1,0,01,2025-03-20T00:00:00Z,1,0\n");
+      waitForRows(cluster, "01 2025-03-15 1");
+
+      for (String rows : List.of("02,15,", "")) {
+        assertThat(loadRows(cluster, rows, "--allow-shrink").errors())
+            .contains("lacks subscriber_id=01, which has totals by cycle_day=15");
+      }
+      loadRows(cluster, "01,20,2025-06-20\n02,15,", "--allow-shrink").requireSuccess();
+      assertThat(loadRows(cluster, "01,10,\n02,15,", "--retroactive").errors())
+          .contains("subscriber_id=01 has the dated changes \"2025-06-20=20\"");
+
+      // The first record of subscriber 04 is planned between the load's scan and its last chunk.
+      CycleDayUpload upload =
+          new CycleDayUpload(
+              new JobClient(cluster.openCluster().getConfig(), Duration.ofMinutes(1)),
+              consumer -> {
+                cluster.postCsvRows("worker-0", "1,1,1,04,2025-03-20T00:00:00Z,2,0\n");
+                waitForRows(cluster, "01 2025-03-15 1", "04 2025-03-01 2");
+              },
+              TextFormat.CSV.openReader(
+                  new ByteArrayInputStream(
+                      "subscriber_id,cycle_day\n04,9\n05,9\n".getBytes(StandardCharsets.UTF_8)),
+                  CycleDayUpload.FILE_SCHEMA));
+      assertThatThrownBy(() -> upload.uploadRows(LookupTableUpload.Mode.MERGE, false))
+          .hasMessageContaining("first billed while the load ran: [04]");
+
+      cluster.postCsvRows(
+          "worker-0",
+          """
+          1,1,2,01,2025-03-20T00:00:00Z,4,0
+          1,1,3,04,2025-03-20T00:00:00Z,8,0
+          1,1,4,05,2025-03-20T00:00:00Z,16,0
+          """);
+      waitForRows(cluster, "01 2025-03-15 5", "04 2025-03-01 10", "05 2025-03-09 16");
+    }
+  }
+
+  private Tally.Result loadRows(ClusterFixture cluster, String rows, String option)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("change.csv"), "subscriber_id,cycle_day,effective_date\n" + rows);
+    return runTally("job", "load", "cycle_days", file, option, "-d", cluster.directory);
+  }
+
   private Tally.Result mergeUndatedRows(ClusterFixture cluster, String rows) throws IOException {
     Path file =
         Files.writeString(directory.resolve("undated.csv"), "subscriber_id,cycle_day\n" + rows);
@@ -110,12 +168,7 @@ class PeriodTotalsIT {
   }
 
   private void loadCycleDayChange(ClusterFixture cluster, String row) throws IOException {
-    Path file =
-        Files.writeString(
-            directory.resolve("change.csv"),
-            "subscriber_id,cycle_day,effective_date\n" + row + "\n");
-    runTally("job", "load", "cycle_days", file, "--merge", "-d", cluster.directory)
-        .requireSuccess();
+    loadRows(cluster, row, "--merge").requireSuccess();
   }
 
   private static Tally.Result closePeriod(ClusterFixture cluster, String period) {

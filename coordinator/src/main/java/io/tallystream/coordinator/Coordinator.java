@@ -163,6 +163,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().flatMap(Leader::findJobStall);
   }
 
+  /** Returns the type of each command that this node, as the leader, may still plan. */
+  public List<String> listPendingCommands() {
+    return getLeader().map(Leader::listPendingCommands).orElse(List.of());
+  }
+
   /** Returns the cluster's time, if this node leads. */
   public Optional<TimeStatus> findTimeStatus() {
     return getLeader().map(Leader::getTimeStatus);

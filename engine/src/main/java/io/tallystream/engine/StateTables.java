@@ -87,30 +87,50 @@ final class StateTables {
    */
   List<LookupChange> updateLookups(Program program, BatchHeader header) {
     List<LookupChange> changes = new ArrayList<>();
-    for (String name : lookups.getTables().keySet()) {
+    for (String name : List.copyOf(lookups.getTables().keySet())) {
       if (!header.getLoadedTableNamesList().contains(name)
           && program.lookupTables.stream().noneMatch(table -> table.name().equals(name))) {
-        changes.add(LookupChange.newBuilder().setTableName(name).build());
+        applyChange(LookupChange.newBuilder().setTableName(name).build(), changes);
       }
     }
     for (LookupTable definition : program.lookupTables) {
       if (!lookups.getTables().containsKey(definition.name())) {
-        changes.add(createChange(definition).build());
+        applyChange(createChange(definition).build(), changes);
       }
       for (ControlCommand command : header.getCommandsList()) {
         if (command.getType().equals(JobCommands.LOOKUP_TABLE)) {
           LookupChunk chunk = JobCommands.parseLookupChunk(command);
           if (chunk.getTableName().equals(definition.name())) {
-            changes.add(describeChunk(definition, chunk));
+            applyChunk(definition, chunk, changes);
           }
         }
       }
     }
-    for (LookupChange change : changes) {
-      lookups.applyChange(change);
-      imageChanges.requireFullImage();
-    }
     return changes;
+  }
+
+  private void applyChunk(LookupTable definition, LookupChunk chunk, List<LookupChange> changes) {
+    UsedDefaults usedDefaults =
+        chunk.getLast() && chunk.getKeepsUsedDefaults()
+            ? new UsedDefaults(table, definition, getLookupTable(definition.name()))
+            : null;
+    applyChange(describeChunk(definition, chunk), changes);
+    if (usedDefaults != null) {
+      applyChange(
+          createChange(definition)
+              .setFirst(true)
+              .setLast(true)
+              .setMerge(true)
+              .addAllRows(usedDefaults.encodeRestoredRows(getLookupTable(definition.name())))
+              .build(),
+          changes);
+    }
+  }
+
+  private void applyChange(LookupChange change, List<LookupChange> changes) {
+    lookups.applyChange(change);
+    imageChanges.requireFullImage();
+    changes.add(change);
   }
 
   /** The coordinator plans only chunks that are valid and that continue the current load. */

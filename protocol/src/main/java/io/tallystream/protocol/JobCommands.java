@@ -6,6 +6,7 @@ import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.runtime.Checksums;
 import java.util.HexFormat;
+import java.util.List;
 
 /** The control commands that change a job or its lookup tables. */
 public final class JobCommands {
@@ -43,6 +44,28 @@ public final class JobCommands {
         .setType(LOOKUP_TABLE)
         .setPayload(chunk.toByteString())
         .build();
+  }
+
+  /** Returns the command that drops the rows of the incomplete load {@code loadId}. */
+  public static ControlCommand createLoadAbort(
+      String tableName, String loadId, long jobVersionNumber) {
+    return createLookupChunk(
+        LookupChunk.newBuilder()
+            .setTableName(tableName)
+            .setJobVersionNumber(jobVersionNumber)
+            .setLoadId("abort-%d-%s".formatted(jobVersionNumber, loadId))
+            .setAbortedLoadId(loadId)
+            .build());
+  }
+
+  /** Returns the table of each chunk in {@code commands} that belongs to a load. */
+  public static List<String> listLoadedTableNames(List<ControlCommand> commands) {
+    return commands.stream()
+        .filter(command -> command.getType().equals(LOOKUP_TABLE))
+        .map(JobCommands::parseLookupChunk)
+        .filter(chunk -> chunk.getAbortedLoadId().isEmpty())
+        .map(LookupChunk::getTableName)
+        .toList();
   }
 
   public static JobUpgrade parseUpgrade(ControlCommand command) {

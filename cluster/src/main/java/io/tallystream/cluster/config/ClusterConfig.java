@@ -109,6 +109,11 @@ public record ClusterConfig(
         ledgerDatabase);
   }
 
+  public ClusterConfig withJob(JobConfig replacement) {
+    return new ClusterConfig(
+        file, spec, replacement, dataRoot, jvmOptions, credentialsDirectory, ledgerDatabase);
+  }
+
   /** Returns the secret for admin requests without TLS. Its file may not exist yet. */
   public AdminSecret getAdminSecret() {
     return new AdminSecret(file.resolveSibling("admin.secret"));

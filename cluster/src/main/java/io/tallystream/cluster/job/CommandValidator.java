@@ -63,8 +63,9 @@ final class CommandValidator {
     LoadedJob current = loader.loadVersion(version, jar);
     if (command.getType().equals(JobCommands.UPGRADE)) {
       JobUpgrade upgrade = JobCommands.parseUpgrade(command);
-      return JobCommands.createUpgrade(
-          command.getId(), validateUpgrade(upgrade, current, jar, loadedTables));
+      return command.toBuilder()
+          .setPayload(validateUpgrade(upgrade, current, jar, loadedTables).toByteString())
+          .build();
     }
     LookupChunk chunk = JobCommands.parseLookupChunk(command);
     List<LookupTable> tables = current.pipeline().getLookupTables();

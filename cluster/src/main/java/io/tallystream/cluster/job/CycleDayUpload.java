@@ -1,18 +1,16 @@
 package io.tallystream.cluster.job;
 
-import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
-import io.tallystream.engine.DistinctKeys;
 import io.tallystream.formats.RowReader;
 import io.tallystream.metering.CycleDayChanges;
 import io.tallystream.metering.PeriodTotalsJob;
 import java.io.IOException;
 import java.time.LocalDate;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +35,7 @@ public final class CycleDayUpload {
   private static final int SUBSCRIBER_ID = 0;
   private static final int CYCLE_DAY = 1;
   private static final int EFFECTIVE_DATE = 2;
+  private static final int MAX_NAMED_COUNT = 100;
 
   private final JobClient client;
   private final TotalsReader totals;
@@ -44,7 +43,8 @@ public final class CycleDayUpload {
   private final Columns undatedRow = new Columns(FILE_SCHEMA, 1);
   private final NavigableMap<Long, NavigableMap<Long, Integer>> changesBySubscriber =
       new TreeMap<>();
-  private final ByteWriter undatedDays = new ByteWriter(64);
+
+  private final List<String> unchangedSubscribers = new ArrayList<>();
   private long rowCount;
 
   /** Creates an upload of {@code file}, which has {@link #FILE_SCHEMA}. */
@@ -70,19 +70,49 @@ public final class CycleDayUpload {
     long version = 0;
     readUndatedRow();
     if (undatedRow.getRowCount() > 0 || changesBySubscriber.isEmpty()) {
-      version =
-          new LookupTableUpload(client, tableName)
-              .uploadRows(new UndatedRows(), mode, retroactive ? null : new SameDayCheck())
-              .version();
+      version = uploadUndatedRows(mode, retroactive);
     }
     if (!changesBySubscriber.isEmpty()) {
-      client.openTable(CycleDayChanges.TABLE.name()).readRows(this::addLoadedChanges);
-      version =
-          new LookupTableUpload(client, CycleDayChanges.TABLE.name())
-              .uploadRows(new ChangeRows(), LookupTableUpload.Mode.MERGE)
-              .version();
+      LookupTableReader loadedChanges = client.openTable(CycleDayChanges.TABLE.name());
+      loadedChanges.readRows(this::addLoadedChanges);
+      LookupTableUpload upload = new LookupTableUpload(client, CycleDayChanges.TABLE.name());
+      upload.expectVersion(loadedChanges);
+      version = upload.uploadRows(new ChangeRows(), LookupTableUpload.Mode.MERGE).version();
+    }
+    if (!unchangedSubscribers.isEmpty()) {
+      throw new MalformedDataException(
+          "%d added subscribers keep cycle_day=1, because they were first billed while the load ran: %s; the other rows are in effect from batch %d. Give those subscribers an effective_date, or use --retroactive"
+              .formatted(
+                  unchangedSubscribers.size(),
+                  unchangedSubscribers.stream().limit(MAX_NAMED_COUNT).toList(),
+                  version));
     }
     return new LookupTableUpload.Result(tableName, rowCount, version);
+  }
+
+  private long uploadUndatedRows(LookupTableUpload.Mode mode, boolean retroactive)
+      throws IOException {
+    LookupTableUpload upload = new LookupTableUpload(client, PeriodTotalsJob.CYCLE_DAYS.name());
+    LookupTableReader loadedChanges = client.openTable(CycleDayChanges.TABLE.name());
+    CycleDayCheck check =
+        new CycleDayCheck(totals, loadedChanges, changesBySubscriber.keySet(), retroactive);
+    if (retroactive) {
+      upload.expectVersion(loadedChanges);
+    } else {
+      // The scan of the ledger cannot see the records that are planned between it and the load.
+      upload.keepUsedDefaults();
+    }
+    long version = upload.uploadRows(new UndatedRows(check), mode, check).version();
+    if (!retroactive && check.hasChangedRows()) {
+      client.waitUntilVisible(version);
+      client
+          .openTable(upload.getTable().name())
+          .readRows(
+              rows ->
+                  unchangedSubscribers.addAll(
+                      check.listUnchangedSubscribers(rows, upload.findLoadedKeys(rows))));
+    }
+    return version;
   }
 
   /** Collects the dated rows up to the next undated one; there is none at the end of the file. */
@@ -122,47 +152,13 @@ public final class CycleDayUpload {
     }
   }
 
-  /** Refuses an undated row that changes the day by which a subscriber is billed. */
-  private final class SameDayCheck implements LookupTableUpload.ChangeCheck {
-    private final BitSet listedRows = new BitSet();
-
-    @Override
-    public void checkChange(Columns presentRows, int presentIndex, int loadedIndex) {
-      listedRows.set(loadedIndex);
-      checkSameDay(
-          presentRows.getLong(SUBSCRIBER_ID, presentIndex),
-          Math.max(1, presentRows.getLong(CYCLE_DAY, presentIndex)),
-          loadedIndex);
-    }
-
-    /** An unlisted subscriber with totals was billed by day 1. */
-    @Override
-    public void checkAdditions(DistinctKeys loadedKeys) throws IOException {
-      if (listedRows.cardinality() == undatedDays.asSlice().length()) {
-        return;
-      }
-      totals.readTotals(
-          rows -> {
-            int[] loadedIndexes = loadedKeys.findKeys(rows);
-            for (int rowIndex = 0; rowIndex < loadedIndexes.length; rowIndex++) {
-              if (loadedIndexes[rowIndex] >= 0 && !listedRows.get(loadedIndexes[rowIndex])) {
-                checkSameDay(rows.getLong(SUBSCRIBER_ID, rowIndex), 1, loadedIndexes[rowIndex]);
-              }
-            }
-          });
-    }
-
-    private void checkSameDay(long subscriberId, long presentDay, int loadedIndex) {
-      int loadedDay = Math.max(1, undatedDays.asSlice().array()[loadedIndex]);
-      if (presentDay != loadedDay) {
-        throw new MalformedDataException(
-            "nothing was changed, because the file changes cycle_day of subscriber_id=%s from %d to %d without an effective_date, which would bill late records in a period that the subscriber never had; give the date, or use --retroactive if the day so far was wrong"
-                .formatted(Digits.decodeDigits(subscriberId), presentDay, loadedDay));
-      }
-    }
-  }
-
   private final class UndatedRows implements RowReader {
+    private final CycleDayCheck check;
+
+    UndatedRows(CycleDayCheck check) {
+      this.check = check;
+    }
+
     @Override
     public boolean readRow(Columns target) throws IOException {
       if (undatedRow.getRowCount() == 0) {
@@ -171,7 +167,7 @@ public final class CycleDayUpload {
       int rowIndex = target.addRows(1);
       target.setLong(SUBSCRIBER_ID, rowIndex, undatedRow.getLong(SUBSCRIBER_ID, 0));
       target.setLong(CYCLE_DAY, rowIndex, undatedRow.getLong(CYCLE_DAY, 0));
-      undatedDays.writeByte((int) undatedRow.getLong(CYCLE_DAY, 0));
+      check.addLoadedRow(undatedRow, 0);
       readUndatedRow();
       return true;
     }

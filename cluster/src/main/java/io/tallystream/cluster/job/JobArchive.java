@@ -3,9 +3,9 @@ package io.tallystream.cluster.job;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.config.ConfigurationException;
 import java.io.ByteArrayInputStream;
+import java.io.IOError;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -32,7 +32,8 @@ record JobArchive(Set<String> entryNames, EntryOpener opener) {
     try (InputStream input = opener.openEntry(name)) {
       return input.readAllBytes();
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      // An exception inside a function of the job would reject its record; an Error fails the task.
+      throw new IOError(failure);
     }
   }
 

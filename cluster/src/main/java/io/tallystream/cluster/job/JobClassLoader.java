@@ -1,6 +1,7 @@
 package io.tallystream.cluster.job;
 
 import io.tallystream.api.job.Job;
+import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -170,8 +171,9 @@ final class JobClassLoader extends ClassLoader {
               public void connect() {}
 
               @Override
-              public InputStream getInputStream() throws IOException {
-                return archive.opener().openEntry(path.substring(rootPath.length()));
+              public InputStream getInputStream() {
+                return new ByteArrayInputStream(
+                    archive.readEntry(path.substring(rootPath.length())));
               }
             };
           }

@@ -114,7 +114,7 @@ public final class JobClient {
   public void acceptClocks() {
     callLeader(
         TimeRoutes.ACCEPT_PATH,
-        ControlCommand.newBuilder().setId(UUID.randomUUID().toString()).build().toByteArray());
+        encodeCommand(ControlCommand.newBuilder().setId(UUID.randomUUID().toString()).build()));
   }
 
   /** Returns once the ledger shows {@code batch}. */
@@ -139,7 +139,15 @@ public final class JobClient {
 
   /** Returns the batch in which {@code command} is planned. */
   long submitCommand(ControlCommand command) {
-    return callLeader(JobRoutes.COMMANDS_PATH, command.toByteArray()).path("batch").asLong();
+    return callLeader(JobRoutes.COMMANDS_PATH, encodeCommand(command)).path("batch").asLong();
+  }
+
+  /** Adds the deadline after which this client no longer waits for {@code command}. */
+  private byte[] encodeCommand(ControlCommand command) {
+    return command.toBuilder()
+        .setDeadlineMillis(getTimeStatus().planTimeMillis() + timeout.toMillis())
+        .build()
+        .toByteArray();
   }
 
   private static byte[] readJar(Path jarFile, String jobName) throws IOException {
@@ -171,10 +179,10 @@ public final class JobClient {
             coordinators.stream()
                 .anyMatch(node -> exchangeJson(node, path, body).map(answers::add).isPresent()))) {
       throw new ClusterException(
-          "no leader answered within %d s%s"
-              .formatted(
-                  timeout.toSeconds(),
-                  body == null ? "" : "; 'tally job status' shows whether the change was planned"));
+          body == null
+              ? "no leader answered within %d s".formatted(timeout.toSeconds())
+              : "no leader confirmed the change within %d s; it is cancelled, unless 'tally job status' shows it or lists it as pending. See 'tally cluster status' for the cause"
+                  .formatted(timeout.toSeconds()));
     }
     return answers.get(0);
   }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -30,6 +31,24 @@ public final class JobFiles {
           Files.createDirectories(clusterDirectory.resolve("jobs"))
               .resolve(computeFingerprint(content) + "-" + file.getFileName());
       Files.write(copy, content, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+      copies.add(copy);
+    }
+    return new JobConfig(job.name(), job.options(), copies);
+  }
+
+  /**
+   * Copies the job's JAR files into a node's locked data directory, from which it loads classes for
+   * as long as it runs. An equal copy is reused, so that a restart needs no disk space.
+   */
+  public static JobConfig copyJarsForNode(JobConfig job, Path dataDirectory) throws IOException {
+    List<Path> copies = new ArrayList<>();
+    for (Path file : job.classpath()) {
+      // A node's Disk does not list a name with a leading dot.
+      Path copy = dataDirectory.resolve(".job-%d.jar".formatted(copies.size()));
+      byte[] content = readJar(file);
+      if (!Files.exists(copy) || !Arrays.equals(content, Files.readAllBytes(copy))) {
+        Files.write(copy, content);
+      }
       copies.add(copy);
     }
     return new JobConfig(job.name(), job.options(), copies);

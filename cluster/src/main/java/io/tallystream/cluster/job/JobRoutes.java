@@ -78,6 +78,7 @@ public final class JobRoutes {
     JobRegistry registry = coordinator.getMetadata().getJobRegistry();
     JobVersion version = registry.getVersion();
     long firstBatch = registry.getFirstBatch();
+    List<String> pendingCommands = coordinator.listPendingCommands();
     List<LookupTableState> loadedTables = registry.listLoadedTables();
     ByteSlice jar = getJar(version);
     runJobCode(
@@ -103,7 +104,8 @@ public final class JobRoutes {
                               joinedTables.stream()
                                   .noneMatch(table -> table.name().equals(state.getTableName())))
                       .map(JobStatus.Table::parseState)
-                      .toList());
+                      .toList(),
+                  pendingCommands);
           responder.sendResponse(HttpResponse.createJson(200, Json.formatJson(status)));
         },
         responder);

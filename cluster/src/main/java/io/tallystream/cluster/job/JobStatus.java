@@ -15,6 +15,7 @@ import java.util.Map;
  * @param jarHash empty if the code is built in or comes from the configuration
  * @param firstBatch the first batch that this version processes
  * @param unjoinedTables the tables that an earlier version loaded and this one does not join
+ * @param pendingCommands the type of each command that awaits a batch
  */
 public record JobStatus(
     long version,
@@ -23,7 +24,8 @@ public record JobStatus(
     Map<String, String> parameters,
     long firstBatch,
     List<Table> lookupTables,
-    List<Table> unjoinedTables) {
+    List<Table> unjoinedTables,
+    List<String> pendingCommands) {
   /**
    * A lookup table.
    *

@@ -4,12 +4,14 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.LookupTable;
+import io.tallystream.cluster.ClusterException;
 import io.tallystream.engine.DistinctKeys;
 import io.tallystream.engine.LookupChunks;
 import io.tallystream.formats.FieldValues;
 import io.tallystream.formats.RowReader;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.proto.LookupTableState;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -38,16 +40,20 @@ public final class LookupTableUpload {
     REPLACE_ALLOWING_SHRINK
   }
 
-  /** Checks the changes of a load before they take effect. */
+  /**
+   * Checks the changes of a load before they take effect. It throws {@link MalformedDataException}.
+   */
   interface ChangeCheck {
-    /**
-     * Throws {@link MalformedDataException} if the load's row {@code loadedIndex} may not replace
-     * that row.
-     */
+    /** Returns whether a present row stays in a table that is replaced without its key. */
+    boolean isRetained(Columns presentRows, int presentIndex);
+
+    /** Checks that the load's row {@code loadedIndex} may replace a present row. */
     void checkChange(Columns presentRows, int presentIndex, int loadedIndex);
 
-    /** Runs after every {@link #checkChange}, and throws if the other rows may not be added. */
-    void checkAdditions(DistinctKeys loadedKeys) throws IOException;
+    void recordDeletion(Columns presentRows, int presentIndex);
+
+    /** Runs after every present row, and checks the additions and the deletions. */
+    void checkKeys(DistinctKeys loadedKeys) throws IOException;
   }
 
   private static final int TARGET_CHUNK_BYTES = 4 << 20;
@@ -58,6 +64,11 @@ public final class LookupTableUpload {
   private final JobClient client;
   private final long jobVersionNumber;
   private final LookupTable table;
+  private final String loadId = UUID.randomUUID().toString();
+  private final LookupChunk.Builder lastChunk = LookupChunk.newBuilder().setLast(true);
+  private final DistinctKeys keys;
+  private final Columns rows;
+  private int chunkCount;
 
   /** Throws a configuration error unless the cluster's job joins a table of that name. */
   public LookupTableUpload(JobClient client, String tableName) {
@@ -67,6 +78,8 @@ public final class LookupTableUpload {
     table =
         CommandValidator.findTable(
             status.lookupTables().stream().map(JobStatus.Table::toDefinition).toList(), tableName);
+    keys = new DistinctKeys(table);
+    rows = new Columns(table.getSchema(), 0);
   }
 
   public LookupTable getTable() {
@@ -83,12 +96,49 @@ public final class LookupTableUpload {
     return uploadRows(reader, mode, null);
   }
 
+  /**
+   * Makes the load fail unless the table of {@code reader} is unchanged when the load is planned.
+   */
+  void expectVersion(LookupTableReader reader) {
+    lastChunk.addExpectedTables(
+        LookupTableState.newBuilder()
+            .setTableName(reader.getTable().name())
+            .setVersionBatch(reader.getTable().version()));
+  }
+
+  /** Gives the table's defaults to each added key with which the job has state by then. */
+  void keepUsedDefaults() {
+    lastChunk.setKeepsUsedDefaults(true);
+  }
+
+  /** Returns the index among the loaded rows of each key of {@code tableRows}, or -1. */
+  int[] findLoadedKeys(Columns tableRows) {
+    return keys.findKeys(tableRows);
+  }
+
   Result uploadRows(RowReader reader, Mode mode, @Nullable ChangeCheck check) throws IOException {
-    DistinctKeys keys = new DistinctKeys(table);
-    String loadId = UUID.randomUUID().toString();
-    Columns rows = new Columns(table.getSchema(), 0);
+    try {
+      long rowCount = stageRows(reader);
+      checkPresentRows(rowCount, mode, check);
+      long batch = submitChunk(lastChunk.setMerge(mode == Mode.MERGE).build());
+      return new Result(table.name(), rowCount, batch);
+    } catch (IOException | RuntimeException failure) {
+      if (chunkCount > 0) {
+        try {
+          client.submitCommand(JobCommands.createLoadAbort(table.name(), loadId, jobVersionNumber));
+        } catch (ClusterException notAborted) {
+          // Another load has dropped the rows, or the leader will.
+          failure.addSuppressed(notAborted);
+        }
+      }
+      throw failure;
+    }
+  }
+
+  /** Sends every chunk but the last, which stays in {@link #rows}, and returns the row count. */
+  private long stageRows(RowReader reader) throws IOException {
     long rowCount = 0;
-    for (int chunkIndex = 0; ; chunkIndex++) {
+    while (true) {
       boolean last = readChunk(reader, rows);
       int repeatedRow = keys.addKeys(rows);
       if (repeatedRow >= 0) {
@@ -98,49 +148,70 @@ public final class LookupTableUpload {
       }
       rowCount += rows.getRowCount();
       if (last) {
-        checkPresentRows(keys, rowCount, mode, check);
+        return rowCount;
       }
-      LookupChunk chunk =
-          LookupChunks.encodeChunk(table, rows, client.getPartitionCount())
-              .setJobVersionNumber(jobVersionNumber)
-              .setLoadId(loadId)
-              .setChunkIndex(chunkIndex)
-              .setLast(last)
-              .setMerge(mode == Mode.MERGE)
-              .build();
-      long batch = client.submitCommand(JobCommands.createLookupChunk(chunk));
-      if (last) {
-        return new Result(table.name(), rowCount, batch);
-      }
+      submitChunk(LookupChunk.getDefaultInstance());
     }
   }
 
-  private void checkPresentRows(
-      DistinctKeys keys, long rowCount, Mode mode, @Nullable ChangeCheck check) throws IOException {
-    if (rowCount == 0) {
-      long presentCount =
-          mode == Mode.REPLACE_ALLOWING_SHRINK ? 0 : client.openTable(table.name()).countRows();
-      if (mode == Mode.REPLACE || (mode == Mode.MERGE && presentCount == 0)) {
-        throw createShrinkError(presentCount, "has none");
-      }
-    } else if (mode == Mode.REPLACE || check != null) {
-      LookupTableReader present = client.openTable(table.name());
-      long presentCount = present.countRows();
-      present.readRows(
-          rows -> {
-            int[] loadedIndexes = keys.findKeys(rows);
-            for (int rowIndex = 0; rowIndex < loadedIndexes.length; rowIndex++) {
-              if (loadedIndexes[rowIndex] < 0 && mode == Mode.REPLACE) {
-                throw createShrinkError(presentCount, "lacks the key " + formatKey(rows, rowIndex));
-              } else if (loadedIndexes[rowIndex] >= 0 && check != null) {
-                check.checkChange(rows, rowIndex, loadedIndexes[rowIndex]);
-              }
-            }
-          });
-      if (check != null) {
-        check.checkAdditions(keys);
-      }
+  /**
+   * Sends and clears {@link #rows}, with the fields of {@code options}, and returns their batch.
+   */
+  private long submitChunk(LookupChunk options) {
+    LookupChunk chunk =
+        LookupChunks.encodeChunk(table, rows, client.getPartitionCount())
+            .mergeFrom(options)
+            .setJobVersionNumber(jobVersionNumber)
+            .setLoadId(loadId)
+            .setChunkIndex(chunkCount)
+            .build();
+    long batch = client.submitCommand(JobCommands.createLookupChunk(chunk));
+    chunkCount++;
+    rows.clear();
+    return batch;
+  }
+
+  private void checkPresentRows(long rowCount, Mode mode, @Nullable ChangeCheck check)
+      throws IOException {
+    LookupTableReader present = client.openTable(table.name());
+    if (rowCount == 0
+        && (mode == Mode.REPLACE || (mode == Mode.MERGE && present.countRows() == 0))) {
+      throw createShrinkError(present.countRows(), "has none");
     }
+    if (mode != Mode.REPLACE && check == null) {
+      return;
+    }
+    expectVersion(present);
+    present.readRows(
+        presentRows -> {
+          int[] loadedIndexes = keys.findKeys(presentRows);
+          for (int rowIndex = 0; rowIndex < loadedIndexes.length; rowIndex++) {
+            if (loadedIndexes[rowIndex] < 0 && mode != Mode.MERGE) {
+              if (check != null && check.isRetained(presentRows, rowIndex)) {
+                retainRow(presentRows, rowIndex);
+              } else if (mode == Mode.REPLACE) {
+                throw createShrinkError(
+                    present.countRows(), "lacks the key " + formatKey(presentRows, rowIndex));
+              } else if (check != null) {
+                check.recordDeletion(presentRows, rowIndex);
+              }
+            } else if (loadedIndexes[rowIndex] >= 0 && check != null) {
+              check.checkChange(presentRows, rowIndex, loadedIndexes[rowIndex]);
+            }
+          }
+        });
+    if (check != null) {
+      check.checkKeys(keys);
+    }
+  }
+
+  private void retainRow(Columns presentRows, int rowIndex) {
+    if ((long) rows.getRowCount() * rows.getSchema().getFieldCount() * Long.BYTES
+            + rows.getStringByteCount()
+        >= TARGET_CHUNK_BYTES) {
+      submitChunk(LookupChunk.getDefaultInstance());
+    }
+    rows.appendRow(presentRows, rowIndex);
   }
 
   private MalformedDataException createShrinkError(long presentCount, String problem) {

@@ -18,7 +18,7 @@ import java.util.OptionalLong;
 
 /**
  * Serves {@code GET /v1/time} and {@code POST /v1/time/accept}, whose body is a {@link
- * ControlCommand} with only an id, on the leader.
+ * ControlCommand} with an id and a deadline, on the leader.
  */
 public final class TimeRoutes {
   static final String TIME_PATH = "/v1/time";
@@ -66,10 +66,10 @@ public final class TimeRoutes {
           HttpResponse.createError(415, "Content-Type must be " + JobRoutes.COMMAND_MEDIA_TYPE));
       return;
     }
-    String commandId;
+    ControlCommand command;
     try {
-      commandId = ByteStrings.parseMessage(ControlCommand.parser(), request.body()).getId();
-      if (commandId.isEmpty() || commandId.length() > 100) {
+      command = ByteStrings.parseMessage(ControlCommand.parser(), request.body());
+      if (command.getId().isEmpty() || command.getId().length() > 100) {
         throw new MalformedDataException("id must have 1 to 100 characters");
       }
     } catch (MalformedDataException invalid) {
@@ -83,7 +83,7 @@ public final class TimeRoutes {
       return;
     }
     coordinator.submitCommand(
-        ControlCommand.newBuilder().setId(commandId).setType(JobCommands.ACCEPT_CLOCKS).build(),
+        command.toBuilder().clearPayload().setType(JobCommands.ACCEPT_CLOCKS).build(),
         batch -> responder.sendResponse(createResult(batch)));
   }
 

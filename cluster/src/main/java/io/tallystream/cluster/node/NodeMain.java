@@ -69,9 +69,8 @@ public final class NodeMain {
   /** Recovers the node's data directory and starts to serve. A failure later ends the JVM. */
   public static ProcessEnvironment startNode(ClusterConfig parsedConfig, NodeSpec node)
       throws IOException {
-    ClusterConfig config = parsedConfig.withJobDefinition();
-    Path dataDirectory = config.getDataDirectory(node.name());
-    Credential credential = config.readCredential(CredentialStore.getPrincipal(node));
+    Path dataDirectory = parsedConfig.getDataDirectory(node.name());
+    Credential credential = parsedConfig.readCredential(CredentialStore.getPrincipal(node));
     if (credential != null && !CredentialStore.namesHost(credential, node.host())) {
       throw new ConfigurationException(
           "the certificate of %s does not name host=%s; run 'tally cluster init' with the edited file, and copy the new credential here"
@@ -80,7 +79,16 @@ public final class NodeMain {
     ProcessEnvironment environment =
         ProcessEnvironment.createEnvironment(
             new ProcessEnvironment.Options(
-                node.name(), dataDirectory, computeThreadCount(config, node), true, credential));
+                node.name(),
+                dataDirectory,
+                computeThreadCount(parsedConfig, node),
+                true,
+                credential));
+    // The copies are hashed, so that the node runs the code that it has shown to the cluster.
+    ClusterConfig config =
+        parsedConfig
+            .withJob(JobFiles.copyJarsForNode(parsedConfig.job(), dataDirectory))
+            .withJobDefinition();
     try {
       MembershipFile.claimDirectory(
           environment.getDisk(),

@@ -32,6 +32,7 @@ import io.tallystream.coordinator.leader.state.Command.StopAttempt;
 import io.tallystream.coordinator.leader.state.Command.StopReason;
 import io.tallystream.coordinator.leader.state.Command.TakeCheckpoint;
 import io.tallystream.coordinator.leader.state.Command.TransferSites;
+import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.protocol.proto.BlockCopyCommand;
 import io.tallystream.protocol.proto.CheckpointCommand;
@@ -121,6 +122,9 @@ final class CommandExecutor {
       memory.replaceShortages(replace.shortages());
     } else if (command instanceof RaiseAlarm alarm) {
       context.alarms.raiseAlarm(alarm.alarm());
+      if (alarm.alarm().getCode().equals(JobAlarms.CONTROL_TOTALS.code())) {
+        state.publication.recordJobFailure(state.publication.getPublishedBatch() + 1);
+      }
     } else if (command instanceof ClearAlarm alarm) {
       context.alarms.clearAlarm(alarm.type(), alarm.subject());
     } else {

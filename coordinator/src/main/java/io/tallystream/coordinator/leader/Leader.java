@@ -20,6 +20,7 @@ import io.tallystream.coordinator.leader.history.ForkResolver;
 import io.tallystream.coordinator.leader.membership.MembershipManager;
 import io.tallystream.coordinator.leader.planning.BatchPlanner;
 import io.tallystream.coordinator.leader.planning.ControlCommandQueue;
+import io.tallystream.coordinator.leader.planning.IdleLoadAborter;
 import io.tallystream.coordinator.leader.planning.TimePlanner;
 import io.tallystream.coordinator.leader.polling.PendingWork;
 import io.tallystream.coordinator.leader.polling.WorkerPoller;
@@ -82,6 +83,7 @@ public final class Leader {
   private final IndexGuard index;
   private final WorkerPoller poller;
   private final ControlCommandQueue commands;
+  private final IdleLoadAborter idleLoads;
   private final ReplanProposer replans;
   private final TimePlanner timePlanner;
   private final ResendVerifier verifier;
@@ -128,11 +130,12 @@ public final class Leader {
                 (worker, poll) -> poisonSearch.addToPoll(poll),
                 (worker, poll) -> publisher.findCopiedBatch().ifPresent(poll::setCopiedBatch),
                 (worker, poll) -> poll.setHistory(forks.createUpdate(worker))));
-    commands = new ControlCommandQueue(context.metadata);
     timePlanner = new TimePlanner(context, state, nodeName, steadyTime);
+    commands = new ControlCommandQueue(context.metadata, timePlanner::getPlanTimeMillis);
+    idleLoads = new IdleLoadAborter(context.metadata, commands);
     verifier = new ResendVerifier(context, state);
     planner = new BatchPlanner(context, state, admission, poller, commands, verifier, timePlanner);
-    replans = new ReplanProposer(context, state, commands, poisonSearch);
+    replans = new ReplanProposer(context, state, commands, poisonSearch, timePlanner);
     members = new MembershipManager(context, state);
     statusReporter = new StatusReporter(context, state, forks, timePlanner);
   }
@@ -178,6 +181,10 @@ public final class Leader {
 
   public Optional<String> findJobStall() {
     return publisher.findJobStall();
+  }
+
+  public List<String> listPendingCommands() {
+    return commands.listPendingTypes();
   }
 
   public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
@@ -253,6 +260,7 @@ public final class Leader {
       return;
     }
     if (!report.getJobError().isEmpty()) {
+      report.getJobErrorBatchesList().forEach(state.publication::recordJobFailure);
       context.alarms.raiseAlarm(
           JobAlarms.JOB_ERROR,
           worker.name,
@@ -277,6 +285,7 @@ public final class Leader {
 
   public void handleShardStatus(String sender, ShardStatus status) {
     status.getAlarmsList().forEach(context.alarms::raiseAlarm);
+    state.publication.recordJobFailure(status.getConflictBatch());
     if (shardRegistry.handleStatus(sender, status)) {
       scheduleReconcile();
     }
@@ -345,6 +354,7 @@ public final class Leader {
     }
     executor.applyPolicy(StateMemoryPolicy::new);
     publisher.reportSampleMismatch();
+    idleLoads.abortIfDue(nowMillis);
   }
 
   private void scheduleReconcile() {

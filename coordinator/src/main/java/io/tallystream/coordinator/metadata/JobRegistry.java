@@ -53,6 +53,19 @@ public final class JobRegistry {
     return tablesByName.values().stream().filter(table -> table.getVersionBatch() > 0).toList();
   }
 
+  /** Returns the tables for which the workers hold the rows of an incomplete load. */
+  public List<LookupTableState> listIncompleteLoads() {
+    return tablesByName.values().stream().filter(table -> !table.getLoadId().isEmpty()).toList();
+  }
+
+  /** Returns the version that the batch of {@code header} gets if it has {@code commands}. */
+  JobVersion predictVersion(List<ControlCommand> commands, BatchHeader.Builder header) {
+    JobRegistry copy = new JobRegistry();
+    copy.readSnapshot(writeSnapshot());
+    commands.forEach(command -> copy.planCommand(command, header));
+    return copy.version;
+  }
+
   /** Applies {@code command} to the batch of {@code header}, or returns false to refuse it. */
   boolean planCommand(ControlCommand command, BatchHeader.Builder header) {
     if (command.getType().equals(JobCommands.UPGRADE)) {
@@ -99,8 +112,7 @@ public final class JobRegistry {
           previous.getTableName(),
           (name, table) -> table.toBuilder().setDefinition(previous.getDefinition()).build());
     }
-    tablesByName.replaceAll(
-        (name, table) -> table.toBuilder().clearLoadId().clearNextChunkIndex().build());
+    tablesByName.replaceAll((name, table) -> table.toBuilder().clearNextChunkIndex().build());
     version = next;
     firstBatch = batch;
     if (upgrade.getClosesPeriod()) {
@@ -151,28 +163,35 @@ public final class JobRegistry {
   }
 
   private static boolean hasChunkOfUnjoinedTable(BatchHeader.Builder header, JobUpgrade upgrade) {
-    return header.getCommandsList().stream()
-        .filter(command -> command.getType().equals(JobCommands.LOOKUP_TABLE))
-        .map(command -> JobCommands.parseLookupChunk(command).getTableName())
+    return JobCommands.listLoadedTableNames(header.getCommandsList()).stream()
         .anyMatch(name -> !upgrade.getLookupTableNamesList().contains(name));
   }
 
   private boolean planChunk(LookupChunk chunk, long batch) {
     LookupTableState table = getTableState(chunk.getTableName());
+    boolean abortsLoad = !chunk.getAbortedLoadId().isEmpty();
     boolean continuesLoad =
         chunk.getLoadId().equals(table.getLoadId())
             && chunk.getChunkIndex() == table.getNextChunkIndex();
     if (chunk.getJobVersionNumber() != version.getNumber()
-        || (chunk.getChunkIndex() != 0 && !continuesLoad)) {
+        || (chunk.getChunkIndex() != 0 && !continuesLoad)
+        || (abortsLoad && !chunk.getAbortedLoadId().equals(table.getLoadId()))
+        || !chunk.getExpectedTablesList().stream().allMatch(this::hasTableVersion)) {
       return false;
     }
     LookupTableState.Builder next = table.toBuilder();
     if (chunk.getLast()) {
       next.setVersionBatch(batch).clearLoadId().clearNextChunkIndex();
+    } else if (abortsLoad) {
+      next.clearLoadId().clearNextChunkIndex();
     } else {
       next.setLoadId(chunk.getLoadId()).setNextChunkIndex(chunk.getChunkIndex() + 1);
     }
     tablesByName.put(chunk.getTableName(), next.build());
     return true;
+  }
+
+  private boolean hasTableVersion(LookupTableState expected) {
+    return getTableState(expected.getTableName()).getVersionBatch() == expected.getVersionBatch();
   }
 }

@@ -14,6 +14,7 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.protocol.proto.Manifest;
@@ -235,6 +236,15 @@ public final class Metadata {
 
   public JobRegistry getJobRegistry() {
     return jobRegistry;
+  }
+
+  /**
+   * Returns the job version of the next batch, if it has {@code commands}, none of them planned.
+   */
+  public JobVersion predictJobVersion(List<ControlCommand> commands) {
+    return jobRegistry.predictVersion(
+        commands,
+        BatchHeader.newBuilder().setBatch(getPlannedBatch() + 1).setPlanVersion(FORMAT_VERSION));
   }
 
   public StreamTimes getStreamTimes() {
@@ -471,7 +481,11 @@ public final class Metadata {
       }
       JobUpgrade upgrade = JobCommands.parseUpgrade(replan.getUpgrade());
       boolean accepted =
-          Replanner.canApplyTables(replaced, upgrade, previous.getLoadedTableNamesList())
+          Replanner.canApplyTables(
+                  replaced,
+                  upgrade,
+                  previous.getLoadedTableNamesList(),
+                  jobRegistry.listLoadedTables())
               && jobRegistry.applyUpgrade(upgrade, firstBatch);
       rememberCommand(replan.getUpgrade(), accepted, firstBatch);
       if (!accepted) {
@@ -479,7 +493,7 @@ public final class Metadata {
       }
       List<String> loadedNames =
           jobRegistry.listLoadedTables().stream().map(LookupTableState::getTableName).toList();
-      replaced = Replanner.replaceVersion(replaced, upgrade, loadedNames);
+      replaced = Replanner.replaceVersion(replaced, replan, upgrade, loadedNames);
     } else if (Replanner.hasQuarantinedRanges(replaced, replan)) {
       replaced = Replanner.addQuarantines(replaced, replan);
     } else {

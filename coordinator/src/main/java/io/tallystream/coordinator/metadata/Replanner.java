@@ -5,8 +5,9 @@ import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
-import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.RangeQuarantine;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * Derives the plans that a replan puts in the place of unpublished ones. They keep their batch
- * numbers, ranges, exclusions, verdicts, commands and times. See journal/replan.md.
+ * numbers, ranges, exclusions, verdicts, commands and clocks. See journal/replan.md.
  */
 final class Replanner {
   private Replanner() {}
@@ -61,7 +62,7 @@ final class Replanner {
    * other code caused.
    */
   static List<BatchPlan> replaceVersion(
-      List<BatchPlan> plans, JobUpgrade upgrade, List<String> loadedTableNames) {
+      List<BatchPlan> plans, Replan replan, JobUpgrade upgrade, List<String> loadedTableNames) {
     List<BatchPlan> replaced = new ArrayList<>();
     for (BatchPlan plan : plans) {
       BatchHeader previous = getHeader(plan);
@@ -73,6 +74,9 @@ final class Replanner {
           .stream()
               .filter(name -> !upgrade.getDroppedTableNamesList().contains(name))
               .forEach(header::addLoadedTableNames);
+      if (previous.hasTimes() && replan.hasUpgradeTimes()) {
+        header.setTimes(replaceTimeOptions(previous.getTimes(), replan.getUpgradeTimes()));
+      }
       BatchPlan.Builder builder = replaceHeader(plan, header).clearRanges();
       plan.getRangesList()
           .forEach(range -> builder.addRanges(range.toBuilder().clearQuarantinedRecords()));
@@ -89,7 +93,17 @@ final class Replanner {
    * @param previousTableNames the loaded tables of the batch before {@code plans}
    */
   static boolean canApplyTables(
-      List<BatchPlan> plans, JobUpgrade upgrade, List<String> previousTableNames) {
+      List<BatchPlan> plans,
+      JobUpgrade upgrade,
+      List<String> previousTableNames,
+      List<LookupTableState> loadedTables) {
+    // The tables with whose fields those of the upgrade were compared when it was validated.
+    List<String> comparedNames =
+        Stream.concat(
+                upgrade.getPreviousTablesList().stream(),
+                loadedTables.stream().filter(table -> !table.getDefinition().isEmpty()))
+            .map(LookupTableState::getTableName)
+            .toList();
     List<String> joinedNames = upgrade.getLookupTableNamesList();
     List<String> loadedNames = previousTableNames;
     for (BatchPlan plan : plans) {
@@ -100,16 +114,9 @@ final class Replanner {
         return false;
       }
       loadedNames = header.getLoadedTableNamesList();
-      for (ControlCommand command : header.getCommandsList()) {
-        if (command.getType().equals(JobCommands.LOOKUP_TABLE)) {
-          String name = JobCommands.parseLookupChunk(command).getTableName();
-          // The upgrade's fields were compared only with those of the previous version's tables.
-          if (!joinedNames.contains(name)
-              || upgrade.getPreviousTablesList().stream()
-                  .noneMatch(table -> table.getTableName().equals(name))) {
-            return false;
-          }
-        }
+      List<String> chunkNames = JobCommands.listLoadedTableNames(header.getCommandsList());
+      if (!joinedNames.containsAll(chunkNames) || !comparedNames.containsAll(chunkNames)) {
+        return false;
       }
     }
     return true;
@@ -132,6 +139,18 @@ final class Replanner {
       previousHash = planHash;
     }
     return chained;
+  }
+
+  private static BatchTimes.Builder replaceTimeOptions(BatchTimes times, BatchTimes upgradeTimes) {
+    BatchTimes.Builder replaced =
+        times.toBuilder()
+            .setMinEventTimeMillis(upgradeTimes.getMinEventTimeMillis())
+            .setMaxEventTimeMillis(
+                times.getLatestArrivalMillis() + upgradeTimes.getMaxEventTimeMillis())
+            .setMaxFutureTimeSet(upgradeTimes.getMaxFutureTimeSet());
+    return upgradeTimes.hasZoneRules()
+        ? replaced.setZoneRules(upgradeTimes.getZoneRules())
+        : replaced.clearZoneRules();
   }
 
   private static BatchPlan.Builder replaceHeader(BatchPlan plan, BatchHeader.Builder header) {

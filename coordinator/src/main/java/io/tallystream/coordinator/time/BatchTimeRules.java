@@ -79,7 +79,8 @@ public final class BatchTimeRules {
       BatchHeader previous, long versionNumber, JobParameters parameters, TimeOptions options) {
     TimeZoneRules logged = previous.getTimes().getZoneRules();
     if (previous.getTimes().hasZoneRules()
-        && previous.getJobVersion().getNumber() == versionNumber) {
+        && previous.getJobVersion().getNumber() == versionNumber
+        && findZone(parameters).map(ZoneId::getId).equals(Optional.of(logged.getZoneId()))) {
       return Optional.of(logged);
     }
     return findZone(parameters)

@@ -9,6 +9,7 @@ import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Release;
 import java.util.List;
@@ -49,6 +50,29 @@ class JobRegistryTest {
     assertThat(metadata.getJobRegistry().getTableState("table").getVersionBatch()).isEqualTo(2);
   }
 
+  @Test
+  void refusesALoadWhoseTableChangedAfterItWasRead() {
+    planCommands(createChunk("first", 0, true));
+    assertThat(planCommands(createCheckedLoad("a", 1), createCheckedLoad("b", 1)))
+        .containsExactly(2L, 0L);
+    assertThat(planCommands(createCheckedLoad("c", 1), createCheckedLoad("d", 2)))
+        .containsExactly(0L, 3L);
+  }
+
+  @Test
+  void abortsOnlyTheNamedLoad() {
+    planCommands(createChunk("first", 0, false), createChunk("second", 0, false));
+    assertThat(
+            planCommands(
+                JobCommands.createLoadAbort("table", "first", 0), createChunk("second", 1, false)))
+        .containsExactly(0L, 2L);
+    assertThat(
+            planCommands(
+                JobCommands.createLoadAbort("table", "second", 0), createChunk("second", 2, true)))
+        .containsExactly(3L, 0L);
+    assertThat(metadata.getJobRegistry().listIncompleteLoads()).isEmpty();
+  }
+
   /** Allocates a batch, continues from a snapshot, and returns each command's batch. */
   private List<Long> planCommands(ControlCommand... commands) {
     BatchAllocation.Builder allocation =
@@ -86,6 +110,19 @@ class JobRegistryTest {
             .setLoadId(loadId)
             .setChunkIndex(chunkIndex)
             .setLast(last)
+            .build());
+  }
+
+  private static ControlCommand createCheckedLoad(String loadId, long expectedVersion) {
+    return JobCommands.createLookupChunk(
+        LookupChunk.newBuilder()
+            .setTableName("table")
+            .setLoadId(loadId)
+            .setLast(true)
+            .addExpectedTables(
+                LookupTableState.newBuilder()
+                    .setTableName("table")
+                    .setVersionBatch(expectedVersion))
             .build());
   }
 }

@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
+import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.RangeQuarantine;
@@ -115,6 +116,25 @@ class ReplannerTest {
     assertThat(metadata.findCommandBatch("upgrade")).hasValue(JobCommands.REFUSED_BATCH);
     assertThat(metadata.getJobRegistry().getVersion().getNumber()).isZero();
     assertThat(metadata.getReplanCount()).isZero();
+  }
+
+  @Test
+  void appliesAPlannedLoadOfATableThatALaterPlanNoLongerJoins() {
+    allocateBatch(
+        30,
+        JobCommands.createLookupChunk(
+            LookupChunk.newBuilder().setTableName("rates").setLast(true).build()));
+    allocateBatch(
+        40,
+        JobCommands.createUpgrade(
+            "unjoin",
+            JobUpgrade.newBuilder()
+                .setVersion(JobVersion.newBuilder().setNumber(1))
+                .addPreviousTables(
+                    LookupTableState.newBuilder().setTableName("rates").setDefinition("{}"))
+                .build()));
+    applyEntry(createUpgrade(2, JobUpgrade.newBuilder().addLookupTableNames("rates")));
+    assertThat(metadata.findCommandBatch("upgrade")).hasValue(2);
   }
 
   @Test

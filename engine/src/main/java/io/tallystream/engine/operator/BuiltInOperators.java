@@ -61,19 +61,7 @@ final class BuiltInOperators {
       super(stepName, input, new RowBatch(outputSchema));
       this.definition = definition;
       absentReason = "lookup_key_absent: " + definition.name();
-      defaults = new Columns(new Schema(definition.valueFields()), 1);
-      defaults.addRows(1);
-      definition
-          .defaultValues()
-          .forEach(
-              (name, value) -> {
-                int fieldIndex = defaults.getSchema().getFieldIndex(name);
-                if (value instanceof String text) {
-                  defaults.setString(fieldIndex, 0, text);
-                } else {
-                  defaults.setLong(fieldIndex, 0, (Long) value);
-                }
-              });
+      defaults = LookupDefaults.createRow(definition);
     }
 
     @Override

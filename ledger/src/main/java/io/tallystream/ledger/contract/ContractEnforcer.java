@@ -76,6 +76,7 @@ public final class ContractEnforcer {
   private boolean reseeding;
   private boolean confirmed;
   private String conflict = "";
+  private long conflictBatch;
 
   /** The leader that fenced this start of the shard; empty until one has, and at a fork. */
   private String leader = "";
@@ -265,7 +266,8 @@ public final class ContractEnforcer {
             .setPublishedBatch(publishedBatch)
             .setPublishedPlanHash(publishedPlanHash)
             .setReseeding(reseeding)
-            .setConflict(conflict);
+            .setConflict(conflict)
+            .setConflictBatch(conflict.isEmpty() ? 0 : conflictBatch);
     chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
     chains.stream()
         .filter(chain -> chain.getLastBatch() > chain.getBaseBatch())
@@ -489,6 +491,7 @@ public final class ContractEnforcer {
 
   private CommitStatus reportConflict(String description) {
     metrics.conflicts().increment();
+    conflictBatch = publishedBatch + 1;
     if (conflict.isEmpty()) {
       LOGGER.error("Rejected a write: {}", description);
       conflict = description;

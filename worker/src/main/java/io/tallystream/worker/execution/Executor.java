@@ -332,6 +332,7 @@ public final class Executor {
             .setRefusedSitesHash(refusedSites.getHash())
             .addAllRecordLookups(lookups)
             .setJobError(context.jobErrors().describeRecentError())
+            .addAllJobErrorBatches(context.jobErrors().listRecentBatches())
             .addAllStageTimes(stageTimer.listTimes())
             .setMembershipVersion(roster.getVersion())
             .setReceivedRecordCount(steering.getReceivedRecordCount())

@@ -3,13 +3,18 @@ package io.tallystream.worker.execution;
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Remembers the latest failure of the job or the engine in a task, for the leader's alarm. */
 final class JobErrorTracker {
   /** Longer than the leader's delay between two retries. */
   private static final long RETENTION_MILLIS = Timeouts.LOSS_MILLIS;
+
+  private static final int MAX_BATCH_COUNT = 256;
 
   /** An exception of the engine, which every retry of the task would throw again. */
   private static final class EngineException extends RuntimeException {
@@ -21,6 +26,7 @@ final class JobErrorTracker {
   }
 
   private final EventLoop eventLoop;
+  private final Set<Long> failedBatches = new LinkedHashSet<>();
   private String description = "";
   private long failureMillis;
 
@@ -42,7 +48,10 @@ final class JobErrorTracker {
 
   /** Ignores any other exception than that of {@link #callEngine}: it comes from storage. */
   void recordFailure(Throwable failure) {
-    if (failure instanceof Error || failure instanceof EngineException) {
+    if (isJobFailure(failure)) {
+      if (describeRecentError().isEmpty()) {
+        failedBatches.clear();
+      }
       Throwable origin =
           failure instanceof Error ? failure : Objects.requireNonNull(failure.getCause());
       // The message may quote a record.
@@ -55,6 +64,20 @@ final class JobErrorTracker {
     }
   }
 
+  /** As {@link #recordFailure(Throwable)}, for a task of {@code batch}. */
+  void recordFailure(long batch, Throwable failure) {
+    recordFailure(failure);
+    if (isJobFailure(failure)
+        && failedBatches.add(batch)
+        && failedBatches.size() > MAX_BATCH_COUNT) {
+      failedBatches.remove(failedBatches.iterator().next());
+    }
+  }
+
+  List<Long> listRecentBatches() {
+    return describeRecentError().isEmpty() ? List.of() : List.copyOf(failedBatches);
+  }
+
   void clear() {
     description = "";
   }
@@ -62,5 +85,9 @@ final class JobErrorTracker {
   /** Returns the class and the origin of a recent error, or the empty string. */
   String describeRecentError() {
     return eventLoop.getMonotonicMillis() - failureMillis < RETENTION_MILLIS ? description : "";
+  }
+
+  private static boolean isJobFailure(Throwable failure) {
+    return failure instanceof Error || failure instanceof EngineException;
   }
 }

@@ -73,7 +73,7 @@ final class LookupServer {
             finishTask(range);
           },
           failure -> {
-            context.jobErrors().recordFailure(failure);
+            context.jobErrors().recordFailure(range.batch(), failure);
             LOGGER.warn("A lookup of batch={} failed: {}", range.batch(), failure.toString());
             finishTask(range);
           });

@@ -155,7 +155,7 @@ final class MapRunner {
               runningCount--;
               screener.recordFailure(guard.getCurrentTask(), failure);
               startTasks();
-              context.jobErrors().recordFailure(failure);
+              context.jobErrors().recordFailure(batch, failure);
               LOGGER.warn("Map task of batch={} failed: {}", batch, failure.toString());
               context
                   .getMetric(

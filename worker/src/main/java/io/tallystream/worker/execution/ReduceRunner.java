@@ -214,7 +214,10 @@ final class ReduceRunner {
                 .add(work.inputs().size() - results.get(index).size());
           }
         },
-        failure -> screener.recordFailure(guard.getCurrentTask(), failure));
+        failure -> {
+          context.jobErrors().recordFailure(guard.getCurrentTask().getBatch(), failure);
+          screener.recordFailure(guard.getCurrentTask(), failure);
+        });
   }
 
   private static List<UncommittedOutput> applyInputs(Work work, GuardedTask guard) {

@@ -108,7 +108,11 @@ public final class Publisher {
     SampleGate.findMismatch(
             metadata.hasPlan(nextBatch) ? metadata.getHeader(nextBatch) : metadata.getLastHeader(),
             listSampleStatuses())
-        .ifPresent(context.alarms::raiseAlarm);
+        .ifPresent(
+            alarm -> {
+              context.alarms.raiseAlarm(alarm);
+              state.publication.recordJobFailure(nextBatch);
+            });
   }
 
   /** Logs the intent once the job's samples allow it; {@code onProgress} runs afterwards. */

@@ -139,6 +139,7 @@ public final class BatchPlanner {
       onFinished.run();
       return;
     }
+    allocation.getCommandsList().forEach(commands::markProposed);
     batchDue |= selection.capped() || verdicts.capped();
     long batch = context.metadata.getPlannedBatch() + 1;
     context.appendEntry(

@@ -26,6 +26,7 @@ import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.time.EventTimeLimits;
 import io.tallystream.protocol.time.StreamTimes;
 import java.util.HashMap;
 import java.util.List;
@@ -106,7 +107,7 @@ public final class TimePlanner {
         reading.agreedMillis().isPresent()
             && commands.stream()
                 .anyMatch(command -> command.getType().equals(JobCommands.ACCEPT_CLOCKS));
-    JobVersion version = findNextVersion(commands);
+    JobVersion version = context.metadata.predictJobVersion(commands);
     JobParameters parameters = getParameters(version);
     TimeOptions options = TimeOptions.parseOptions(parameters);
     BatchAllocation.Builder allocation =
@@ -140,6 +141,21 @@ public final class TimePlanner {
     long loggedMillis = context.metadata.getLastHeader().getTimes().getHeldJumpMillis();
     return Math.abs(allocation.getTimes().getHeldJumpMillis() - loggedMillis)
         > PlanClock.TOLERANCE_MILLIS;
+  }
+
+  /** Returns the {@code upgrade_times} of a replan with {@code version}. */
+  public BatchTimes createUpgradeTimes(JobVersion version) {
+    JobParameters parameters = getParameters(version);
+    TimeOptions options = TimeOptions.parseOptions(parameters);
+    BatchTimes.Builder times = EventTimeLimits.applyOptions(BatchTimes.newBuilder(), options);
+    BatchTimeRules.selectZoneRules(
+            context.metadata.getLastHeader(), version.getNumber(), parameters, options)
+        .ifPresent(times::setZoneRules);
+    return times.build();
+  }
+
+  public long getPlanTimeMillis() {
+    return readClock().planTimeMillis();
   }
 
   public TimeStatus getStatus() {
@@ -226,17 +242,6 @@ public final class TimePlanner {
     raisedAlarms = reading.alarms();
     raisedAlarms.forEach(context.alarms::raiseAlarm);
     return reading;
-  }
-
-  /** Returns the version that processes a batch with {@code commands}. */
-  private JobVersion findNextVersion(List<ControlCommand> commands) {
-    JobVersion current = context.metadata.getJobRegistry().getVersion();
-    return commands.stream()
-        .filter(command -> command.getType().equals(JobCommands.UPGRADE))
-        .map(command -> JobCommands.parseUpgrade(command).getVersion())
-        .filter(version -> version.getNumber() == current.getNumber() + 1)
-        .findFirst()
-        .orElse(current);
   }
 
   private JobParameters getParameters(JobVersion version) {

@@ -133,6 +133,7 @@ public final class PoisonSearch {
             mapPlanHashes.addAll(planHashes);
             nextRequestMillis = Long.MIN_VALUE;
           }
+          state.publication.recordJobFailure(task.getBatch());
           context.alarms.raiseAlarm(
               JobAlarms.JOB_ERROR,
               "",
@@ -218,6 +219,7 @@ public final class PoisonSearch {
       return List.of();
     }
     if (first.isOverLimit()) {
+      state.publication.recordJobFailure(firstBatch);
       context.alarms.raiseAlarm(
           JobAlarms.JOB_FAILS_WIDELY,
           "",

@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader.replan;
 
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.planning.ControlCommandQueue;
+import io.tallystream.coordinator.leader.planning.TimePlanner;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.JobCommands;
@@ -19,13 +20,16 @@ public final class ReplanProposer {
   private final Metadata metadata;
   private final ControlCommandQueue commands;
   private final PoisonSearch poisonSearch;
+  private final TimePlanner timePlanner;
   private boolean appending;
 
   public ReplanProposer(
       LeaderContext context,
       ClusterState state,
       ControlCommandQueue commands,
-      PoisonSearch poisonSearch) {
+      PoisonSearch poisonSearch,
+      TimePlanner timePlanner) {
+    this.timePlanner = timePlanner;
     this.poisonSearch = poisonSearch;
     this.context = context;
     this.state = state;
@@ -34,8 +38,8 @@ public final class ReplanProposer {
   }
 
   /**
-   * Replans with a queued upgrade during an alarm about the job, since a later batch might never
-   * run, or else with the confirmed poison records.
+   * Replans with a queued upgrade if the job has failed in the next batch, since a later batch
+   * might never run, or else with the confirmed poison records.
    */
   public void proposeIfDue(Runnable onFinished) {
     List<RangeQuarantine> quarantines = poisonSearch.advanceSearch();
@@ -48,9 +52,18 @@ public final class ReplanProposer {
     }
     Optional<ControlCommand> upgrade =
         commands.listNextCommands().stream().filter(JobCommands::canReplan).findFirst();
-    if (upgrade.isPresent() && context.alarms.findJobAlarm().isPresent()) {
+    if (upgrade.isPresent()
+        && context.alarms.findJobAlarm().isPresent()
+        && state.publication.hasJobFailure(firstBatch)) {
+      commands.markProposed(upgrade.get());
       appendReplan(
-          Replan.newBuilder().setFirstBatch(firstBatch).setUpgrade(upgrade.get()), onFinished);
+          Replan.newBuilder()
+              .setFirstBatch(firstBatch)
+              .setUpgrade(upgrade.get())
+              .setUpgradeTimes(
+                  timePlanner.createUpgradeTimes(
+                      JobCommands.parseUpgrade(upgrade.get()).getVersion())),
+          onFinished);
     } else if (!quarantines.isEmpty()) {
       appendReplan(
           Replan.newBuilder().setFirstBatch(firstBatch).addAllQuarantines(quarantines), onFinished);
@@ -69,6 +82,7 @@ public final class ReplanProposer {
                 .getMetric("replans_total", "Times that unpublished plans were replaced.")
                 .increment();
             context.alarms.clearJobAlarms();
+            state.publication.clearJobFailures();
             state.attempts.handleReplan(state.workers.getWorkers());
           }
           commands.completePlanned();

@@ -3,7 +3,9 @@ package io.tallystream.coordinator.leader.state;
 import io.tallystream.coordinator.metadata.Metadata;
 import java.util.Arrays;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The published batch, how long the next one has waited, and how long a batch usually takes. */
 public final class PublicationProgress {
@@ -11,6 +13,7 @@ public final class PublicationProgress {
 
   private final NavigableMap<Long, Long> startMillisByBatch = new TreeMap<>();
   private final long[] recentDurationsMillis = new long[MEDIAN_WINDOW];
+  private final NavigableSet<Long> failedBatches = new TreeSet<>();
   private long medianDurationMillis;
   private long publishedBatch;
   private long waitStartMillis;
@@ -51,12 +54,29 @@ public final class PublicationProgress {
     return medianDurationMillis;
   }
 
+  /** Returns whether the job has failed, or was not deterministic, in an unpublished batch. */
+  public boolean hasJobFailure(long batch) {
+    return failedBatches.contains(batch);
+  }
+
+  public void recordJobFailure(long batch) {
+    if (batch > publishedBatch) {
+      failedBatches.add(batch);
+    }
+  }
+
+  /** Forgets the failures of the plans that a replan has replaced. */
+  public void clearJobFailures() {
+    failedBatches.clear();
+  }
+
   /** Records that every shard is fenced, and has published {@code leastBatch}. */
   public void recordFencedShards(long leastBatch, long nowMillis) {
     fencedAll = true;
     if (leastBatch > publishedBatch) {
       publishedBatch = leastBatch;
       startMillisByBatch.headMap(leastBatch, true).clear();
+      failedBatches.headSet(leastBatch, true).clear();
       recordProgress(nowMillis);
     }
   }

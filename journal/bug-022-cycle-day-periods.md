@@ -1,0 +1,17 @@
+# Usage was billed in a period that the subscriber never had
+
+**Found by** independent, model-run tests of billing, of the manual's limits and of users' procedures.
+
+**How it showed.** Two records with one event time were in two periods after `--allow-shrink`, or after a load while the subscriber's first record was unpublished. `--retroactive` exited with 0 and changed nothing after a dated change.
+
+**Cause.** A deleted key means day 1, but no check saw deletions, and a subscriber whose row had gained a date counted as deleted. The scan of the ledger saw only visible batches. No check read `cycle_day_changes`.
+
+**Fix.** `CycleDayCheck` keeps the present day of a subscriber with only dated rows, refuses to delete one with totals, and refuses a retroactive day that dated rows would override.
+
+Waiting for the planned batches before the scan would have passed the first case, but under load a record can always be planned between the scan and the load. Holding all input during the scan was rejected, since it stops billing for as long as 90 million rows take. Instead, each partition checks its own state when it applies the load (`UsedDefaults`): an added key that already has state keeps the default. The command then reads the table back, and fails with those ids.
+
+**Cost.** Each partition scans its keys twice in the batch of such a load, and the command reads the table once more.
+
+**What remains.** A subscriber whose only records in that interval belong to a closed period has no state left to find. Its adjustment stays under day 1.
+
+**Test.** `PeriodTotalsIT.noLoadBillsInAPeriodThatTheSubscriberNeverHad`.

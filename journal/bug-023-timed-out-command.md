@@ -1,0 +1,11 @@
+# A command that had timed out took effect later
+
+**Found by** an independent, model-run test of billing.
+
+**How it showed.** `period close` timed out during a ledger outage, and `job status` showed no close. The first batch after the outage closed the period, and 19 of 30 records became adjustments.
+
+**Cause.** The leader queued a command until a batch took it, and the status showed only planned commands.
+
+**Fix.** A command carries its sender's deadline in plan time, and the leader drops it then unless it is already in an appended entry. `job status` lists the commands that are still queued. Dropping a command when its connection closes was rejected: a paused leader reads requests whose sender left long ago.
+
+**Test.** `LeaderCommandsTest.dropsCommandThatAwaitsABatchPastItsDeadline`.
