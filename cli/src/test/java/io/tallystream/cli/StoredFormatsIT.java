@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -101,9 +102,12 @@ class StoredFormatsIT {
             .allMatch(line -> line.endsWith(" 0"));
         allMetrics.addAll(metrics.lines().toList());
       }
-      assertThat(allMetrics)
-          .as("a partition is loaded from a full image and its increments")
-          .anyMatch(CHAIN_READ_METRIC.asMatchPredicate());
+      // The ledger of a later release holds the state, so no checkpoint is read.
+      if (release.equals("0.1.0")) {
+        assertThat(allMetrics)
+            .as("a partition is loaded from a full image and its increments")
+            .anyMatch(CHAIN_READ_METRIC.asMatchPredicate());
+      }
 
       // A worker scans a file whose summary it cannot read, which gives the same totals.
       for (String worker : List.of("worker-1", "worker-3")) {
@@ -152,6 +156,23 @@ class StoredFormatsIT {
                               .at("/leader_status/workers")
                               .findValuesAsText("name"))
                       .containsExactlyInAnyOrder("worker-0", "worker-1", "worker-3"));
+    }
+  }
+
+  @Test
+  void rebuildsTheLedgerFromCheckpointsOfFormat2() throws Exception {
+    extractCluster("cb435ba5");
+    Files.move(directory.resolve("data/ledger-0"), directory.resolve("lost-disk"));
+    try (ClusterFixture cluster = new ClusterFixture(directory)) {
+      cluster.runClusterCommand("start").requireSuccess();
+
+      waitForSiteCounts("1,120,110,0,10,0,0", "2,1,0,0,0,1,0");
+      assertThat(readCsvRows("ledger", "export")).containsExactlyInAnyOrderElementsOf(listTotals());
+      List<String> metrics = new ArrayList<>();
+      for (NodeSpec node : cluster.openCluster().getConfig().spec().getNodes(Role.WORKER)) {
+        metrics.addAll(cluster.getPath(node.name(), "/metrics").body().lines().toList());
+      }
+      assertThat(metrics).anyMatch(CHAIN_READ_METRIC.asMatchPredicate());
     }
   }
 
