@@ -157,7 +157,8 @@ class Connection:
 
     def __init__(self, receiver: str, connect_timeout_seconds: float) -> None:
         self.receiver = receiver
-        self.host, port = receiver.rsplit(":", 1)
+        host, port = receiver.rsplit(":", 1)
+        self.host = host.strip("[]")
         self.socket = socket.create_connection((self.host, int(port)), connect_timeout_seconds)
         self.reader: io.BufferedIOBase = io.BytesIO()
         self.fields: list[Field] = []

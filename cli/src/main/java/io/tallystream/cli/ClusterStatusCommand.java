@@ -1,7 +1,12 @@
 package io.tallystream.cli;
 
 import io.tallystream.cluster.Json;
+import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.LocalClusterStatus;
+import io.tallystream.cluster.security.RevocationPublisher;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -13,7 +18,7 @@ import picocli.CommandLine.Spec;
     name = "status",
     description = "Show the leader, the visible batch and every node. Works without a leader.",
     footer = "  tally cluster status --directory my-cluster --json")
-final class ClusterStatusCommand implements Runnable {
+final class ClusterStatusCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
   @Mixin private DirectoryOption directoryOption;
 
@@ -21,11 +26,25 @@ final class ClusterStatusCommand implements Runnable {
   private boolean json;
 
   @Override
-  public void run() {
-    LocalClusterStatus status = directoryOption.openCluster().getStatus();
+  public Integer call() throws IOException {
+    LocalCluster cluster = directoryOption.openCluster();
+    LocalClusterStatus status = cluster.getStatus();
     command
         .commandLine()
         .getOut()
         .println(json ? Json.formatJson(status) : StatusText.formatStatus(status));
+    List<String> outdatedNodes =
+        cluster.getConfig().credentialsDirectory() == null
+            ? List.of()
+            : RevocationPublisher.listOutdatedNodes(cluster.getConfig());
+    if (!outdatedNodes.isEmpty()) {
+      command
+          .commandLine()
+          .getErr()
+          .printf(
+              "tally: %s lack revocations of this directory; run 'tally credentials revoke --upload'%n",
+              String.join(", ", outdatedNodes));
+    }
+    return ExitCode.SUCCESS;
   }
 }

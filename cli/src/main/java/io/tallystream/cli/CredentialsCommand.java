@@ -72,6 +72,7 @@ final class CredentialsCommand {
       checkTlsNames(tlsNames, principals);
       store.addTlsNames(tlsNames);
     }
+    RevocationPublisher.adoptClusterLists(config);
     store.issueCredentials(principals, config.spec(), Duration.ofDays(validityDays));
     if (principals.stream().anyMatch(principal -> principal.kind().isNode())
         && Files.exists(config.file().resolveSibling(SecureClusterSetup.BUNDLES_DIRECTORY_NAME))) {
@@ -110,12 +111,22 @@ final class CredentialsCommand {
       footer = "  tally credentials revoke --directory my-cluster --site 17")
   int revokeCredentials(
       @Mixin DirectoryOption directoryOption,
-      @ArgGroup(exclusive = false, multiplicity = "1") HolderOptions holders)
+      @ArgGroup(exclusive = false) @Nullable HolderOptions holders,
+      @Option(
+              names = "--upload",
+              description = "Upload this directory's revocations, also without new holders.")
+          boolean upload)
       throws IOException {
     ClusterConfig config = directoryOption.openCluster().getConfig();
+    if (holders == null && !upload) {
+      throw new ConfigurationException("give a holder, such as --site 17, or --upload");
+    }
     RevocationPublisher.Result result =
         RevocationPublisher.revokePrincipals(
-            config, holders.listPrincipals(name -> findRevocableNode(config, name)));
+            config,
+            holders == null
+                ? List.of()
+                : holders.listPrincipals(name -> findRevocableNode(config, name)));
     int nodeCount = config.spec().nodes().size();
     command
         .commandLine()

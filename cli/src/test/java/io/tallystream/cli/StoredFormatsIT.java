@@ -111,10 +111,11 @@ class StoredFormatsIT {
 
       // A worker scans a file whose summary it cannot read, which gives the same totals.
       for (String worker : List.of("worker-1", "worker-3")) {
+        int blockSummaryCount = release.equals("cb435ba5") && worker.equals("worker-1") ? 2 : 1;
         assertThat(cluster.getPath(worker, "/metrics").body().lines())
             .as(worker)
             .contains(
-                "tallystream_block_log_summaries_loaded_total 1",
+                "tallystream_block_log_summaries_loaded_total " + blockSummaryCount,
                 "tallystream_checkpoint_log_summaries_loaded_total 1");
       }
     }

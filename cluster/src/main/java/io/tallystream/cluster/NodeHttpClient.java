@@ -118,7 +118,7 @@ public final class NodeHttpClient {
   }
 
   /** The timeout excludes the time in the executor's queue. */
-  private CompletableFuture<Optional<String>> startQuery(NodeSpec node, String path) {
+  public CompletableFuture<Optional<String>> startQuery(NodeSpec node, String path) {
     CompletableFuture<Optional<String>> body = new CompletableFuture<>();
     executor.execute(
         () -> {

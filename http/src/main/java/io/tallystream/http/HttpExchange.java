@@ -51,7 +51,11 @@ final class HttpExchange implements HttpResponder {
   }
 
   void runHandler(HttpHandler handler, HttpRequest request) {
-    runGuarded(() -> handler.handleRequest(request, this));
+    HttpResponder responder =
+        chunkingSupported
+            ? this
+            : new BufferingResponder(this, action -> executeInState(State.UNANSWERED, action));
+    runGuarded(() -> handler.handleRequest(request, responder));
   }
 
   @Override
@@ -72,7 +76,7 @@ final class HttpExchange implements HttpResponder {
         State.UNANSWERED,
         () -> {
           DefaultHttpResponse head = createHead(response);
-          HttpUtil.setTransferEncodingChunked(head, chunkingSupported);
+          HttpUtil.setTransferEncodingChunked(head, true);
           state = State.STREAMING;
           channel.write(head);
           writeContent(new DefaultHttpContent(wrapSlice(response.body())), () -> {});

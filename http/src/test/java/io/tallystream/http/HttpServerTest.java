@@ -216,6 +216,24 @@ class HttpServerTest {
   }
 
   @Test
+  void sendsNoStreamWithoutLengthOverHttp10() throws IOException {
+    routes.addRoute(
+        "GET",
+        "/stream/{length}",
+        Access.READ,
+        (request, responder) -> {
+          responder.startStream(HttpResponse.createText(200, "text/plain", "head"));
+          responder.writeChunk(
+              ByteSlice.wrap(new byte[Integer.parseInt(request.getPathParameter("length"))]),
+              responder::finishStream);
+        });
+    assertThat(exchangeText("GET /stream/6 HTTP/1.0\r\n\r\n"))
+        .startsWith("HTTP/1.1 200")
+        .containsIgnoringCase("content-length: 10");
+    assertThat(exchangeText("GET /stream/300000 HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 505");
+  }
+
+  @Test
   void idleConnectionsDoNotExcludeNewClient() throws IOException {
     List<Socket> idleSockets = new ArrayList<>();
     try {

@@ -18,9 +18,6 @@ final class FeedOutput {
 
   private static final long FIRST_PROBE_MILLIS = 20;
 
-  /** Enough for probes at doubling intervals, and less than any row with its batch field. */
-  private static final int RESERVED_BYTES = 16;
-
   private final OutputStream output;
   private final UnreadByteCounter pipe;
   private final Duration timeout;
@@ -37,7 +34,7 @@ final class FeedOutput {
 
   /**
    * Writes the start of {@code lines}, and returns whether the reader is done with all that came
-   * before. Call {@link #writeRest} or {@link #finishFeed} next.
+   * before. Call {@link #writeRest} next.
    */
   boolean startLines(byte[] lines) throws IOException, InterruptedException {
     bytes = lines;
@@ -47,14 +44,6 @@ final class FeedOutput {
 
   void writeRest() throws IOException {
     writeBytes(bytes.length - offset);
-  }
-
-  /** Writes the rest of the last lines, and returns whether the reader has come to their end. */
-  boolean finishFeed() throws IOException, InterruptedException {
-    writeBytes(Math.max(0, bytes.length - offset - RESERVED_BYTES));
-    boolean reachedLastLine = waitForReader();
-    writeRest();
-    return reachedLastLine && waitUntilEmpty();
   }
 
   private boolean waitForReader() throws IOException, InterruptedException {

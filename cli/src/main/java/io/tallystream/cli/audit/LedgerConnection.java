@@ -192,7 +192,7 @@ final class LedgerConnection {
   }
 
   private static String selectBinaryFormat(String path) {
-    return path + (path.contains("?") ? "&" : "?") + "format=binary";
+    return path + (path.contains("?") ? "&" : "?") + "read.format=binary";
   }
 
   private static RowSource createSource(HttpURLConnection response) throws IOException {

@@ -35,6 +35,7 @@ final class LedgerFollowCommand extends ReadCommand {
   private static final int FILE_TYPE_MASK = 0xF000;
   private static final int PIPE_TYPE = 0x1000;
   private static final int REGULAR_FILE_TYPE = 0x8000;
+  private static final int SOCKET_TYPE = 0xC000;
 
   record Cursor(String clusterId, long nextBatch) {}
 
@@ -74,6 +75,10 @@ final class LedgerFollowCommand extends ReadCommand {
     saveCursor(clusterId, batch);
     printNote("Following from batch " + batch + ".");
     int outputType = cursorFile == null ? 0 : findOutputType();
+    if (outputType == SOCKET_TYPE) {
+      throw createUsageError(
+          "--cursor cannot tell how far the reader of a socket has come; make standard output a pipe or a file");
+    }
     OutputStream output = openStandardOutput();
     // On either end of a pipe, available() is the FIONREAD ioctl.
     FeedOutput pipe =
@@ -82,7 +87,7 @@ final class LedgerFollowCommand extends ReadCommand {
                 output, new FileInputStream(FileDescriptor.out)::available, getTimeout())
             : null;
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
-    // The reader of a pipe may still be busy with an earlier batch.
+    // Only by taking later rows does the reader of a pipe show that it is done with a batch.
     boolean unconfirmed = false;
     for (; batch <= toBatch; batch++) {
       while (visibleBatch < batch) {
@@ -94,7 +99,7 @@ final class LedgerFollowCommand extends ReadCommand {
         if (pipe.startLines(lines.toByteArray())) {
           saveCursor(clusterId, batch);
         }
-        unconfirmed = batch < toBatch || !pipe.finishFeed();
+        unconfirmed = true;
         pipe.writeRest();
       } else if (outputType == REGULAR_FILE_TYPE) {
         FileDescriptor.out.sync();
@@ -103,10 +108,7 @@ final class LedgerFollowCommand extends ReadCommand {
         saveCursor(clusterId, batch + 1);
       }
     }
-    // If the last batches were empty, all that is left to wait for is an empty pipe.
-    if (unconfirmed && pipe != null && lines.size() == 0 && pipe.finishFeed()) {
-      saveCursor(clusterId, batch);
-    }
+
     return ExitCode.SUCCESS;
   }
 

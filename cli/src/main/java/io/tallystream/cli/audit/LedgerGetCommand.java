@@ -44,7 +44,10 @@ final class LedgerGetCommand extends ReadCommand {
     List<String> conditions = new ArrayList<>();
     for (int index = 0; index < values.size(); index++) {
       conditions.add(
-          names.get(index) + "=" + URLEncoder.encode(values.get(index), StandardCharsets.UTF_8));
+          "key."
+              + names.get(index)
+              + "="
+              + URLEncoder.encode(values.get(index), StandardCharsets.UTF_8));
     }
     LedgerConnection.Table totals = ledger.readTable("/v1/totals?" + String.join("&", conditions));
     printTable(totals.batch(), totals.rows());

@@ -51,7 +51,7 @@ class FeedOutputTest {
     assertThat(feed.startLines(LINE.getBytes(UTF_8))).isTrue();
     feed.writeRest();
     assertThat(feed.startLines(LINE.repeat(2).getBytes(UTF_8))).isTrue();
-    assertThat(feed.finishFeed()).isTrue();
+    feed.writeRest();
     assertThat(pipe.written.toString(UTF_8)).isEqualTo(LINE.repeat(3));
   }
 
@@ -71,7 +71,7 @@ class FeedOutputTest {
     feed.startLines(LINE.repeat(3).getBytes(UTF_8));
     feed.writeRest();
     assertThat(feed.startLines(LINE.getBytes(UTF_8))).isFalse();
-    assertThat(feed.finishFeed()).isFalse();
+    feed.writeRest();
     assertThat(pipe.written.toString(UTF_8)).isEqualTo(LINE.repeat(4));
   }
 }

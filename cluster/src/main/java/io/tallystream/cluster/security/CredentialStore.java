@@ -75,8 +75,8 @@ public record CredentialStore(Path directory) {
   }
 
   /**
-   * Issues credentials to those {@code principals} that were never revoked, and have no file or are
-   * nodes whose host has changed.
+   * Issues credentials to those {@code principals} that have no file and were never revoked, or are
+   * nodes whose credential is not revoked and names another host.
    */
   void issueInitialCredentials(List<Principal> principals, ClusterSpec spec) throws IOException {
     RevocationList revocations = readRevocations(readAuthority().credential().certificate());
@@ -84,14 +84,25 @@ public record CredentialStore(Path directory) {
     for (Principal principal : principals) {
       NodeSpec node =
           principal.kind().isNode() ? spec.findNode(principal.name()).orElse(null) : null;
-      boolean usable =
-          Files.exists(getFile(principal))
-              && (node == null || namesHost(Credential.readFile(getFile(principal)), node.host()));
-      if (!usable && !revocations.isRevoked(new Identity(principal, 0))) {
+      if (Files.exists(getFile(principal))
+          ? node != null
+              && needsNewHost(Credential.readFile(getFile(principal)), node.host(), revocations)
+          : !revocations.isRevoked(new Identity(principal, 0))) {
         missing.add(principal);
       }
     }
     issueCredentials(missing, spec, DEFAULT_VALIDITY);
+  }
+
+  private static boolean needsNewHost(
+      Credential credential, String host, RevocationList revocations) throws IOException {
+    try {
+      return !namesHost(credential, host)
+          && !revocations.isRevoked(Identity.parseCertificate(credential.certificate()));
+    } catch (GeneralSecurityException invalid) {
+      throw new IOException(
+          "cannot read the holder of %s: %s".formatted(credential, invalid), invalid);
+    }
   }
 
   /** Returns whether clients accept {@code credential} from a server at {@code host}. */
@@ -221,10 +232,7 @@ public record CredentialStore(Path directory) {
   /** Adds {@code principals} to this directory's revocation list, and returns the new list. */
   public RevocationList revokePrincipals(List<Principal> principals) throws IOException {
     CertificateAuthority authority = readAuthority();
-    // Two concurrent commands must not sign different lists with one version.
-    try (FileChannel lockFile =
-        FileChannel.open(
-            directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel lockFile = openLockFile()) {
       lockFile.lock();
       RevocationList list =
           authority.revokePrincipals(
@@ -236,12 +244,31 @@ public record CredentialStore(Path directory) {
     }
   }
 
-  /** Replaces this directory's list with {@code text} if that is newer, as after a restore. */
+  /** Merges the signed list {@code text} into this directory's, which may be an old copy. */
   public void adoptRevocations(String text) throws IOException {
     X509Certificate authority = readAuthority().credential().certificate();
-    if (RevocationList.parseList(text, authority).getVersion()
-        > readRevocations(authority).getVersion()) {
-      OwnerOnlyFiles.writeText(directory.resolve(REVOCATIONS_FILE_NAME), text);
+    try (FileChannel lockFile = openLockFile()) {
+      lockFile.lock();
+      OwnerOnlyFiles.writeText(
+          directory.resolve(REVOCATIONS_FILE_NAME),
+          readRevocations(authority)
+              .mergeList(RevocationList.parseList(text, authority))
+              .getText());
+    }
+  }
+
+  /** Its lock keeps two concurrent commands from overwriting each other's revocations. */
+  private FileChannel openLockFile() throws IOException {
+    return FileChannel.open(
+        directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  /** Replaces the list of {@code target}, if it has one, with this directory's. */
+  void copyRevocations(CredentialStore target) throws IOException {
+    Path targetFile = target.directory.resolve(REVOCATIONS_FILE_NAME);
+    if (Files.exists(targetFile)) {
+      OwnerOnlyFiles.writeBytes(
+          targetFile, Files.readAllBytes(directory.resolve(REVOCATIONS_FILE_NAME)));
     }
   }
 

@@ -55,8 +55,8 @@ public final class RevocationService {
   }
 
   /**
-   * Loads the newer of the installed and the stored list. Call on the main event loop, before it
-   * accepts any connection.
+   * Loads the installed and the stored list. Call on the main event loop, before it accepts any
+   * connection.
    */
   public static RevocationService start(
       NodeEnvironment environment, TlsContext tls, ClusterConfig config, Messenger messenger)
@@ -99,12 +99,7 @@ public final class RevocationService {
   private void handleUpload(HttpRequest request, HttpResponder responder) {
     String text = new String(request.body().toByteArray(), UTF_8);
     tls.updateRevocations(text);
-    storeList(
-        () ->
-            responder.sendResponse(
-                tls.getRevocations().getText().equals(text)
-                    ? HttpResponse.createJson(200, "{\"stored\": true}")
-                    : HttpResponse.createError(409, "this node has a newer revocation list")));
+    storeList(() -> responder.sendResponse(HttpResponse.createJson(200, "{\"stored\": true}")));
   }
 
   private void askNextOf(List<NodeSpec> coordinators) {
@@ -114,19 +109,17 @@ public final class RevocationService {
 
   private void handleRevocations(String sender, Envelope envelope) {
     Revocations received = envelope.getRevocations();
-    long ownVersion = tls.getRevocations().getVersion();
-    if (received.getText().isEmpty()) {
-      if (received.getVersion() != ownVersion) {
-        sendVersion(sender, received.getVersion() < ownVersion);
-      }
-      return;
-    }
     try {
-      if (tls.updateRevocations(received.getText())) {
+      if (!received.getText().isEmpty() && tls.updateRevocations(received.getText())) {
         storeList(() -> {});
       }
     } catch (MalformedDataException invalid) {
       LOG.warn("Ignored a revocation list from {}: {}", sender, invalid.getMessage());
+      return;
+    }
+    RevocationList list = tls.getRevocations();
+    if (received.getVersion() != list.getVersion() || received.getDigest() != list.getDigest()) {
+      sendVersion(sender, true);
     }
   }
 
@@ -135,6 +128,7 @@ public final class RevocationService {
     Revocations.Builder message =
         Revocations.newBuilder()
             .setVersion(list.getVersion())
+            .setDigest(list.getDigest())
             .setText(includeText ? list.getText() : "");
     messenger.sendMessage(recipient, Envelope.newBuilder().setRevocations(message));
   }

@@ -80,6 +80,16 @@ public final class SecureClusterSetup {
     return root;
   }
 
+  /** Puts the current list into the existing bundles, so that a host installed from one has it. */
+  static void updateBundledRevocations(ClusterConfig config) throws IOException {
+    for (String host : config.spec().nodes().stream().map(NodeSpec::host).distinct().toList()) {
+      Path bundle = config.file().resolveSibling(BUNDLES_DIRECTORY_NAME).resolve(host);
+      config
+          .getCredentialStore()
+          .copyRevocations(new CredentialStore(bundle.resolve(CredentialStore.DIRECTORY_NAME)));
+    }
+  }
+
   /** A file outside the cluster's directory has the same absolute path on every host. */
   private static void copyIfInside(ClusterConfig config, Path file, Path bundle)
       throws IOException {

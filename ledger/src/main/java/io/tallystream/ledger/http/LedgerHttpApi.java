@@ -226,7 +226,7 @@ public final class LedgerHttpApi {
     List<Integer> fieldIndexes = new ArrayList<>();
     for (int fieldIndex = 0; fieldIndex < schemas.keyFieldCount(); fieldIndex++) {
       Optional<String> text =
-          parameters.findText(schemas.outputSchema().getField(fieldIndex).name());
+          parameters.findKey(schemas.outputSchema().getField(fieldIndex).name());
       if (text.isPresent()) {
         FieldValues.parseCell(values, fieldIndex, 0, text.get());
         fieldIndexes.add(fieldIndex);

@@ -6,6 +6,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.FieldValues;
 import io.tallystream.http.HttpRequest;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import java.util.Set;
 final class QueryParameters {
   private final HttpRequest request;
   private final Set<String> knownNames = new LinkedHashSet<>();
+  private final Set<String> prefixedNames = new LinkedHashSet<>();
 
   QueryParameters(HttpRequest request) {
     this.request = request;
@@ -33,12 +35,23 @@ final class QueryParameters {
     return parseInteger(name, request.getPathParameter(name), Long.MAX_VALUE);
   }
 
-  /** Returns the value of {@code name}, unless an earlier call has claimed that name. */
+  /** Returns the filter on the key field {@code name}. Call it before {@link #findText}. */
+  Optional<String> findKey(String name) {
+    request
+        .findQueryParameter(name)
+        .filter(value -> isValueOfOtherParameter(name, value))
+        .ifPresent(
+            value -> {
+              throw new MalformedDataException(
+                  "%1$s=%2$s is ambiguous; write key.%1$s to filter by that key field, or read.%1$s"
+                      .formatted(name, value));
+            });
+    return claimParameter("key.", name);
+  }
+
+  /** Returns the value of {@code name}, unless a key field has claimed that name. */
   Optional<String> findText(String name) {
-    if (request.queryParameters().getOrDefault(name, List.of()).size() > 1) {
-      throw new MalformedDataException("parameter %s must be given once".formatted(name));
-    }
-    return knownNames.add(name) ? request.findQueryParameter(name) : Optional.empty();
+    return claimParameter("read.", name);
   }
 
   Optional<Long> findInteger(String name, long maximum) {
@@ -51,10 +64,31 @@ final class QueryParameters {
 
   void refuseUnknownNames() {
     for (String name : request.queryParameters().keySet()) {
-      if (!knownNames.contains(name)) {
+      if (!knownNames.contains(name) && !prefixedNames.contains(name)) {
         throw new MalformedDataException(
             "unknown parameter \"%s\"; expected one of %s".formatted(name, knownNames));
       }
     }
+  }
+
+  private Optional<String> claimParameter(String prefix, String name) {
+    prefixedNames.add(prefix + name);
+    List<String> values =
+        new ArrayList<>(request.queryParameters().getOrDefault(prefix + name, List.of()));
+    if (knownNames.add(name)) {
+      values.addAll(request.queryParameters().getOrDefault(name, List.of()));
+    }
+    if (values.size() > 1) {
+      throw new MalformedDataException("parameter %s must be given once".formatted(name));
+    }
+    return values.stream().findFirst();
+  }
+
+  private static boolean isValueOfOtherParameter(String name, String value) {
+    return switch (name) {
+      case "batch", "partition" -> value.matches("[0-9]+");
+      case "format" -> RowFormat.findFormat(value).isPresent();
+      default -> false;
+    };
   }
 }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** The encodings of a row response, chosen by the {@code format} parameter. */
 enum RowFormat {
@@ -38,10 +39,14 @@ enum RowFormat {
     this.contentType = contentType;
   }
 
-  static RowFormat parseFormat(String name) {
+  static Optional<RowFormat> findFormat(String name) {
     return Arrays.stream(values())
         .filter(format -> format.name().equalsIgnoreCase(name))
-        .findFirst()
+        .findFirst();
+  }
+
+  static RowFormat parseFormat(String name) {
+    return findFormat(name)
         .orElseThrow(
             () ->
                 new MalformedDataException(

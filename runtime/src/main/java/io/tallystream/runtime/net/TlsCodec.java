@@ -74,6 +74,8 @@ final class TlsCodec {
         return false;
       }
       if (result.bytesProduced() > 0) {
+        // The JDK's server reports FINISHED only once it has written its session ticket.
+        authenticateOnce();
         consumer.accept(plaintext.flip());
       }
       boolean progressed = result.bytesConsumed() > 0 || result.bytesProduced() > 0;
@@ -93,17 +95,21 @@ final class TlsCodec {
 
   /** Fills {@code output} with handshake records and, once authenticated, with {@code messages}. */
   void encryptMessages(MessageQueue messages, ByteBuffer output) throws SSLException {
-    while (output.remaining() >= SharedBuffers.TLS_RECORD_CAPACITY
+    // The JDK's engine needs two records for the plaintext that fills one of the native engine.
+    while (output.remaining() >= 2 * SharedBuffers.TLS_RECORD_CAPACITY
         && (wrapRequired || (authenticated && messages.getByteCount() > 0))) {
       ByteBuffer plaintext = buffers.clearPlaintext().limit(MAX_RECORD_PLAINTEXT_BYTES);
       if (!wrapRequired) {
         messages.drainTo(plaintext);
       }
-      SSLEngineResult result = engine.wrap(plaintext.flip(), output);
-      handleResult(result);
-      if (plaintext.hasRemaining() || (wrapRequired && result.bytesProduced() == 0)) {
-        throw new SSLException("the TLS engine accepts no more output: " + result);
-      }
+      plaintext.flip();
+      do {
+        SSLEngineResult result = engine.wrap(plaintext, output);
+        handleResult(result);
+        if ((plaintext.hasRemaining() || wrapRequired) && result.bytesProduced() == 0) {
+          throw new SSLException("the TLS engine accepts no more output: " + result);
+        }
+      } while (plaintext.hasRemaining());
     }
   }
 
@@ -130,9 +136,8 @@ final class TlsCodec {
 
   private void handleResult(SSLEngineResult result) throws SSLException {
     HandshakeStatus status = result.getHandshakeStatus();
-    if (status == HandshakeStatus.FINISHED && !authenticated) {
-      session.authenticatePeer(engine);
-      authenticated = true;
+    if (status == HandshakeStatus.FINISHED) {
+      authenticateOnce();
     }
     while (status == HandshakeStatus.NEED_TASK) {
       engine.getDelegatedTask().run();
@@ -142,5 +147,12 @@ final class TlsCodec {
       status = engine.getHandshakeStatus();
     }
     wrapRequired = status == HandshakeStatus.NEED_WRAP;
+  }
+
+  private void authenticateOnce() throws SSLException {
+    if (!authenticated) {
+      session.authenticatePeer(engine);
+      authenticated = true;
+    }
   }
 }

@@ -23,7 +23,7 @@ public record Identity(Principal principal, long generation) {
           "CN=(%s),OU=(COORDINATOR|WORKER|LEDGER|ADMIN|READER|MONITOR|GATEWAY|SITE)"
               .formatted(NAME_PATTERN));
 
-  static Identity parseCertificate(X509Certificate certificate) throws CertificateException {
+  public static Identity parseCertificate(X509Certificate certificate) throws CertificateException {
     Matcher subject = SUBJECT.matcher(certificate.getSubjectX500Principal().getName());
     if (!subject.matches()) {
       throw new CertificateException("the certificate's subject names no role");

@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ import java.util.TreeMap;
  * SITE:17 2                  (credentials of site 17 with a generation below 2)
  * -----BEGIN SIGNATURE-----
  * </pre>
+ *
+ * <p>Lists that two copies of the authority signed are concatenated until it signs their union.
  */
 public final class RevocationList {
   public static final RevocationList EMPTY = new RevocationList(0, Map.of(), "");
@@ -33,15 +36,23 @@ public final class RevocationList {
   private final long version;
   private final Map<String, Long> minimumGenerations;
   private final String text;
+  private final int digest;
 
   private RevocationList(long version, Map<String, Long> minimumGenerations, String text) {
     this.version = version;
     this.minimumGenerations = minimumGenerations;
     this.text = text;
+    digest = new TreeMap<>(minimumGenerations).toString().hashCode();
   }
 
   /** Throws {@link MalformedDataException} unless {@code authority} signed {@code text}. */
   public static RevocationList parseList(String text, X509Certificate authority) {
+    return Arrays.stream(text.split("(?<=-----\n)(?=" + FORMAT_LINE + ")", -1))
+        .map(part -> parseSignedPart(part, authority))
+        .reduce(EMPTY, RevocationList::mergeList);
+  }
+
+  private static RevocationList parseSignedPart(String text, X509Certificate authority) {
     String body = text.substring(0, Math.max(0, text.indexOf("-----BEGIN")));
     try {
       Signature signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
@@ -82,6 +93,33 @@ public final class RevocationList {
 
   public boolean isRevoked(Identity identity) {
     return identity.generation() < minimumGenerations.getOrDefault(toKey(identity.principal()), 0L);
+  }
+
+  /** Returns a hash that is equal for lists with equal entries. */
+  public int getDigest() {
+    return digest;
+  }
+
+  /** Returns whether this list has at least the version and every revocation of {@code other}. */
+  public boolean includesList(RevocationList other) {
+    return version >= other.version
+        && other.minimumGenerations.entrySet().stream()
+            .allMatch(
+                entry -> minimumGenerations.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
+  }
+
+  /** Returns a list that includes this one and {@code other}. */
+  public RevocationList mergeList(RevocationList other) {
+    if (includesList(other)) {
+      return this;
+    }
+    if (other.includesList(this)) {
+      return other;
+    }
+    Map<String, Long> union = new TreeMap<>(minimumGenerations);
+    other.minimumGenerations.forEach((key, minimum) -> union.merge(key, minimum, Math::max));
+    return new RevocationList(
+        Math.max(version, other.version), union, text.strip() + "\n" + other.text);
   }
 
   /** Returns the next version, which also revokes {@code principals}. */

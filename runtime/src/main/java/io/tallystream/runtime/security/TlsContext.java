@@ -74,17 +74,17 @@ public final class TlsContext {
   }
 
   /**
-   * Verifies the signed list {@code text}, and adopts it if it is newer than the current one.
+   * Verifies the signed list {@code text}, and merges it into the current one.
    *
-   * @return whether it was adopted
+   * @return whether the current list changed
    * @throws io.tallystream.api.data.MalformedDataException if the signature does not match
    */
   public synchronized boolean updateRevocations(String text) {
     RevocationList received = RevocationList.parseList(text, credential.authorityCertificate());
-    if (received.getVersion() <= revocations.getVersion()) {
+    if (revocations.includesList(received)) {
       return false;
     }
-    revocations = received;
+    revocations = revocations.mergeList(received);
     return true;
   }
 
@@ -114,6 +114,8 @@ public final class TlsContext {
   }
 
   private Identity checkPeer(X509Certificate certificate, Side side) throws CertificateException {
+    // A resumed session skips the trust manager.
+    certificate.checkValidity();
     Identity identity = Identity.parseCertificate(certificate);
     Principal peer = identity.principal();
     if (!side.peerKinds.contains(peer.kind())) {

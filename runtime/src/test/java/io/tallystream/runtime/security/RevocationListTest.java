@@ -38,6 +38,22 @@ class RevocationListTest {
   }
 
   @Test
+  void listFromOldCopyOfAuthorityCannotUndoRevocation() throws GeneralSecurityException {
+    Principal reader = TestAuthority.getPrincipal(Kind.READER);
+    RevocationList firstAttempt =
+        OWN.authority().revokePrincipals(RevocationList.EMPTY, List.of(reader));
+    context.updateRevocations(OWN.createRevocation(Kind.SITE));
+    context.updateRevocations(
+        OWN.authority().revokePrincipals(firstAttempt, List.of(reader)).getText());
+
+    RevocationList stored =
+        RevocationList.parseList(
+            context.getRevocations().getText(), context.getAuthorityCertificate());
+    assertThat(stored.isRevoked(new Identity(SITE, 0))).isTrue();
+    assertThat(stored.isRevoked(new Identity(reader, 0))).isTrue();
+  }
+
+  @Test
   void refusesEditedForeignAndTruncatedLists() throws GeneralSecurityException {
     String valid = OWN.createRevocation(Kind.SITE);
 
