@@ -1,5 +1,7 @@
 package io.tallystream.cli;
 
+import picocli.CommandLine.Option;
+
 import io.tallystream.cluster.ClusterResizer;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -22,16 +24,22 @@ final class ClusterRemoveWorkerCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME", description = "The worker.")
   private String workerName;
 
+  @Option(
+      names = "--accept-loss",
+      description =
+          "Remove a worker that is lost for good although it may hold the only copy of acknowledged records, which are then never billed.")
+  private boolean acceptLoss;
+
   @Override
   public Integer call() throws IOException {
     command.commandLine().getErr().printf("Draining %s...%n", workerName);
     new ClusterResizer(directoryOption.directory)
-        .removeWorker(workerName, command.commandLine().getErr()::println);
+        .removeWorker(workerName, acceptLoss, command.commandLine().getErr()::println);
     command
         .commandLine()
         .getErr()
         .printf(
-            "Removed %s. If it was running but unreachable, let it reconnect before you delete its data directory.%n",
+            "Removed %s.%n",
             workerName);
     return ExitCode.SUCCESS;
   }

@@ -1,5 +1,7 @@
 package io.tallystream.cluster;
 
+import io.tallystream.coordinator.leader.planning.InventoryReconciler;
+
 import static com.typesafe.config.ConfigUtil.quoteString;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -109,25 +111,26 @@ public final class ClusterResizer {
   /**
    * Drains the worker {@code name}, stops it if it runs here, and deletes its line from the
    * configuration file. {@code onProgress} receives each new reason for which the drain waits.
+   *
+   * @param acceptLoss whether to give up the records that only this worker holds
    */
-  public void removeWorker(String name, Consumer<String> onProgress) throws IOException {
+  public void removeWorker(String name, boolean acceptLoss, Consumer<String> onProgress) throws IOException {
     SpecValidator.checkName("name", name);
     LocalCluster cluster = openCluster();
     ClusterConfig config = cluster.getConfig();
-    Set<List<String>> reportedLists = new HashSet<>();
+    if (acceptLoss) {
+      checkStopped(config, name);
+    }
+    Set<String> reportedReasons = new HashSet<>();
     requestChange(
         config,
         name,
-        Map.of("removed", true),
-        "is still draining, which needs every other worker to be running",
-        () -> {
-          List<String> awaited = listAwaitedWorkers(cluster.getStatus(), name);
-          if (!awaited.isEmpty() && reportedLists.add(awaited)) {
-            onProgress.accept(
-                "The drain waits for the unreachable workers %s; start them, or run remove-worker for them too."
-                    .formatted(String.join(", ", awaited)));
-          }
-        });
+        Map.of("removed", true, "accept_loss", acceptLoss),
+        "is still draining; keep its data directory, and see tally cluster status",
+        () ->
+            listWaitReasons(cluster.getStatus(), name).stream()
+                .filter(reportedReasons::add)
+                .forEach(onProgress));
     if (config.spec().findNode(name).isPresent()) {
       cluster.stopNode(name);
       String nodeLine =
@@ -163,7 +166,18 @@ public final class ClusterResizer {
     }
   }
 
-  private static List<String> listAwaitedWorkers(LocalClusterStatus status, String drainedName) {
+  /** A worker that is only cut off from the leader would go on acknowledging records. */
+  private static void checkStopped(ClusterConfig config, String name) {
+    NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.ADMIN);
+    if (config.spec().findNode(name).flatMap(node -> client.fetchText(node, "/v1/status")).isPresent()) {
+      throw new ConfigurationException(
+          "%s is running, and --accept-loss is for a worker that is lost; reconnect it to the leader and omit the option"
+              .formatted(name));
+    }
+  }
+
+  private static List<String> listWaitReasons(LocalClusterStatus status, String drainedName) {
+    List<String> reasons = new ArrayList<>();
     List<String> names = new ArrayList<>();
     JsonNode report = Objects.requireNonNullElse(status.leaderReport(), MissingNode.getInstance());
     for (JsonNode worker : report.at("/leader_status/workers")) {
@@ -172,7 +186,17 @@ public final class ClusterResizer {
       }
     }
     names.remove(drainedName);
-    return names;
+    if (!names.isEmpty()) {
+      reasons.add(
+          "The drain waits for the unreachable workers %s; start them, or run remove-worker for those that are lost."
+              .formatted(String.join(", ", names)));
+    }
+    for (JsonNode alarm : report.at("/leader_status/alarm_details")) {
+      if (alarm.path("code").asText().equals(InventoryReconciler.INPUT_UNREPORTED.code())) {
+        reasons.add(alarm.path("cause").asText() + " " + alarm.path("next_step").asText());
+      }
+    }
+    return reasons;
   }
 
   private LocalCluster openCluster() {

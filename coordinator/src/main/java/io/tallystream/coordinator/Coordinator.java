@@ -199,7 +199,12 @@ public final class Coordinator implements MetadataLog.StateMachine {
    * follower.
    */
   public void removeWorker(String name, Consumer<MembershipResult> onResult) {
-    changeMembership(current -> current.removeWorker(name), onResult);
+    changeMembership(current -> current.removeWorker(name, /* acceptLoss= */ false), onResult);
+  }
+
+  /** Like {@link #removeWorker}, and gives up unplanned records that only this worker holds. */
+  public void removeLostWorker(String name, Consumer<MembershipResult> onResult) {
+    changeMembership(current -> current.removeWorker(name, /* acceptLoss= */ true), onResult);
   }
 
   /** Returns whether this node leads, and has stopped the cluster at a fork. */

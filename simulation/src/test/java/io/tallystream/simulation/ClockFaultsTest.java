@@ -165,10 +165,6 @@ class ClockFaultsTest extends ScenarioTestBase {
         .toList();
   }
 
-  private BatchHeader getLastHeader() {
-    return run.getHistory().getPlan(run.getHistory().getPlannedBatch()).getManifest().getHeader();
-  }
-
   private long getTrueMillis() {
     return SimulatedHost.START_WALL_CLOCK_MILLIS + simulator.getNowMillis();
   }

@@ -62,7 +62,9 @@ class MembershipTest extends ScenarioTestBase {
     others.removeAll(pair);
     ActiveFault isolation = separateFromOtherNodes(pair);
     ActiveFault sitesReachOnlyPair = separateSitesFrom(others);
-    removeWorkers(pair);
+    List<SimulatedNode> removed = new ArrayList<>();
+    pair.forEach(worker -> faults.getResizer().removeLostWorker(worker, () -> removed.add(worker)));
+    run.waitUntil("the removals", () -> removed.size() == pair.size());
     int acknowledgedCount = getAcknowledgedCount();
     run.waitUntil("input on the pair", () -> getAcknowledgedCount() > acknowledgedCount + 100);
 
@@ -275,16 +277,6 @@ class MembershipTest extends ScenarioTestBase {
     List<SimulatedNode> removed = new ArrayList<>();
     workers.forEach(worker -> faults.getResizer().removeWorker(worker, () -> removed.add(worker)));
     run.waitUntil("the removals", () -> removed.size() == workers.size());
-  }
-
-  private ActiveFault separateFromOtherNodes(List<SimulatedNode> nodes) {
-    List<SimulatedNode> others = new ArrayList<>(cluster.listNodes());
-    others.removeAll(nodes);
-    return faults.separateHosts(Faults.listHosts(nodes), Faults.listHosts(others));
-  }
-
-  private ActiveFault separateSitesFrom(List<SimulatedNode> workers) {
-    return faults.separateHosts(run.getWorkload().listHosts(), Faults.listHosts(workers));
   }
 
   private List<WorkerStatus> listWorkers() {

@@ -1,5 +1,7 @@
 package io.tallystream.simulation;
 
+import io.tallystream.protocol.proto.BatchHeader;
+
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.ClusterShape;
@@ -95,6 +97,20 @@ abstract class ScenarioTestBase {
       maxStallMillis = Math.max(maxStallMillis, simulator.getNowMillis() - startMillis);
     }
     return maxStallMillis;
+  }
+
+  Faults.ActiveFault separateFromOtherNodes(List<SimulatedNode> nodes) {
+    List<SimulatedNode> others = new ArrayList<>(cluster.listNodes());
+    others.removeAll(nodes);
+    return faults.separateHosts(Faults.listHosts(nodes), Faults.listHosts(others));
+  }
+
+  Faults.ActiveFault separateSitesFrom(List<SimulatedNode> workers) {
+    return faults.separateHosts(run.getWorkload().listHosts(), Faults.listHosts(workers));
+  }
+
+  BatchHeader getLastHeader() {
+    return run.getHistory().getPlan(run.getHistory().getPlannedBatch()).getManifest().getHeader();
   }
 
   /** Restarts {@code nodes} on empty disks. */

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * Serves {@code PUT /v1/workers/{name}}, whose body is the worker's address or {@code {"removed":
- * true}}. The answer is a {@link MembershipResult}.
+ * true}}, optionally with {@code "accept_loss": true}. The answer is a {@link MembershipResult}.
  */
 final class MembershipRoutes {
   private static final int MAX_PORT = 65_535;
@@ -54,7 +54,11 @@ final class MembershipRoutes {
     Consumer<MembershipResult> onResult =
         result -> onResponse.accept(HttpResponse.createJson(200, Json.formatJson(result)));
     if (body.path("removed").asBoolean()) {
-      coordinator.removeWorker(name, onResult);
+      if (body.path("accept_loss").asBoolean()) {
+        coordinator.removeLostWorker(name, onResult);
+      } else {
+        coordinator.removeWorker(name, onResult);
+      }
       return;
     }
     parseWorker(name, body)

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.leader.planning.InventoryReconciler;
+
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.MembershipResult;
@@ -81,6 +83,7 @@ public final class Leader {
   private final MapLauncher mapLauncher;
   private final MemoryGuard memory;
   private final IndexGuard index;
+  private final InventoryReconciler inventories;
   private final WorkerPoller poller;
   private final ControlCommandQueue commands;
   private final IdleLoadAborter idleLoads;
@@ -117,6 +120,7 @@ public final class Leader {
     admission = new AdmissionController(context, state);
     health = new HealthTracker(context, state);
     PoisonSearch poisonSearch = new PoisonSearch(context, state, executor::executeCommand);
+    inventories = new InventoryReconciler(context, state);
     poller =
         new WorkerPoller(
             context,
@@ -125,6 +129,7 @@ public final class Leader {
             List.of(
                 admission::addToPoll,
                 health::addToPoll,
+                inventories::addToPoll,
                 (worker, poll) -> memory.addToPoll(poll),
                 (worker, poll) -> index.addToPoll(poll),
                 (worker, poll) -> poisonSearch.addToPoll(poll),
@@ -136,7 +141,7 @@ public final class Leader {
     verifier = new ResendVerifier(context, state);
     planner = new BatchPlanner(context, state, admission, poller, commands, verifier, timePlanner);
     replans = new ReplanProposer(context, state, commands, poisonSearch, timePlanner);
-    members = new MembershipManager(context, state);
+    members = new MembershipManager(context, state, inventories::recordJoin);
     statusReporter = new StatusReporter(context, state, forks, timePlanner);
   }
 
@@ -196,8 +201,8 @@ public final class Leader {
     return members.addWorker(node);
   }
 
-  public MembershipResult removeWorker(String name) {
-    return members.removeWorker(name);
+  public MembershipResult removeWorker(String name, boolean acceptLoss) {
+    return members.removeWorker(name, acceptLoss);
   }
 
   public void raiseAlarm(Alarm alarm) {
@@ -320,6 +325,8 @@ public final class Leader {
       runBackgroundRound(nowMillis);
     }
     members.reconcileMembers();
+    inventories.reconcileInventories();
+    timePlanner.observeAvailability(context.getMonotonicMillis());
     verifier.advanceRound();
     index.checkIndex();
     boolean reportsNeeded =

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.leader.state.WorkerView;
+
 import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
@@ -48,6 +50,7 @@ record StatusReporter(
             && !new ReleasePolicy(state, metadata, context.getMonotonicMillis()).isReleaseOverdue()
             && state.shards.hasAllCopies()
             && context.getLogStatus().laggingMembers().isEmpty()
+            && state.workers.getWorkers().stream().allMatch(WorkerView::isReconciled)
             && hasAllPartitions()
             && !forks.isForked();
     List<WorkerStatus> workerStatuses =

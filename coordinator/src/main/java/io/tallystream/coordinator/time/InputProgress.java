@@ -43,9 +43,23 @@ public final class InputProgress {
   private long previousAllocationMillis;
   private long runningMillis;
 
+  /** The part of the time since the previous allocation in which the cluster refused input. */
+  private long refusedMillis;
+
+  private long availabilityMillis;
+
   public InputProgress(long batchIntervalMillis, long nowMillis) {
     this.batchIntervalMillis = batchIntervalMillis;
     previousAllocationMillis = nowMillis;
+    availabilityMillis = nowMillis;
+  }
+
+  /** Records whether sites could get acknowledgements since the previous call. */
+  public void recordAvailability(boolean acceptsInput, long nowMillis) {
+    if (!acceptsInput) {
+      refusedMillis += nowMillis - availabilityMillis;
+    }
+    availabilityMillis = nowMillis;
   }
 
   /**
@@ -64,13 +78,15 @@ public final class InputProgress {
       plannedUntilMillis = Math.max(plannedUntilMillis, backlogs.removeFirst().timeMillis);
     }
     if (isCaughtUp(nowMillis)) {
-      runningMillis += Math.min(nowMillis - previousAllocationMillis, 2 * batchIntervalMillis);
+      runningMillis +=
+          Math.min(nowMillis - previousAllocationMillis - refusedMillis, 2 * batchIntervalMillis);
     }
+    refusedMillis = 0;
   }
 
   /**
    * Queues the watermark that the earlier allocations allow, until their concurrent input is
-   * planned.
+   * planned. That input may have added a slower stream, so {@code proposedMillis} caps earlier ones.
    */
   public void proposeWatermark(long proposedMillis) {
     addBounded(pendingWatermarks, new PendingWatermark(previousAllocationMillis, proposedMillis));
@@ -78,6 +94,9 @@ public final class InputProgress {
         && pendingWatermarks.getFirst().allocationMillis - CONCURRENCY_MILLIS
             <= plannedUntilMillis) {
       watermarkMillis = OptionalLong.of(pendingWatermarks.removeFirst().watermarkMillis);
+    }
+    if (watermarkMillis.orElse(Long.MIN_VALUE) > proposedMillis) {
+      watermarkMillis = OptionalLong.of(proposedMillis);
     }
   }
 
@@ -96,7 +115,7 @@ public final class InputProgress {
     return watermarkMillis;
   }
 
-  /** Returns for how long this leader has allocated batches without a backlog. */
+  /** Returns for how long this leader has accepted input and allocated it without a backlog. */
   public long getRunningMillis() {
     return runningMillis;
   }

@@ -59,6 +59,13 @@ public final class Resizer {
         });
   }
 
+  /** Like {@link #removeWorker}, and accepts the loss of what only {@code worker} holds. */
+  public void removeLostWorker(SimulatedNode worker, Runnable onRemoved) {
+    repeatRequest(
+        (coordinator, onResult) -> coordinator.removeLostWorker(worker.getSpec().name(), onResult),
+        onRemoved);
+  }
+
   /** Retires a removed worker, and reboots it on an empty disk, unless it has never started. */
   public void restartRemovedWorker(SimulatedNode worker) {
     worker.retireNode();

@@ -77,6 +77,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     if (alarm.startsWith("No batch has been released")) {
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS);
     }
+    if (alarm.startsWith("Acknowledged records may exist only")) {
+      return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS) || cluster.hasHadFileError();
+    }
     if (alarm.contains("has no hot copy")) {
       return cluster.getSpec().getNodes(Role.LEDGER).size() > 1
           && (hasOccurred(LINK_FAULTS)

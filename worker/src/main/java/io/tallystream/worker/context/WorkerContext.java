@@ -31,6 +31,7 @@ public record WorkerContext(
     RefusedSiteSet refusedSites,
     InputRateLimiter inputLimiter,
     AdmissionState admission,
+    InputReporter inputReporter,
     int hostWorkerCount) {
   /** The number of workers per host for which the default memory and file sizes are chosen. */
   private static final int NOMINAL_HOST_WORKER_COUNT = 8;
@@ -62,6 +63,7 @@ public record WorkerContext(
         new RefusedSiteSet(),
         new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
         new AdmissionState(),
+        new InputReporter(environment.getRandom().nextLong()),
         (int) hostWorkerCount);
   }
 

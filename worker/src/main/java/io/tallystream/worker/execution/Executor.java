@@ -191,6 +191,7 @@ public final class Executor {
     ledgerWriter.setCopiedBatch(poll.hasCopiedBatch() ? poll.getCopiedBatch() : Long.MAX_VALUE);
     roster.applyMembership(poll.getMembership());
     loadReporter.handlePoll(poll);
+    worker.inputReporter().handlePoll(poll);
     worker.admission().handlePoll(poll);
     worker.inputLimiter().renewLimit(poll.getInputRateLimit());
     mapRunner.handlePoll(poll);
@@ -341,6 +342,7 @@ public final class Executor {
             .setMaxHeapBytes(context.environment().getMaxHeapBytes());
     mapRunner.addToReport(report);
     loadReporter.addToReport(report);
+    worker.inputReporter().addToReport(report);
     report.addAllAlarms(worker.admission().listAlarms(context.getMonotonicMillis()));
     report.setJobSamples(jobSampler.getStatus()).addAllScreenings(screener.listScreenings());
     Map<Long, BitSet> receivedByBatch = new TreeMap<>();

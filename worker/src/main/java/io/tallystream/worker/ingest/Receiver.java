@@ -56,6 +56,7 @@ public final class Receiver {
     openingDeferralCount =
         context.getMetric(
             "ingest_opening_deferrals_total", "Input deferred for too many streams or gaps.");
+    context.inputReporter().setRefusalCondition(this::refusesInput);
   }
 
   CommitTimer getCommitTimer() {
@@ -79,6 +80,11 @@ public final class Receiver {
     return Optional.ofNullable(findDeferral())
         .filter(Deferral::switchReceiver)
         .map(Deferral::reason);
+  }
+
+  private boolean refusesInput() {
+    Deferral deferral = findDeferral();
+    return deferral != null && !deferral.equals(Deferral.OUT_OF_MEMORY);
   }
 
   /** Returns why no input is admitted now, or null. */

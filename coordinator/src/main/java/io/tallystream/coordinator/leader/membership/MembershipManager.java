@@ -1,5 +1,9 @@
 package io.tallystream.coordinator.leader.membership;
 
+import java.util.function.Consumer;
+import java.util.Set;
+import java.util.TreeSet;
+
 import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Change;
@@ -33,12 +37,18 @@ public final class MembershipManager {
   private final ClusterState state;
   private final ConfigurationPolicy policy;
   private final Map<String, Long> storedVersionsByCoordinator = new TreeMap<>();
+  private final Consumer<String> joinListener;
+
+  /** The unreachable, draining workers whose data an operator has given up. */
+  private final Set<WorkerView> lostWorkers = new TreeSet<>();
 
   private long checkedVersion = -1;
   private long incompleteMillis;
   private boolean appending;
 
-  public MembershipManager(LeaderContext context, ClusterState state) {
+  /** {@code joinListener} receives the name of each worker that is proposed as a new member. */
+  public MembershipManager(LeaderContext context, ClusterState state, Consumer<String> joinListener) {
+    this.joinListener = joinListener;
     this.context = context;
     this.state = state;
     policy = new ConfigurationPolicy(context.cluster);
@@ -71,6 +81,9 @@ public final class MembershipManager {
     context.alarms.clearAlarm(ConfigurationPolicy.DEFINITION_MISMATCH, name);
     context.alarms.clearAlarm(ConfigurationPolicy.EDIT_REFUSED, name);
     if (decision instanceof Change change) {
+      if (!Members.indexMembers(logged).containsKey(name)) {
+        joinListener.accept(name);
+      }
       appendEntry(MetadataEntry.newBuilder().setMembership(change.next()));
     }
   }
@@ -97,6 +110,9 @@ public final class MembershipManager {
               .formatted(node.name()));
     }
     if (!expected.equals(current)) {
+      if (current == null || current.getState() == State.REMOVED) {
+        joinListener.accept(node.name());
+      }
       appendChange(expected);
       return MembershipResult.PENDING;
     }
@@ -104,7 +120,8 @@ public final class MembershipManager {
     return worker != null && worker.isLive() ? MembershipResult.DONE : MembershipResult.PENDING;
   }
 
-  public MembershipResult removeWorker(String name) {
+  /** {@code acceptLoss} holds in this epoch, until the worker reports or its drain ends. */
+  public MembershipResult removeWorker(String name, boolean acceptLoss) {
     Map<String, WorkerMember> members = getMembers();
     WorkerMember member = members.remove(name);
     if (member == null) {
@@ -124,6 +141,11 @@ public final class MembershipManager {
       }
       appendChange(member.toBuilder().setState(State.DRAINING).build());
     }
+    WorkerView worker = state.workers.findWorker(name);
+    if (acceptLoss && worker != null && worker.isDraining() && !worker.isLive()) {
+      lostWorkers.add(worker);
+      state.discardInventory(worker);
+    }
     return member.getState() == State.REMOVED ? MembershipResult.DONE : MembershipResult.PENDING;
   }
 
@@ -140,7 +162,11 @@ public final class MembershipManager {
               () -> checkedVersion = logged.getVersion());
     }
     state.applyMembership(logged, context.getMonotonicMillis());
-    Optional<WorkerView> drained = DrainPolicy.findDrainedWorker(state, context.metadata);
+    lostWorkers.removeIf(
+        worker ->
+            worker.isLive() || !worker.isDraining() || state.workers.findWorker(worker.name) != worker);
+    Optional<WorkerView> drained =
+        DrainPolicy.findDrainedWorker(state, context.metadata, lostWorkers);
     if (drained.isEmpty()) {
       incompleteMillis = context.getMonotonicMillis();
     } else if (context.getMonotonicMillis() - incompleteMillis

@@ -35,7 +35,8 @@ final class ReportTimes {
 
   /**
    * Returns the time before which every acknowledged block has been reported by a live worker. Such
-   * a block is in {@code durableDomainCount} domains, so fewer than that may be silent.
+   * a block is in {@code durableDomainCount} domains, so fewer than that may be silent, and none if a
+   * worker of another domain may have lost its copy.
    */
   OptionalLong findReportedUntilMillis(Collection<WorkerView> workers, int durableDomainCount) {
     Map<String, Long> timesByDomain = new HashMap<>();
@@ -43,9 +44,17 @@ final class ReportTimes {
       long reportedMillis = updateProgress(worker).reportedMillis;
       timesByDomain.merge(worker.domain, worker.isLive() ? reportedMillis : NEVER, Math::min);
     }
-    List<Long> times = timesByDomain.values().stream().sorted().toList();
+    List<Map.Entry<String, Long>> times =
+        timesByDomain.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList();
+    if (times.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    String slowestDomain = times.get(0).getKey();
+    boolean othersHaveCopies =
+        workers.stream()
+            .allMatch(worker -> worker.isReconciled() || worker.domain.equals(slowestDomain));
     long timeMillis =
-        times.isEmpty() ? NEVER : times.get(Math.min(durableDomainCount, times.size()) - 1);
+        times.get(othersHaveCopies ? Math.min(durableDomainCount, times.size()) - 1 : 0).getValue();
     return timeMillis == NEVER ? OptionalLong.empty() : OptionalLong.of(timeMillis);
   }
 

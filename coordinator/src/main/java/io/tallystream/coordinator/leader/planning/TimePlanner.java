@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.planning;
 
+import io.tallystream.coordinator.leader.state.WorkerView;
+
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.coordinator.TimeStatus;
@@ -77,6 +79,16 @@ public final class TimePlanner {
     clock.handleAnswer(sender, answer, context.getMonotonicMillis());
   }
 
+  /** Records that are refused wait at their sites, so that time counts like a backlog. */
+  public void observeAvailability(long nowMillis) {
+    List<WorkerView> accepting =
+        state.workers.getWorkers().stream()
+            .filter(worker -> worker.isLive() && !worker.getReport().getRefusesInput())
+            .toList();
+    progress.recordAvailability(
+        WorkerRegistry.countDomains(accepting) >= context.cluster.getDurableDomainCount(), nowMillis);
+  }
+
   /** The first batch has no time to advance from; it needs the majority that its commit needs. */
   boolean hasTime() {
     return context.metadata.getPlannedBatch() > 0 || clock.hasMajorityOfClocks();
@@ -93,6 +105,8 @@ public final class TimePlanner {
    */
   BatchAllocation.Builder startAllocation(List<ControlCommand> commands) {
     long nowMillis = context.getMonotonicMillis();
+    long previousRunningMillis = progress.getRunningMillis();
+    observeAvailability(nowMillis);
     observeBacklog(nowMillis);
     BatchHeader previous = context.metadata.getLastHeader();
     PlanClock.Reading reading = readClock();
@@ -127,7 +141,7 @@ public final class TimePlanner {
     if (acceptClocks) {
       progress.clearWatermarks();
     } else {
-      advanceWatermark(allocation);
+      advanceWatermark(allocation, firstExpiryTimeMillis.getAsLong() + previousRunningMillis);
     }
     progress.finishAllocation(nowMillis);
     return allocation.setTimes(times).addAllCommands(commands);
@@ -168,8 +182,13 @@ public final class TimePlanner {
         header.hasWatermarkMillis() ? describeWatermarkDelay() : "");
   }
 
-  private void advanceWatermark(BatchAllocation.Builder allocation) {
-    BatchTimes times = allocation.getTimes();
+  /**
+   * The stream times lack the records of {@code allocation}, so they show which streams were idle
+   * at {@code previousExpiryTimeMillis}, the expiry time of the allocation before it.
+   */
+  private void advanceWatermark(BatchAllocation.Builder allocation, long previousExpiryTimeMillis) {
+    BatchTimes times =
+        allocation.getTimes().toBuilder().setExpiryTimeMillis(previousExpiryTimeMillis).build();
     // Senders are not to blame for the part of their lag that the cluster's stall caused.
     long stallMillis = allocation.getCutTimeMillis() - times.getEarliestArrivalMillis();
     Optional<StreamTimes.Watermark> proposed =

@@ -20,7 +20,7 @@ public final class PendingWork {
         || state.workers.getWorkers().stream()
             .anyMatch(
                 worker ->
-                    worker.isDraining()
+                    worker.isDraining() || !worker.isReconciled()
                         || worker.getReport().getAssignmentVersion()
                             != worker.getAssignmentVersion());
   }

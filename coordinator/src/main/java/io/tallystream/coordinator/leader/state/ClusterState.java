@@ -92,6 +92,12 @@ public final class ClusterState {
     }
   }
 
+  /** Forgets what an unreachable worker stored, until it reports again. */
+  public void discardInventory(WorkerView worker) {
+      replaceInventory(worker, worker.report.getStorage(), StorageInventory.getDefaultInstance());
+      worker.report = worker.report.toBuilder().clearStorage().build();
+  }
+
   /** Derives the progress of the map and reduce stages from the latest reports. */
   public void updateStageProgress(Metadata metadata, long nowMillis) {
     for (WorkerView worker : workers.getWorkers()) {

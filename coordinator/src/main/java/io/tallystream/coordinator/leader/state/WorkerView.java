@@ -99,6 +99,11 @@ public final class WorkerView implements Comparable<WorkerView> {
     return draining;
   }
 
+  /** Returns whether a block that the inventory lacks was never acknowledged with a copy here. */
+  public boolean isReconciled() {
+    return live && report.getUnreconciledInventoryId() == 0;
+  }
+
   public long getSentPollNumber() {
     return sentPollNumber;
   }

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.membership;
 
+import java.util.Set;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.leader.TestCluster;
@@ -41,7 +43,7 @@ class DrainPolicyTest {
       cluster.state.repair.finishRound(
           new FinishRepairRound(true, true, Map.of()), cluster.nowMillis + round);
     }
-    assertThat(DrainPolicy.findDrainedWorker(cluster.state, cluster.metadata))
+    assertThat(DrainPolicy.findDrainedWorker(cluster.state, cluster.metadata, Set.of()))
         .isEqualTo(Optional.of(cluster.getWorker(2)).filter(worker -> expectedDrained));
   }
 }

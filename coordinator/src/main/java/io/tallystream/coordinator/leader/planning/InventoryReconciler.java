@@ -1,0 +1,164 @@
+package io.tallystream.coordinator.leader.planning;
+
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import java.util.Collection;
+import java.util.HashMap;
+import io.tallystream.coordinator.leader.context.LeaderContext;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
+import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.coordinator.leader.state.UnreportedInput;
+import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.coordinator.leader.state.WorkerView;
+
+/**
+ * Tells a worker that has started, or has lost a block, when every acknowledged block that its disk
+ * may lack is planned or durable again. Only from then on does its inventory show which blocks an
+ * unreachable worker can have acknowledged with it.
+ */
+public final class InventoryReconciler {
+  public static final AlarmType INPUT_UNREPORTED =
+      new AlarmType(
+          "input_unreported",
+          "Start or reconnect the unreachable workers. If they are lost for good, run 'tally cluster remove-worker --accept-loss NAME' for each.");
+
+  private static final int MAX_LISTED_WORKER_COUNT = 10;
+
+  private final LeaderContext context;
+  private final ClusterState state;
+  private final ReportTimes reportTimes = new ReportTimes();
+  private final Map<String, Long> reconciledIdsByName = new HashMap<>();
+  private final Map<String, Long> joinMillisByName = new HashMap<>();
+
+  /** The inventories of the current round, which all existed at {@link #roundMillis}. */
+  private final Map<String, Long> pendingIdsByName = new HashMap<>();
+
+  private long roundMillis;
+
+  /** By segment, an index above every block acknowledged before the round; null until known. */
+  private @Nullable Map<SegmentId, Long> segmentEnds;
+
+  private long completeMillis;
+
+  public InventoryReconciler(LeaderContext context, ClusterState state) {
+    this.context = context;
+    this.state = state;
+    completeMillis = state.startMillis;
+  }
+
+  /** Records that this leader proposes {@code workerName}, which has no block yet, as a member. */
+  public void recordJoin(String workerName) {
+    joinMillisByName.put(workerName, context.getMonotonicMillis());
+  }
+
+  public void addToPoll(WorkerView worker, WorkerPoll.Builder poll) {
+    if (!worker.isReconciled()) {
+      poll.setReconciledInventoryId(reconciledIdsByName.getOrDefault(worker.name, 0L));
+    }
+  }
+
+  /** Called on every tick, before its polls. */
+  public void reconcileInventories() {
+    long nowMillis = context.getMonotonicMillis();
+    reconcileNewMembers(nowMillis);
+    List<WorkerView> holders = new UnreportedInput(state).listPossibleHolders();
+    if (holders.isEmpty()) {
+      completeMillis = nowMillis;
+      context.alarms.clearAlarm(INPUT_UNREPORTED, "");
+      advanceRound(nowMillis);
+    } else if (nowMillis - completeMillis > Timeouts.LOSS_MILLIS) {
+      context.alarms.raiseAlarm(INPUT_UNREPORTED, "", describeHolders(holders));
+    }
+  }
+
+  /** A member that reports before it could have restarted has lost nothing. */
+  private void reconcileNewMembers(long nowMillis) {
+    joinMillisByName.values().removeIf(joinMillis -> nowMillis - joinMillis > Timeouts.RESTART_MILLIS);
+    for (String name : List.copyOf(joinMillisByName.keySet())) {
+      WorkerView worker = state.workers.findWorker(name);
+      if (worker != null && worker.getReport().getReportNumber() > 0) {
+        joinMillisByName.remove(name);
+        reconciledIdsByName.put(name, worker.getReport().getUnreconciledInventoryId());
+      }
+    }
+  }
+
+  private void advanceRound(long nowMillis) {
+    Collection<WorkerView> workers = state.workers.getWorkers();
+    if (pendingIdsByName.isEmpty()) {
+      startRound(workers, nowMillis);
+      if (pendingIdsByName.isEmpty()) {
+        return;
+      }
+    }
+    reportTimes.startRound(workers, nowMillis);
+    OptionalLong reportedUntilMillis =
+        reportTimes.findReportedUntilMillis(workers, state.cluster.getDurableDomainCount());
+    if (reportedUntilMillis.orElse(Long.MIN_VALUE) < roundMillis) {
+      return;
+    }
+    Map<SegmentId, Long> ends = segmentEnds == null ? findSegmentEnds() : segmentEnds;
+    segmentEnds = ends;
+    if (state.blocks.getSegments().stream()
+        .allMatch(
+            segment ->
+                listSingleCopies(segment).stream()
+                    .allMatch(span -> span.start() >= ends.getOrDefault(segment.id, 0L)))) {
+      reconciledIdsByName.putAll(pendingIdsByName);
+      pendingIdsByName.clear();
+    }
+  }
+
+  private void startRound(Collection<WorkerView> workers, long nowMillis) {
+    roundMillis = nowMillis;
+    segmentEnds = null;
+    for (WorkerView worker : workers) {
+      long inventoryId = worker.getReport().getUnreconciledInventoryId();
+      if (inventoryId != 0 && inventoryId != reconciledIdsByName.getOrDefault(worker.name, 0L)) {
+        pendingIdsByName.put(worker.name, inventoryId);
+      }
+    }
+  }
+
+  private Map<SegmentId, Long> findSegmentEnds() {
+    Map<SegmentId, Long> ends = new HashMap<>();
+    for (SegmentView segment : state.blocks.getSegments()) {
+      listSingleCopies(segment).forEach(span -> ends.put(segment.id, span.end()));
+    }
+    return ends;
+  }
+
+  /** Returns the unplanned blocks that live workers hold, but in too few domains. */
+  private List<Span> listSingleCopies(SegmentView segment) {
+    return segment.listSpans(context.metadata.getPlannedBlocks().getBlocks(segment.id)).stream()
+        .filter(
+            span -> {
+              int domainCount = WorkerRegistry.countDomains(span.listLiveReplicas());
+              return domainCount > 0 && domainCount < state.cluster.getDurableDomainCount();
+            })
+        .toList();
+  }
+
+  private static String describeHolders(List<WorkerView> holders) {
+    List<String> liveNames = listNames(holders, true);
+    return "Acknowledged records may exist only on the unreachable workers %s%s. The watermark, expiry and the removal of these workers wait."
+        .formatted(
+            listNames(holders, false),
+            liveNames.isEmpty() ? "" : ", because %s restarted or lost data".formatted(liveNames));
+  }
+
+  private static List<String> listNames(List<WorkerView> workers, boolean live) {
+    return workers.stream()
+        .filter(worker -> worker.isLive() == live)
+        .map(worker -> worker.name)
+        .limit(MAX_LISTED_WORKER_COUNT)
+        .toList();
+  }
+}

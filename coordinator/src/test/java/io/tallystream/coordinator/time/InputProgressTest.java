@@ -1,0 +1,32 @@
+package io.tallystream.coordinator.time;
+
+import java.util.Map;
+import java.util.OptionalLong;
+import io.tallystream.protocol.SegmentId;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class InputProgressTest {
+  private final InputProgress progress = new InputProgress(1_000, 0);
+
+  @Test
+  void capsQueuedWatermarkByStreamThatWaitedInTheBacklog() {
+    Map<SegmentId, InputProgress.Unplanned> backlog =
+        Map.of(new SegmentId(1, 1), new InputProgress.Unplanned(0, 10));
+    allocateBatch(1_000, backlog, 100);
+    allocateBatch(2_000, backlog, 900);
+    allocateBatch(3_000, Map.of(new SegmentId(1, 1), new InputProgress.Unplanned(5, 20)), 900);
+
+    allocateBatch(4_000, Map.of(new SegmentId(1, 1), new InputProgress.Unplanned(10, 30)), 200);
+
+    assertThat(progress.findWatermarkMillis()).hasValue(200);
+  }
+
+  private void allocateBatch(
+      long nowMillis, Map<SegmentId, InputProgress.Unplanned> unplanned, long proposedMillis) {
+    progress.startAllocation(nowMillis, unplanned, OptionalLong.of(nowMillis));
+    progress.proposeWatermark(proposedMillis);
+    progress.finishAllocation(nowMillis);
+  }
+}

@@ -1,0 +1,154 @@
+package io.tallystream.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import io.tallystream.simulation.cluster.SimulatedNode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.simulation.fault.Faults.ActiveFault;
+
+/** Input that the leader cannot see: it is on unreachable workers, or waits at the sites. */
+class UnreportedInputTest extends ScenarioTestBase {
+  private final List<SimulatedNode> removed = new ArrayList<>();
+
+  @SeededTest
+  void keepsStoppedWorkerThatHasTheOnlyCopy(long seed) {
+    startSixWorkers(seed);
+    ActiveFault outage = leaveOnlyCopiesOn(getWorker(4));
+
+    requestRemoval(getWorker(4));
+    simulator.runFor(20_000);
+    faults.killNodes(List.of(getLeader())).endFault();
+    simulator.runFor(20_000);
+
+    assertThat(removed).isEmpty();
+    assertThat(waitForAlarm("may exist only")).contains("[worker-4], because [worker-1]");
+    outage.endFault();
+    run.waitUntil("the removal", () -> !removed.isEmpty());
+    run.finishRun();
+  }
+
+  @SeededTest
+  void holdsWatermarkForOnlyCopiesOnStoppedWorker(long seed) {
+    startSixWorkers(seed);
+    long faultMillis = SimulatedHost.START_WALL_CLOCK_MILLIS + simulator.getNowMillis();
+    ActiveFault outage = leaveOnlyCopiesOn(getWorker(4));
+
+    simulator.runFor(20_000);
+
+    assertThat(getLastHeader().getWatermarkMillis()).isLessThanOrEqualTo(faultMillis);
+    outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void keepsIsolatedWorkersThatCanAcknowledge(long seed) {
+    startSixWorkers(seed);
+    List<SimulatedNode> pair = List.of(getWorker(1), getWorker(4));
+    ActiveFault isolation = separateFromOtherNodes(pair);
+
+    pair.forEach(this::requestRemoval);
+    simulator.runFor(30_000);
+
+    assertThat(removed).isEmpty();
+    isolation.endFault();
+    run.waitUntil("the removals", () -> removed.size() == 2);
+    run.finishRun();
+  }
+
+  @SeededTest
+  void removesDeadWorkerAfterFailoverAndAddition(long seed) {
+    startSixWorkers(seed);
+    SimulatedNode dead = getWorker(4);
+    faults.killNodes(List.of(dead, getLeader()));
+    run.waitForBatches(5);
+    faults.getResizer().addWorker("added");
+    run.waitUntil("the addition", () -> !faults.getResizer().isResizing());
+    long watermarkMillis = getLastHeader().getWatermarkMillis();
+    simulator.runFor(10_000);
+
+    assertThat(getLastHeader().getWatermarkMillis()).isGreaterThan(watermarkMillis + 5_000);
+    requestRemoval(dead);
+    run.waitUntil("the removal", () -> !removed.isEmpty());
+  }
+
+  @SeededTest
+  void resumesWatermarkOnceLossIsAccepted(long seed) {
+    startSixWorkers(seed);
+    SimulatedNode dead = getWorker(4);
+    faults.killNodes(List.of(dead));
+    faults.killNodes(List.of(getWorker(1))).endFault();
+    waitForAlarm("may exist only");
+    long watermarkMillis = getLastHeader().getWatermarkMillis();
+
+    faults.getResizer().removeLostWorker(dead, () -> removed.add(dead));
+
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    run.waitForBatches(10);
+    assertThat(removed).containsExactly(dead);
+    assertThat(getLastHeader().getWatermarkMillis()).isGreaterThan(watermarkMillis + 5_000);
+  }
+
+  @SeededTest
+  void stopsExpiryTimeWhileOneOfTwoDomainsIsDown(long seed) {
+    shape.setWorkerCount(2);
+    startCluster(seed);
+    assertExpiryTimeStopsDuring(faults.killNodes(List.of(getWorker(1))));
+  }
+
+  @SeededTest
+  void stopsExpiryTimeWhileLiveWorkersRefuseInput(long seed) {
+    shape.setWorkerCount(2);
+    startCluster(seed);
+    assertExpiryTimeStopsDuring(
+        faults.separateHosts(List.of(getWorker(0).getHost()), List.of(getWorker(1).getHost())));
+  }
+
+  private void assertExpiryTimeStopsDuring(ActiveFault fault) {
+    long expiryTimeMillis = getLastHeader().getTimes().getExpiryTimeMillis();
+    simulator.runFor(90_000);
+    fault.endFault();
+    long batch = getLastHeader().getBatch();
+    run.waitUntil("a new plan", () -> getLastHeader().getBatch() > batch);
+
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis() - expiryTimeMillis)
+        .isLessThan(10_000);
+    run.finishRun();
+  }
+
+  /** Workers 1 and 4 are not neighbours on the ring, so no earlier block depends on them alone. */
+  private void startSixWorkers(long seed) {
+    shape.setWorkerCount(6);
+    startCluster(seed);
+  }
+
+  /** Lets {@code holder} acknowledge with worker 1, stops it, and empties the disk of worker 1. */
+  private ActiveFault leaveOnlyCopiesOn(SimulatedNode holder) {
+    List<SimulatedNode> pair = List.of(getWorker(1), holder);
+    List<SimulatedNode> others = new ArrayList<>(cluster.listNodes(Role.WORKER));
+    others.removeAll(pair);
+    ActiveFault isolation = separateFromOtherNodes(pair);
+    ActiveFault sitesReachOnlyPair = separateSitesFrom(others);
+    int acknowledgedCount = getAcknowledgedCount();
+    run.waitUntil("input on the pair", () -> getAcknowledgedCount() > acknowledgedCount + 100);
+    ActiveFault outage = faults.killNodes(List.of(holder));
+    wipeNodes(List.of(getWorker(1)));
+    isolation.endFault();
+    sitesReachOnlyPair.endFault();
+    return outage;
+  }
+
+  private void requestRemoval(SimulatedNode worker) {
+    faults
+        .getResizer()
+        .removeWorker(
+            worker,
+            () -> {
+              worker.retireNode();
+              removed.add(worker);
+            });
+  }
+}
