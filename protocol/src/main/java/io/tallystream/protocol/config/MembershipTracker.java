@@ -170,6 +170,7 @@ public final class MembershipTracker {
     }
     Map<String, WorkerMember> members = Members.indexMembers(membership);
     coordinatorNames.forEach(members::remove);
+    members.values().removeIf(member -> member.getHost().isEmpty());
     members.values().forEach(member -> messenger.addPeer(Members.toNode(member)));
   }
 

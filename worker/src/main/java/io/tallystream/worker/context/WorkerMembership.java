@@ -1,5 +1,7 @@
 package io.tallystream.worker.context;
 
+import io.tallystream.runtime.Endpoint;
+
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.MembershipTracker;
@@ -64,6 +66,18 @@ public final class WorkerMembership {
 
   public List<NodeSpec> getActiveWorkers() {
     return activeWorkers;
+  }
+
+  /** Returns the workers to announce to sites, without addresses from before a relocation. */
+  public List<Endpoint> listSiteEndpoints() {
+    Membership membership = tracker.getMembership();
+    if (Members.isLogged(membership) && Members.isRelocated(cluster, membership)) {
+      return List.of();
+    }
+    return activeWorkers.stream()
+        .filter(worker -> !worker.host().isEmpty())
+        .map(NodeSpec::getSiteEndpoint)
+        .toList();
   }
 
   public void addListener(Runnable listener) {

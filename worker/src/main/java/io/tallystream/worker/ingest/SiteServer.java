@@ -1,5 +1,7 @@
 package io.tallystream.worker.ingest;
 
+import io.tallystream.runtime.EventLoop.Timer;
+
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
@@ -126,7 +128,7 @@ public final class SiteServer {
     return SiteCodec.encodeMessage(
         new WorkerList(
             context.node().getSiteEndpoint(),
-            context.roster().getActiveWorkers().stream().map(NodeSpec::getSiteEndpoint).toList()));
+            context.roster().listSiteEndpoints()));
   }
 
   private void announceWorkers() {

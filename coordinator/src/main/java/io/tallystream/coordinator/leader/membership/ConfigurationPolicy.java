@@ -47,12 +47,13 @@ public record ConfigurationPolicy(ClusterSpec cluster) {
     }
     List<WorkerMember> moved = new ArrayList<>();
     if (Members.isRelocated(cluster, logged)) {
-      Map<String, WorkerMember> members = Members.indexMembers(logged);
-      for (NodeSpec node : cluster.nodes()) {
-        WorkerMember member = members.get(node.name());
-        if (member != null) {
-          moved.add(Members.toMember(node, member.getState()));
-        }
+      for (WorkerMember member : Members.indexMembers(logged).values()) {
+        // The old address of a member that the file lacks may belong to the original cluster.
+        moved.add(
+            cluster
+                .findNode(member.getName())
+                .map(node -> Members.toMember(node, member.getState()))
+                .orElseGet(() -> member.toBuilder().clearHost().build()));
       }
     }
     return moved.isEmpty() && logged.getSingleCopy() == cluster.singleCopy()

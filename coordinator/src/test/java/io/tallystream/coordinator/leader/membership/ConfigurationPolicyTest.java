@@ -72,6 +72,16 @@ class ConfigurationPolicyTest {
         .contains(LOGGED.toBuilder().setVersion(2).setSingleCopy(true).build());
   }
 
+  @Test
+  void relocationClearsAddressOfUnlistedMember() {
+    NodeSpec moved = new NodeSpec("first", Role.WORKER, "a", "new-host", 1, 2, 3);
+
+    Membership next =
+        new ConfigurationPolicy(createSpec(true, moved)).planLeaderChange(LOGGED).orElseThrow();
+
+    assertThat(next.getWorkersList()).extracting(WorkerMember::getHost).containsExactly("new-host", "");
+  }
+
   private static List<WorkerMember> listWorkers(Decision decision) {
     return ((Change) decision).next().getWorkersList();
   }
