@@ -13,12 +13,12 @@ import io.tallystream.runtime.Checksums;
  * {@code encodedRuns} (varint), {@code encodedRuns}, {@code frameBodies}. Only the receiver
  * computes the checksum, so it also covers the time that the block spends in any worker's memory.
  *
- * @param encodedRuns a {@link RunList} with one run per frame
+ * @param encodedRuns a {@link RunList} with one run per frame; from version 3 on, with its time spans
  * @param frameBodies for each run in order, its records as {@code Columns.writeRows} encodes the
  *     job's input schema
  */
 public record Block(ByteSlice encodedRuns, ByteSlice frameBodies) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int CHECKED_OFFSET = 1 + Integer.BYTES;
 
   public static Block decodeBlock(ByteSlice encoded) {

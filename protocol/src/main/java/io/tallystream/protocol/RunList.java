@@ -1,5 +1,10 @@
 package io.tallystream.protocol;
 
+import java.util.Arrays;
+
+import io.tallystream.api.data.BitPacking;
+import io.tallystream.protocol.time.EventTimeLimits;
+
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteWriter;
@@ -10,12 +15,19 @@ import io.tallystream.api.sink.SinkManifest;
 /**
  * A list of runs: consecutive sequences of one stream, with their latest event time. Encoded, it is
  * the run count as a varint followed by five packed columns; an empty list may be zero bytes.
+ *
+ * <p>The list of a block may be followed by a sixth column, the span of each run's event times.
  */
 public final class RunList {
   /** The limit on the runs in one encoded list, unless it has at least a bit for each. */
   private static final int MAX_UNSIZED_RUN_COUNT = 1 << 22;
 
+  private static final long[] NO_SPANS = {};
+
   private final Columns columns = new Columns(SinkManifest.RUN_SCHEMA, 8);
+
+  /** By run, the latest minus the earliest event time. Runs beyond its length have 0. */
+  private long[] timeSpans = NO_SPANS;
 
   public static RunList decodeRuns(ByteString encoded) {
     RunList runs = new RunList();
@@ -51,6 +63,33 @@ public final class RunList {
     columns.writeRows(0, getRunCount(), output);
   }
 
+  /** Appends the spans, unless none exceeds {@link EventTimeLimits#CLOCK_TOLERANCE_MILLIS}. */
+  public void writeTimeSpans(ByteWriter output) {
+    if (timeSpans.length > 0) {
+      BitPacking.writeColumn(Arrays.copyOf(timeSpans, getRunCount()), 0, getRunCount(), output);
+    }
+  }
+
+  /** Reads the spans of all runs, if {@code input} has any bytes left. */
+  public void readTimeSpans(ByteReader input) {
+    if (input.getRemaining() > 0) {
+      timeSpans = new long[getRunCount()];
+      BitPacking.readColumn(input, timeSpans, 0, getRunCount());
+    }
+  }
+
+  /** Sets the earliest event time of the last run. */
+  public void setMinEventTime(long minEventTime) {
+    int runIndex = getRunCount() - 1;
+    long spanMillis = getMaxEventTime(runIndex) - minEventTime;
+    if (spanMillis > EventTimeLimits.CLOCK_TOLERANCE_MILLIS) {
+      if (runIndex >= timeSpans.length) {
+        timeSpans = Arrays.copyOf(timeSpans, 2 * runIndex + 1);
+      }
+      timeSpans[runIndex] = spanMillis;
+    }
+  }
+
   public void addRun(
       long siteId, long streamId, long firstSequence, long count, long maxEventTime) {
     int runIndex = columns.addRows(1);
@@ -63,6 +102,7 @@ public final class RunList {
 
   public void clear() {
     columns.clear();
+    timeSpans = NO_SPANS;
   }
 
   public int getRunCount() {
@@ -87,6 +127,11 @@ public final class RunList {
 
   public long getMaxEventTime(int runIndex) {
     return columns.getLong(4, runIndex);
+  }
+
+  /** Returns the earliest event time, or the latest if the span is short or unknown. */
+  public long getMinEventTime(int runIndex) {
+    return getMaxEventTime(runIndex) - (runIndex < timeSpans.length ? timeSpans[runIndex] : 0);
   }
 
   /** Different runs take at least a bit each, so every list of accepted runs can be read. */

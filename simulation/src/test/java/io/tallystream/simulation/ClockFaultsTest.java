@@ -1,5 +1,7 @@
 package io.tallystream.simulation;
 
+import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
@@ -132,6 +134,18 @@ class ClockFaultsTest extends ScenarioTestBase {
     simulator.runFor(65_000);
     run.finishRun();
     assertThat(getLastHeader().getWatermarkMillis()).isGreaterThan(stopMillis - 2_000);
+  }
+
+  @Test
+  void followsTheSlowestStreamWithABatchIntervalAboveTheIdleTimeout() {
+    shape.setBatchIntervalMillis(61_000);
+    traffic = new TrafficProfile(2, 1, 1, 100, 0, 0, 0, 0, false, 0, 0, 600_000, 0);
+    createCluster(1);
+
+    simulator.runFor(4 * 61_000);
+
+    assertThat(getLastHeader().getCutTimeMillis() - getLastHeader().getWatermarkMillis())
+        .isBetween(600_000L, 800_000L);
   }
 
   /** The bound is far below {@link #JUMP_MILLIS}, and above the duration of a restart. */

@@ -42,12 +42,17 @@ abstract class ScenarioTestBase {
 
   /** Starts the cluster, and returns at a random instant after some batches were published. */
   void startCluster(long seed) {
+    createCluster(seed);
+    run.waitForBatches(10);
+    simulator.runFor(simulator.getRandom().nextInt(2_000));
+  }
+
+  /** Creates the cluster without advancing simulated time. */
+  void createCluster(long seed) {
     simulator = new Simulator(seed);
     run = new SimulationRun(simulator, shape, traffic, model);
     cluster = run.getCluster();
     faults = run.getFaults();
-    run.waitForBatches(10);
-    simulator.runFor(simulator.getRandom().nextInt(2_000));
   }
 
   SimulatedNode getLeader() {

@@ -86,7 +86,9 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     for (ByteString encodedRuns : allocatedRange.getBlockRunsList()) {
       blockStartIndex = rangeRecordCount;
       blockRuns.clear();
-      blockRuns.readRuns(new ByteReader(ByteStrings.toSlice(encodedRuns)));
+      ByteReader input = new ByteReader(ByteStrings.toSlice(encodedRuns));
+      blockRuns.readRuns(input);
+      blockRuns.readTimeSpans(input);
       index.prefetchStreams(blockRuns);
       for (runIndex = 0; runIndex < blockRuns.getRunCount(); runIndex++) {
         index.insertRun(blockRuns, runIndex, this);
@@ -99,6 +101,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   @Override
   public void visitAccepted(long firstSequence, long count) {
     addPart(acceptedRuns, firstSequence, count);
+    acceptedRuns.setMinEventTime(blockRuns.getMinEventTime(runIndex));
     acceptedCount += count;
     maxAcceptedEventTime = Math.max(maxAcceptedEventTime, blockRuns.getMaxEventTime(runIndex));
   }

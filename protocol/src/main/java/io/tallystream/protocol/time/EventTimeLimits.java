@@ -15,6 +15,9 @@ public final class EventTimeLimits {
   /** Starts the reason for any other invalid time; the likely cause follows. */
   public static final String REASON_PREFIX = "implausible_time: ";
 
+  /** An event time this far ahead of the coordinators' clocks still counts as current. */
+  public static final long CLOCK_TOLERANCE_MILLIS = 10_000;
+
   private static final long YEAR_2001_SECONDS = 978_307_200L;
   private static final long YEAR_2100_SECONDS = 4_102_444_800L;
 

@@ -1,5 +1,7 @@
 package io.tallystream.protocol.time;
 
+import java.util.OptionalLong;
+
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
@@ -63,21 +65,42 @@ public final class StreamTimes {
   private int[] rowIndexes = new int[0];
   private long latestEventTimeMillis = Long.MIN_VALUE;
 
+  /** The expiry time since which every valid event time has been in the future. */
+  private OptionalLong futureSinceMillis = OptionalLong.empty();
+
   /** Adds the accepted runs of a batch, and drops the idle streams. */
   public void addBatch(long cutTimeMillis, BatchTimes times, RunList acceptedRuns) {
     removeStreams(cutTimeMillis, times);
     updates.clear();
+    long currentMillis =
+        Math.min(
+            times.getLatestArrivalMillis() + EventTimeLimits.CLOCK_TOLERANCE_MILLIS,
+            times.getMaxEventTimeMillis());
+    boolean hasFutureRun = false;
     for (int runIndex = 0; runIndex < acceptedRuns.getRunCount(); runIndex++) {
       long timeMillis = acceptedRuns.getMaxEventTime(runIndex);
+      if (timeMillis > currentMillis) {
+        // A record that is dated in the future does not show how far its stream has come.
+        timeMillis = acceptedRuns.getMinEventTime(runIndex);
+      }
       // A run without event times has the time 0.
-      if (timeMillis != 0 && EventTimeLimits.isValid(timeMillis, times)) {
-        // The cap keeps a site whose clock is ahead from closing windows early.
+      if (timeMillis == 0 || !EventTimeLimits.isValid(timeMillis, times)) {
+        continue;
+      }
+      if (timeMillis > currentMillis) {
+        hasFutureRun = true;
+      } else {
         addUpdate(
             acceptedRuns.getSiteId(runIndex),
             acceptedRuns.getStreamId(runIndex),
             Math.min(timeMillis, cutTimeMillis),
             times.getExpiryTimeMillis());
       }
+    }
+    if (updates.getRowCount() > 0) {
+      futureSinceMillis = OptionalLong.empty();
+    } else if (hasFutureRun) {
+      addFutureBatch(cutTimeMillis, times);
     }
     if (streams.getRowCount() + updates.getRowCount() > MAX_STREAM_COUNT) {
       redirectUntrackedUpdates();
@@ -132,6 +155,7 @@ public final class StreamTimes {
           .addLastActiveMillis(rows.getLong(LAST_ACTIVE, row));
     }
     samples.writeSnapshot(snapshot);
+    futureSinceMillis.ifPresent(snapshot::setFutureSinceMillis);
     return snapshot.build();
   }
 
@@ -153,8 +177,20 @@ public final class StreamTimes {
     }
     applyUpdates();
     samples.readSnapshot(snapshot);
+    if (snapshot.hasFutureSinceMillis()) {
+      futureSinceMillis = OptionalLong.of(snapshot.getFutureSinceMillis());
+    }
     if (snapshot.hasLatestEventTimeMillis()) {
       latestEventTimeMillis = snapshot.getLatestEventTimeMillis();
+    }
+  }
+
+  /** Follows plan time once all input has been dated in the future for the idle timeout. */
+  private void addFutureBatch(long cutTimeMillis, BatchTimes times) {
+    long sinceMillis = futureSinceMillis.orElse(times.getExpiryTimeMillis());
+    futureSinceMillis = OptionalLong.of(sinceMillis);
+    if (times.getExpiryTimeMillis() - sinceMillis >= times.getIdleTimeoutMillis()) {
+      latestEventTimeMillis = cutTimeMillis;
     }
   }
 

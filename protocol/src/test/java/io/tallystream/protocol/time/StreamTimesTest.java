@@ -1,5 +1,10 @@
 package io.tallystream.protocol.time;
 
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteWriter;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.job.TimeOptions;
@@ -34,7 +39,7 @@ class StreamTimesTest {
         elapsedMillis <= 3 * HOUR_MILLIS;
         elapsedMillis += MINUTE_MILLIS / 2) {
       long nowMillis = NOW_MILLIS + elapsedMillis;
-      addBatchAt(elapsedMillis, nowMillis, nowMillis + HOUR_MILLIS, nowMillis - 5 * HOUR_MILLIS);
+      addBatchAt(elapsedMillis, nowMillis, nowMillis + 5_000, nowMillis - 5 * HOUR_MILLIS);
       assertThat(nowMillis - computeWatermark(streams, elapsedMillis).timeMillis())
           .isEqualTo(elapsedMillis < HOUR_MILLIS ? 5 * HOUR_MILLIS : HOUR_MILLIS);
     }
@@ -60,6 +65,50 @@ class StreamTimesTest {
     addBatch(NOW_MILLIS, NOW_MILLIS - 5 * HOUR_MILLIS, NOW_MILLIS / 1000, 20_270_105_100_000L);
 
     assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 5 * HOUR_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {NOW_MILLIS + HOUR_MILLIS, 2_085_978_496_000L})
+  void countsRunWithMisdatedRecordFromItsEarliestTime(long misdatedMillis) {
+    RunList written = new RunList();
+    written.addRun(0, 0, 0, 1, NOW_MILLIS);
+    written.addRun(1, 0, 0, 100, misdatedMillis);
+    written.setMinEventTime(NOW_MILLIS - 20 * MINUTE_MILLIS);
+    written.addRun(2, 0, 0, 1, NOW_MILLIS);
+    ByteWriter output = new ByteWriter(0);
+    written.writeRuns(output);
+    written.writeTimeSpans(output);
+    ByteReader input = new ByteReader(output.asSlice());
+    RunList runs = new RunList();
+    runs.readRuns(input);
+    runs.readTimeSpans(input);
+
+    streams.addBatch(NOW_MILLIS, createTimes(0, NOW_MILLIS), runs);
+
+    assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 20 * MINUTE_MILLIS);
+  }
+
+  @Test
+  void futureRecordAloneDoesNotAdvanceItsStream() {
+    addBatch(NOW_MILLIS, NOW_MILLIS + HOUR_MILLIS);
+    assertThat(streams.computeWatermark(createTimes(0, NOW_MILLIS), 0)).isEmpty();
+
+    addBatch(NOW_MILLIS, NOW_MILLIS - 20 * MINUTE_MILLIS);
+    addBatch(NOW_MILLIS, NOW_MILLIS + HOUR_MILLIS);
+
+    assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 20 * MINUTE_MILLIS);
+  }
+
+  @Test
+  void followsPlanTimeWhileAllInputIsAheadAlsoAfterASnapshot() {
+    addBatch(NOW_MILLIS, NOW_MILLIS + HOUR_MILLIS);
+    StreamTimes restored = new StreamTimes();
+    restored.readSnapshot(streams.writeSnapshot());
+    assertThat(restored.writeSnapshot().hasFutureSinceMillis()).isTrue();
+
+    addBatchAt(MINUTE_MILLIS, NOW_MILLIS + MINUTE_MILLIS, NOW_MILLIS + 61 * MINUTE_MILLIS);
+
+    assertThat(computeWatermark(streams, MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS + MINUTE_MILLIS);
   }
 
   @Test

@@ -53,6 +53,7 @@ final class BlockBuilder {
         frame.firstSequence(),
         frame.recordCount(),
         frame.maxEventTime());
+    runs.setMinEventTime(frame.minEventTime());
     bodies.writeBytes(frame.body());
     recordCount += frame.recordCount();
   }
@@ -60,6 +61,7 @@ final class BlockBuilder {
   /** Returns the encoded block and starts an empty one. */
   ByteSlice finishBlock() {
     runs.writeRuns(encodedRuns);
+    runs.writeTimeSpans(encodedRuns);
     ByteSlice block = new Block(encodedRuns.asSlice(), bodies.asSlice()).encodeBlock();
     runs.clear();
     encodedRuns.clear();

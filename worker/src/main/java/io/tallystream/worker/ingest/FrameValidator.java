@@ -1,5 +1,7 @@
 package io.tallystream.worker.ingest;
 
+import io.tallystream.api.job.TimeOptions;
+
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -43,8 +45,9 @@ final class FrameValidator {
     Placeholder placeholder = Placeholder.readIfPresent(input);
     if (placeholder != null) {
       checkPlaceholder(placeholder, recordCount, input.getRemaining());
-      return new ValidFrame(siteId, streamId, firstSequence, recordCount, 0, body);
+      return new ValidFrame(siteId, streamId, firstSequence, recordCount, 0, 0, body);
     }
+    long minEventTime = 0;
     long maxEventTime = 0;
     for (int fieldIndex = 0; fieldIndex < fields.length; fieldIndex++) {
       Field field = fields[fieldIndex];
@@ -59,6 +62,7 @@ final class FrameValidator {
       BitPacking.readColumn(new ByteReader(column), values, 0, recordCount);
       long maximum = checkValues(field, firstSequence, recordCount);
       if (fieldIndex == eventTimeIndex) {
+        minEventTime = findMinEventTime(recordCount, maximum);
         maxEventTime = maximum;
       } else if (field.type() == FieldType.STRING) {
         checkStrings(field, input, firstSequence, recordCount);
@@ -68,7 +72,7 @@ final class FrameValidator {
       throw new MalformedDataException(
           "body has %d bytes after its %d fields".formatted(input.getRemaining(), fields.length));
     }
-    return new ValidFrame(siteId, streamId, firstSequence, recordCount, maxEventTime, body);
+    return new ValidFrame(siteId, streamId, firstSequence, recordCount, minEventTime, maxEventTime, body);
   }
 
   private static void checkPlaceholder(
@@ -109,6 +113,18 @@ final class FrameValidator {
       }
     }
     return maximum;
+  }
+
+  /** Skips the decoded times that are omitted, in another unit or from a clock that was reset. */
+  private long findMinEventTime(int recordCount, long maxEventTime) {
+    long plausibleMillis = TimeOptions.DEFAULTS.minEventTimeMillis();
+    long minimum = maxEventTime;
+    for (int index = 0; index < recordCount; index++) {
+      if (values[index] >= plausibleMillis) {
+        minimum = Math.min(minimum, values[index]);
+      }
+    }
+    return minimum;
   }
 
   private String describeError(Field field, int index) {

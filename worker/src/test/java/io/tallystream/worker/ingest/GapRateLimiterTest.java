@@ -91,6 +91,6 @@ class GapRateLimiterTest {
   }
 
   private static ValidFrame createFrame(long siteId, long sequence) {
-    return new ValidFrame(siteId, 1, sequence, 1, 0, ByteSlice.EMPTY);
+    return new ValidFrame(siteId, 1, sequence, 1, 0, 0, ByteSlice.EMPTY);
   }
 }
