@@ -1,13 +1,12 @@
 package io.tallystream.cli;
 
-import picocli.CommandLine.Option;
-
 import io.tallystream.cluster.ClusterResizer;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -35,12 +34,7 @@ final class ClusterRemoveWorkerCommand implements Callable<Integer> {
     command.commandLine().getErr().printf("Draining %s...%n", workerName);
     new ClusterResizer(directoryOption.directory)
         .removeWorker(workerName, acceptLoss, command.commandLine().getErr()::println);
-    command
-        .commandLine()
-        .getErr()
-        .printf(
-            "Removed %s.%n",
-            workerName);
+    command.commandLine().getErr().printf("Removed %s.%n", workerName);
     return ExitCode.SUCCESS;
   }
 }

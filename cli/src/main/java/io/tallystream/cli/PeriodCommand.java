@@ -4,9 +4,11 @@ import io.tallystream.api.job.JobParameters;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobClient;
 import io.tallystream.cluster.job.JobStatus;
+import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.metering.PeriodTotalsJob;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,7 +54,9 @@ final class PeriodCommand {
       long lastClosedDay = PeriodTotalsJob.getLastClosedDay(parameters);
       long batch = status.firstBatch();
       if (period.toEpochDay() > lastClosedDay) {
-        checkEnded(client, parameters);
+        if (!beforeEnd) {
+          checkEnded(period, PeriodTotalsJob.getTimeZone(parameters), client.getTimeStatus());
+        }
         lastClosedDay = period.toEpochDay();
         batch = client.closePeriods(status, period);
       }
@@ -66,22 +70,26 @@ final class PeriodCommand {
               .formatted(result.closedThrough(), result.batch()));
       return ExitCode.SUCCESS;
     }
+  }
 
-    private void checkEnded(JobClient client, JobParameters parameters) {
-      // A period that starts on a short month's last day may have a later cycle day.
-      LocalDate nextStart =
-          period.getDayOfMonth() == period.lengthOfMonth()
-              ? period.plusDays(1).plusMonths(1).minusDays(1)
-              : period.plusMonths(1);
-      LocalDate today =
-          LocalDate.ofInstant(
-              Instant.ofEpochMilli(client.getTimeStatus().computeReachedMillis()),
-              PeriodTotalsJob.getTimeZone(parameters));
-      if (!beforeEnd && today.isBefore(nextStart)) {
-        throw new ConfigurationException(
-            "the period from %s lasts until %s, and the cluster's date is %s; --before-end closes it anyway"
-                .formatted(period, nextStart.minusDays(1), today));
-      }
+  /** Throws unless {@code period} has ended by both the cluster's time and this machine's clock. */
+  static void checkEnded(LocalDate period, ZoneId zone, TimeStatus time) {
+    // A period that starts on a short month's last day may have a later cycle day.
+    LocalDate nextStart =
+        period.getDayOfMonth() == period.lengthOfMonth()
+            ? period.plusDays(1).plusMonths(1).minusDays(1)
+            : period.plusMonths(1);
+    LocalDate clusterDate =
+        LocalDate.ofInstant(Instant.ofEpochMilli(time.computeReachedMillis()), zone);
+    LocalDate localDate = LocalDate.now(zone);
+    if (clusterDate.isBefore(nextStart) || localDate.isBefore(nextStart)) {
+      throw new ConfigurationException(
+          "the period from %s lasts until %s, and the cluster's date is %s%s; --before-end closes it anyway"
+              .formatted(
+                  period,
+                  nextStart.minusDays(1),
+                  clusterDate,
+                  localDate.equals(clusterDate) ? "" : ", but this machine's is " + localDate));
     }
   }
 }

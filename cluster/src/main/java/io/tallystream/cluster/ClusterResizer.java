@@ -1,7 +1,5 @@
 package io.tallystream.cluster;
 
-import io.tallystream.coordinator.leader.planning.InventoryReconciler;
-
 import static com.typesafe.config.ConfigUtil.quoteString;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -12,6 +10,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.SpecValidator;
 import io.tallystream.cluster.security.SecureClusterSetup;
+import io.tallystream.coordinator.leader.planning.InventoryReconciler;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
@@ -114,7 +113,8 @@ public final class ClusterResizer {
    *
    * @param acceptLoss whether to give up the records that only this worker holds
    */
-  public void removeWorker(String name, boolean acceptLoss, Consumer<String> onProgress) throws IOException {
+  public void removeWorker(String name, boolean acceptLoss, Consumer<String> onProgress)
+      throws IOException {
     SpecValidator.checkName("name", name);
     LocalCluster cluster = openCluster();
     ClusterConfig config = cluster.getConfig();
@@ -169,7 +169,11 @@ public final class ClusterResizer {
   /** A worker that is only cut off from the leader would go on acknowledging records. */
   private static void checkStopped(ClusterConfig config, String name) {
     NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.ADMIN);
-    if (config.spec().findNode(name).flatMap(node -> client.fetchText(node, "/v1/status")).isPresent()) {
+    if (config
+        .spec()
+        .findNode(name)
+        .flatMap(node -> client.fetchText(node, "/v1/status"))
+        .isPresent()) {
       throw new ConfigurationException(
           "%s is running, and --accept-loss is for a worker that is lost; reconnect it to the leader and omit the option"
               .formatted(name));

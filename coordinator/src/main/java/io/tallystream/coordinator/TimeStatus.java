@@ -7,16 +7,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param planTimeMillis the plan time that a batch would get now
  * @param clockMillis the time on which a majority of the coordinators' clocks agree, if any
+ * @param workerClockMillis the time of most workers' clocks, if it contradicts both of these
  * @param watermarkMillis the latest batch's watermark, if it has one
  * @param watermarkHeldBy the stream or backlog that keeps the watermark back; empty if none does
  */
 public record TimeStatus(
     long planTimeMillis,
     @Nullable Long clockMillis,
+    @Nullable Long workerClockMillis,
     @Nullable Long watermarkMillis,
     String watermarkHeldBy) {
-  /** Returns the latest time that both plan time and the agreed clocks have reached. */
+  /**
+   * Returns the latest time that plan time, the agreed clocks and the workers' clocks have reached.
+   */
   public long computeReachedMillis() {
-    return clockMillis == null ? planTimeMillis : Math.min(planTimeMillis, clockMillis);
+    long reachedMillis =
+        clockMillis == null ? planTimeMillis : Math.min(planTimeMillis, clockMillis);
+    return workerClockMillis == null ? reachedMillis : Math.min(reachedMillis, workerClockMillis);
   }
 }

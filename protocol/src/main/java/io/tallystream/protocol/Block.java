@@ -13,7 +13,8 @@ import io.tallystream.runtime.Checksums;
  * {@code encodedRuns} (varint), {@code encodedRuns}, {@code frameBodies}. Only the receiver
  * computes the checksum, so it also covers the time that the block spends in any worker's memory.
  *
- * @param encodedRuns a {@link RunList} with one run per frame; from version 3 on, with its time spans
+ * @param encodedRuns a {@link RunList} with one run per frame; from version 3 on, with its time
+ *     spans
  * @param frameBodies for each run in order, its records as {@code Columns.writeRows} encodes the
  *     job's input schema
  */

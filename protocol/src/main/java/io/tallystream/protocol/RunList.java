@@ -1,16 +1,14 @@
 package io.tallystream.protocol;
 
-import java.util.Arrays;
-
-import io.tallystream.api.data.BitPacking;
-import io.tallystream.protocol.time.EventTimeLimits;
-
 import com.google.protobuf.ByteString;
+import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.SinkManifest;
+import io.tallystream.protocol.time.EventTimeLimits;
+import java.util.Arrays;
 
 /**
  * A list of runs: consecutive sequences of one stream, with their latest event time. Encoded, it is

@@ -1,7 +1,5 @@
 package io.tallystream.simulation;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
@@ -9,7 +7,6 @@ import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
@@ -18,6 +15,7 @@ import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.workload.TrafficProfile;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -146,6 +144,34 @@ class ClockFaultsTest extends ScenarioTestBase {
 
     assertThat(getLastHeader().getCutTimeMillis() - getLastHeader().getWatermarkMillis())
         .isBetween(600_000L, 800_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void defersInputWhileWorkersAndSitesContradictTheClocksOfTheFirstStart(long sign) {
+    createCluster(1);
+    shiftCoordinatorClocks(sign * JUMP_MILLIS);
+
+    waitForAlarm("Most workers' clocks");
+
+    assertThat(getAcknowledgedCount()).isPositive();
+    assertThat(run.getHistory().getPlannedBatch()).isZero();
+    shiftCoordinatorClocks(-sign * JUMP_MILLIS);
+    run.waitForBatches(10);
+    run.finishRun();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void billsWhileOnlyTheWorkersClocksAreWrong(long sign) {
+    createCluster(1);
+    faults.listHosts(Role.WORKER).forEach(host -> host.shiftWallClock(sign * JUMP_MILLIS));
+
+    waitForAlarm("Most workers' clocks");
+    run.waitForBatches(10);
+
+    assertPlanTimeIsTrueTimePlus(0);
+    run.finishRun();
   }
 
   /** The bound is far below {@link #JUMP_MILLIS}, and above the duration of a restart. */

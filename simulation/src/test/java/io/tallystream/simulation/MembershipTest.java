@@ -15,7 +15,6 @@ import io.tallystream.protocol.proto.MembershipResponse;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.Disk;
 import io.tallystream.simulation.cluster.SimulatedNode;
-import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.fault.FileEdits;
 import io.tallystream.simulation.runtime.MessageFaults.Message;

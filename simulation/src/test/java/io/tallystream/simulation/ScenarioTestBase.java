@@ -1,9 +1,8 @@
 package io.tallystream.simulation;
 
-import io.tallystream.protocol.proto.BatchHeader;
-
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;

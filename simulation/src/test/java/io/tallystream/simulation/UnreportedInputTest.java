@@ -1,14 +1,13 @@
 package io.tallystream.simulation;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.tallystream.protocol.config.Role;
-import io.tallystream.simulation.runtime.SimulatedHost;
-import io.tallystream.simulation.cluster.SimulatedNode;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Input that the leader cannot see: it is on unreachable workers, or waits at the sites. */
 class UnreportedInputTest extends ScenarioTestBase {

@@ -1,7 +1,5 @@
 package io.tallystream.coordinator.leader;
 
-import io.tallystream.coordinator.leader.planning.InventoryReconciler;
-
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.MembershipResult;
@@ -23,6 +21,7 @@ import io.tallystream.coordinator.leader.membership.MembershipManager;
 import io.tallystream.coordinator.leader.planning.BatchPlanner;
 import io.tallystream.coordinator.leader.planning.ControlCommandQueue;
 import io.tallystream.coordinator.leader.planning.IdleLoadAborter;
+import io.tallystream.coordinator.leader.planning.InventoryReconciler;
 import io.tallystream.coordinator.leader.planning.TimePlanner;
 import io.tallystream.coordinator.leader.polling.PendingWork;
 import io.tallystream.coordinator.leader.polling.WorkerPoller;

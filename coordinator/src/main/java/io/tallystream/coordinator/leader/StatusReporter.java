@@ -1,7 +1,5 @@
 package io.tallystream.coordinator.leader;
 
-import io.tallystream.coordinator.leader.state.WorkerView;
-
 import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
@@ -15,6 +13,7 @@ import io.tallystream.coordinator.leader.replication.ReleasePolicy;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.Manifest;
 import java.util.ArrayList;

@@ -33,6 +33,7 @@ public final class BatchTimeRules {
    * Returns an allocation with its plan time, its times and the watermark of {@code previous}.
    *
    * @param waitMillis the longest time for which one of its records may have waited, if known
+   * @param latestEventTimeMillis the latest event time of the earlier batches
    * @param acceptClocks whether to set plan time to the agreed time, which {@code clock} must have
    */
   public static BatchAllocation.Builder createAllocation(
@@ -40,6 +41,7 @@ public final class BatchTimeRules {
       PlanClock.Reading clock,
       long expiryTimeMillis,
       OptionalLong waitMillis,
+      long latestEventTimeMillis,
       TimeOptions options,
       boolean acceptClocks) {
     long planTimeMillis =
@@ -50,7 +52,9 @@ public final class BatchTimeRules {
         Math.min(planTimeMillis, clock.earliestClockMillis()) - waitMillis.orElse(0);
     if (previous.getBatch() > 0) {
       earliestMillis =
-          Math.min(earliestMillis, advanceArrival(previous, expiryTimeMillis, planTimeMillis));
+          Math.min(
+              earliestMillis,
+              advanceArrival(previous, expiryTimeMillis, planTimeMillis, latestEventTimeMillis));
     }
     BatchTimes.Builder times =
         previous.getTimes().toBuilder()
@@ -96,10 +100,14 @@ public final class BatchTimeRules {
 
   /**
    * Stands still during a stall, and then advances at twice the speed of time. The senders thus
-   * have as long as the stall lasted to deliver what waited in their spools.
+   * have as long as the stall lasted to deliver what waited in their spools. It skips the rest of a
+   * long outage only as far as records confirm it, since the clocks may be wrong.
    */
   private static long advanceArrival(
-      BatchHeader previous, long expiryTimeMillis, long planTimeMillis) {
+      BatchHeader previous,
+      long expiryTimeMillis,
+      long planTimeMillis,
+      long latestEventTimeMillis) {
     long previousMillis =
         previous.hasTimes()
             ? previous.getTimes().getEarliestArrivalMillis()
@@ -107,7 +115,9 @@ public final class BatchTimeRules {
     long runningMillis = expiryTimeMillis - getExpiryTimeMillis(previous);
     return runningMillis == 0
         ? previousMillis
-        : Math.max(previousMillis + 2 * runningMillis, planTimeMillis - MAX_PAST_STALL_MILLIS);
+        : Math.max(
+            previousMillis + 2 * runningMillis,
+            Math.min(planTimeMillis - MAX_PAST_STALL_MILLIS, latestEventTimeMillis));
   }
 
   private static Optional<ZoneId> findZone(JobParameters parameters) {

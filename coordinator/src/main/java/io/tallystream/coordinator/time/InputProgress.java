@@ -86,7 +86,8 @@ public final class InputProgress {
 
   /**
    * Queues the watermark that the earlier allocations allow, until their concurrent input is
-   * planned. That input may have added a slower stream, so {@code proposedMillis} caps earlier ones.
+   * planned. That input may have added a slower stream, so {@code proposedMillis} caps earlier
+   * ones.
    */
   public void proposeWatermark(long proposedMillis) {
     addBounded(pendingWatermarks, new PendingWatermark(previousAllocationMillis, proposedMillis));

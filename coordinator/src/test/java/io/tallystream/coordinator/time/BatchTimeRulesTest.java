@@ -11,6 +11,7 @@ import io.tallystream.protocol.proto.TimeZoneRules;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class BatchTimeRulesTest {
@@ -25,6 +26,23 @@ class BatchTimeRulesTest {
           .setCutTimeMillis(FUTURE_MILLIS)
           .setWatermarkMillis(FUTURE_MILLIS)
           .build();
+
+  private long latestEventTimeMillis = NOW_MILLIS;
+
+  @Test
+  void longOutageAgesRecordsOnlyOnceNewerRecordsConfirmIt() {
+    LongSupplier arrivalMillis =
+        () ->
+            createAllocation(
+                    createHeader(), FUTURE_MILLIS, FUTURE_MILLIS, NOW_MILLIS + 1_000, false)
+                .getTimes()
+                .getEarliestArrivalMillis();
+    assertThat(arrivalMillis.getAsLong()).isEqualTo(NOW_MILLIS + 2_000);
+
+    latestEventTimeMillis = FUTURE_MILLIS;
+
+    assertThat(arrivalMillis.getAsLong()).isEqualTo(FUTURE_MILLIS - DAY_MILLIS);
+  }
 
   @Test
   void planTimeInTheFutureAgesNoRecord() {
@@ -95,7 +113,7 @@ class BatchTimeRulesTest {
     return BatchHeader.newBuilder().setBatch(1).setCutTimeMillis(NOW_MILLIS).build();
   }
 
-  private static BatchAllocation.Builder createAllocation(
+  private BatchAllocation.Builder createAllocation(
       BatchHeader previous,
       long planTimeMillis,
       long clockMillis,
@@ -105,6 +123,12 @@ class BatchTimeRulesTest {
         new PlanClock.Reading(
             planTimeMillis, OptionalLong.of(clockMillis), clockMillis, clockMillis, 0, List.of());
     return BatchTimeRules.createAllocation(
-        previous, clock, expiryTimeMillis, OptionalLong.of(0), TimeOptions.DEFAULTS, acceptClocks);
+        previous,
+        clock,
+        expiryTimeMillis,
+        OptionalLong.of(0),
+        latestEventTimeMillis,
+        TimeOptions.DEFAULTS,
+        acceptClocks);
   }
 }

@@ -1,11 +1,11 @@
 package io.tallystream.coordinator.time;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.protocol.SegmentId;
 import java.util.Map;
 import java.util.OptionalLong;
-import io.tallystream.protocol.SegmentId;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class InputProgressTest {
   private final InputProgress progress = new InputProgress(1_000, 0);

@@ -1,7 +1,5 @@
 package io.tallystream.protocol.time;
 
-import java.util.OptionalLong;
-
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
@@ -13,6 +11,7 @@ import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The event time that each active stream has reached, and the rule that derives a watermark from
@@ -141,6 +140,11 @@ public final class StreamTimes {
                         rows.getLong(SITE_ID, slowestRow),
                         rows.getLong(STREAM_ID, slowestRow),
                         slowestMillis))));
+  }
+
+  /** Returns the latest event time that any stream has reached, or {@link Long#MIN_VALUE}. */
+  public long getLatestEventTimeMillis() {
+    return latestEventTimeMillis;
   }
 
   public StreamTimesSnapshot writeSnapshot() {

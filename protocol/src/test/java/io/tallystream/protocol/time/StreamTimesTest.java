@@ -1,17 +1,16 @@
 package io.tallystream.protocol.time;
 
-import io.tallystream.api.data.ByteReader;
-import io.tallystream.api.data.ByteWriter;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchTimes;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamTimesTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
@@ -85,7 +84,8 @@ class StreamTimesTest {
 
     streams.addBatch(NOW_MILLIS, createTimes(0, NOW_MILLIS), runs);
 
-    assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 20 * MINUTE_MILLIS);
+    assertThat(computeWatermark(streams, 0).timeMillis())
+        .isEqualTo(NOW_MILLIS - 20 * MINUTE_MILLIS);
   }
 
   @Test
@@ -96,7 +96,8 @@ class StreamTimesTest {
     addBatch(NOW_MILLIS, NOW_MILLIS - 20 * MINUTE_MILLIS);
     addBatch(NOW_MILLIS, NOW_MILLIS + HOUR_MILLIS);
 
-    assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 20 * MINUTE_MILLIS);
+    assertThat(computeWatermark(streams, 0).timeMillis())
+        .isEqualTo(NOW_MILLIS - 20 * MINUTE_MILLIS);
   }
 
   @Test
@@ -108,7 +109,8 @@ class StreamTimesTest {
 
     addBatchAt(MINUTE_MILLIS, NOW_MILLIS + MINUTE_MILLIS, NOW_MILLIS + 61 * MINUTE_MILLIS);
 
-    assertThat(computeWatermark(streams, MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS + MINUTE_MILLIS);
+    assertThat(computeWatermark(streams, MINUTE_MILLIS).timeMillis())
+        .isEqualTo(NOW_MILLIS + MINUTE_MILLIS);
   }
 
   @Test

@@ -80,6 +80,11 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     if (alarm.startsWith("Acknowledged records may exist only")) {
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS) || cluster.hasHadFileError();
     }
+    if (alarm.startsWith("Most workers' clocks")) {
+      return cluster.listNodes().stream()
+          .anyMatch(
+              node -> node.getHost().getMaxClockErrorMillis() > PlanClock.TOLERANCE_MILLIS / 2);
+    }
     if (alarm.contains("has no hot copy")) {
       return cluster.getSpec().getNodes(Role.LEDGER).size() > 1
           && (hasOccurred(LINK_FAULTS)

@@ -1,8 +1,8 @@
 package io.tallystream.worker.context;
 
-import java.util.function.BooleanSupplier;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Reports whether this worker accepts input, and whether its inventory may lack acknowledged

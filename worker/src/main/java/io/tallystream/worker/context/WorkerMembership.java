@@ -1,7 +1,5 @@
 package io.tallystream.worker.context;
 
-import io.tallystream.runtime.Endpoint;
-
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.MembershipTracker;
@@ -10,6 +8,7 @@ import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
+import io.tallystream.runtime.Endpoint;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,10 @@ import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.worker.context.WorkerContext;
 
-/** Reports how busy this worker's machine is, and keeps its load share for the next leader. */
+/**
+ * Reports the load and the clock of this worker's machine, and keeps its load share for the next
+ * leader.
+ */
 final class LoadReporter {
 
   private final ExecutorContext context;
@@ -40,6 +43,7 @@ final class LoadReporter {
       cpuTime = context.environment().readMachineCpuTime();
     }
     report
+        .setWallClockMillis(context.environment().getWallClockMillis())
         .setBusyCpuTicks(cpuTime.busyTicks())
         .setTotalCpuTicks(cpuTime.totalTicks())
         .setLoadSharePercent(sharePercent);

@@ -1,7 +1,5 @@
 package io.tallystream.worker.ingest;
 
-import io.tallystream.api.job.TimeOptions;
-
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -9,6 +7,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.TimeOptions;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.protocol.site.SiteMessage;
@@ -72,7 +71,8 @@ final class FrameValidator {
       throw new MalformedDataException(
           "body has %d bytes after its %d fields".formatted(input.getRemaining(), fields.length));
     }
-    return new ValidFrame(siteId, streamId, firstSequence, recordCount, minEventTime, maxEventTime, body);
+    return new ValidFrame(
+        siteId, streamId, firstSequence, recordCount, minEventTime, maxEventTime, body);
   }
 
   private static void checkPlaceholder(

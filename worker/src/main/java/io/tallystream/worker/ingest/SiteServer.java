@@ -1,11 +1,8 @@
 package io.tallystream.worker.ingest;
 
-import io.tallystream.runtime.EventLoop.Timer;
-
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
-import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
@@ -126,9 +123,7 @@ public final class SiteServer {
 
   private ByteSlice encodeWorkerList() {
     return SiteCodec.encodeMessage(
-        new WorkerList(
-            context.node().getSiteEndpoint(),
-            context.roster().listSiteEndpoints()));
+        new WorkerList(context.node().getSiteEndpoint(), context.roster().listSiteEndpoints()));
   }
 
   private void announceWorkers() {

@@ -5,7 +5,8 @@ import io.tallystream.api.data.ByteSlice;
 /**
  * A run of records that {@link FrameValidator} has accepted.
  *
- * @param minEventTime the earliest event time from 2001 on, or {@code maxEventTime} if there is none
+ * @param minEventTime the earliest event time from 2001 on, or {@code maxEventTime} if there is
+ *     none
  * @param maxEventTime the latest event time, or 0 if the schema has no timestamp field
  */
 record ValidFrame(

@@ -1,24 +1,25 @@
 package io.tallystream.worker.context;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.runtime.Endpoint;
-import java.util.List;
-import java.util.Map;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.transport.NetworkMessenger;
+import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
-import org.junit.jupiter.api.Test;
 import io.tallystream.worker.TestWorkers;
-import io.tallystream.protocol.proto.WorkerMember;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 class RelocatedWorkerTest {
   private final ClusterSpec cluster = TestWorkers.createSpec("ab", Map.of());
-  private final Membership initial = Members.createInitial(cluster, Membership.getDefaultInstance());
+  private final Membership initial =
+      Members.createInitial(cluster, Membership.getDefaultInstance());
 
   @Test
   void announcesNoAddressFromBeforeRelocation() {
@@ -45,7 +46,10 @@ class RelocatedWorkerTest {
           NodeEnvironment environment = host.getEnvironment();
           WorkerMembership roster =
               WorkerContext.createContext(
-                      environment, cluster, "worker-0", NetworkMessenger.start(environment, cluster, "worker-0"))
+                      environment,
+                      cluster,
+                      "worker-0",
+                      NetworkMessenger.start(environment, cluster, "worker-0"))
                   .roster();
           roster.applyMembership(Members.replaceMembers(initial, loggedMembers));
           return roster.listSiteEndpoints();

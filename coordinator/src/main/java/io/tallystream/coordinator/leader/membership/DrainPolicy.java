@@ -1,14 +1,13 @@
 package io.tallystream.coordinator.leader.membership;
 
-import java.util.List;
-import java.util.Set;
-import io.tallystream.coordinator.leader.state.UnreportedInput;
-
 import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.UnreportedInput;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Decides whether anything still depends on a draining worker. */
 final class DrainPolicy {
@@ -20,7 +19,8 @@ final class DrainPolicy {
    * acknowledged an unreported block stays, unless it and every other unreachable one of those are
    * among {@code lostWorkers}.
    */
-  static Optional<WorkerView> findDrainedWorker(ClusterState state, Metadata metadata, Set<WorkerView> lostWorkers) {
+  static Optional<WorkerView> findDrainedWorker(
+      ClusterState state, Metadata metadata, Set<WorkerView> lostWorkers) {
     long version = metadata.getMembership().getVersion();
     Collection<WorkerView> workers = state.workers.getWorkers();
     List<WorkerView> holders = new UnreportedInput(state).listPossibleHolders();

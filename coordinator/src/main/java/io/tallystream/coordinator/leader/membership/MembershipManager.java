@@ -1,9 +1,5 @@
 package io.tallystream.coordinator.leader.membership;
 
-import java.util.function.Consumer;
-import java.util.Set;
-import java.util.TreeSet;
-
 import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Change;
@@ -25,7 +21,10 @@ import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Logs the configuration, adds and drains workers, and removes a drained worker once nothing
@@ -47,7 +46,8 @@ public final class MembershipManager {
   private boolean appending;
 
   /** {@code joinListener} receives the name of each worker that is proposed as a new member. */
-  public MembershipManager(LeaderContext context, ClusterState state, Consumer<String> joinListener) {
+  public MembershipManager(
+      LeaderContext context, ClusterState state, Consumer<String> joinListener) {
     this.joinListener = joinListener;
     this.context = context;
     this.state = state;
@@ -164,7 +164,9 @@ public final class MembershipManager {
     state.applyMembership(logged, context.getMonotonicMillis());
     lostWorkers.removeIf(
         worker ->
-            worker.isLive() || !worker.isDraining() || state.workers.findWorker(worker.name) != worker);
+            worker.isLive()
+                || !worker.isDraining()
+                || state.workers.findWorker(worker.name) != worker);
     Optional<WorkerView> drained =
         DrainPolicy.findDrainedWorker(state, context.metadata, lostWorkers);
     if (drained.isEmpty()) {

@@ -9,6 +9,7 @@ import io.tallystream.coordinator.leader.resends.VerdictQueue;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.MetadataEntry;
+import java.util.List;
 
 /**
  * Decides when to allocate a batch, and commits the allocation. It never waits long for a worker.
@@ -125,9 +126,12 @@ public final class BatchPlanner {
             .selectBlocks(
                 Math.min(limits.recordCount(), admission.getMaxBatchRecords()), limits.byteCount());
     VerdictQueue.Selection verdicts = verifier.selectVerdicts();
+    BatchAllocation.Builder started = timePlanner.startAllocation(commands.listNextCommands());
+    if (timePlanner.defersRanges(selection.ranges(), started.getTimes())) {
+      selection = new BlockSelector.Selection(List.of(), /* capped= */ false);
+    }
     BatchAllocation allocation =
-        timePlanner
-            .startAllocation(commands.listNextCommands())
+        started
             .setPreviousPlanHash(context.metadata.getLastHeader().getPlanHash())
             .addAllVerdicts(verdicts.verdicts())
             .addAllRanges(selection.ranges())

@@ -1,22 +1,22 @@
 package io.tallystream.coordinator.leader.planning;
 
-import io.tallystream.protocol.AlarmType;
-import io.tallystream.coordinator.leader.state.ClusterState;
-import java.util.Collection;
-import java.util.HashMap;
 import io.tallystream.coordinator.leader.context.LeaderContext;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import io.tallystream.protocol.SegmentId;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
-import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.UnreportedInput;
-import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.WorkerPoll;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a worker that has started, or has lost a block, when every acknowledged block that its disk
@@ -80,7 +80,9 @@ public final class InventoryReconciler {
 
   /** A member that reports before it could have restarted has lost nothing. */
   private void reconcileNewMembers(long nowMillis) {
-    joinMillisByName.values().removeIf(joinMillis -> nowMillis - joinMillis > Timeouts.RESTART_MILLIS);
+    joinMillisByName
+        .values()
+        .removeIf(joinMillis -> nowMillis - joinMillis > Timeouts.RESTART_MILLIS);
     for (String name : List.copyOf(joinMillisByName.keySet())) {
       WorkerView worker = state.workers.findWorker(name);
       if (worker != null && worker.getReport().getReportNumber() > 0) {

@@ -35,8 +35,8 @@ final class ReportTimes {
 
   /**
    * Returns the time before which every acknowledged block has been reported by a live worker. Such
-   * a block is in {@code durableDomainCount} domains, so fewer than that may be silent, and none if a
-   * worker of another domain may have lost its copy.
+   * a block is in {@code durableDomainCount} domains, so fewer than that may be silent, and none if
+   * a worker of another domain may have lost its copy.
    */
   OptionalLong findReportedUntilMillis(Collection<WorkerView> workers, int durableDomainCount) {
     Map<String, Long> timesByDomain = new HashMap<>();

@@ -1,7 +1,5 @@
 package io.tallystream.coordinator.leader.planning;
 
-import io.tallystream.coordinator.leader.state.WorkerView;
-
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.coordinator.TimeStatus;
@@ -10,6 +8,7 @@ import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.time.BatchTimeRules;
 import io.tallystream.coordinator.time.InputProgress;
 import io.tallystream.coordinator.time.PlanClock;
@@ -21,6 +20,7 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
+import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
@@ -46,6 +46,7 @@ public final class TimePlanner {
   private final ClusterState state;
   private final String nodeName;
   private final PlanClock clock;
+  private final WorkerClocks workerClocks;
   private final InputProgress progress;
   private final ReportTimes reportTimes = new ReportTimes();
   private OptionalLong firstExpiryTimeMillis = OptionalLong.empty();
@@ -60,6 +61,7 @@ public final class TimePlanner {
     long nowMillis = context.getMonotonicMillis();
     int coordinatorCount = context.cluster.getNodes(Role.COORDINATOR).size();
     clock = new PlanClock(nodeName, coordinatorCount, context.epoch, steadyTime, nowMillis);
+    workerClocks = new WorkerClocks(context, state);
     progress = new InputProgress(context.cluster.batchIntervalMillis(), nowMillis);
   }
 
@@ -86,7 +88,8 @@ public final class TimePlanner {
             .filter(worker -> worker.isLive() && !worker.getReport().getRefusesInput())
             .toList();
     progress.recordAvailability(
-        WorkerRegistry.countDomains(accepting) >= context.cluster.getDurableDomainCount(), nowMillis);
+        WorkerRegistry.countDomains(accepting) >= context.cluster.getDurableDomainCount(),
+        nowMillis);
   }
 
   /** The first batch has no time to advance from; it needs the majority that its commit needs. */
@@ -130,6 +133,7 @@ public final class TimePlanner {
             reading,
             firstExpiryTimeMillis.getAsLong() + progress.getRunningMillis(),
             progress.findWaitMillis(nowMillis),
+            context.metadata.getStreamTimes().getLatestEventTimeMillis(),
             options,
             acceptClocks);
     BatchTimes.Builder times =
@@ -172,12 +176,21 @@ public final class TimePlanner {
     return readClock().planTimeMillis();
   }
 
+  /**
+   * Returns whether {@code ranges} must wait, because the clocks behind {@code times} are wrong.
+   */
+  boolean defersRanges(List<AllocatedRange> ranges, BatchTimes times) {
+    return workerClocks.contradictsTimes(ranges, times);
+  }
+
   public TimeStatus getStatus() {
     PlanClock.Reading reading = readClock();
     BatchHeader header = context.metadata.getLastHeader();
+    OptionalLong workerMillis = workerClocks.findDifferingMillis();
     return new TimeStatus(
         reading.planTimeMillis(),
         reading.agreedMillis().isPresent() ? reading.agreedMillis().getAsLong() : null,
+        workerMillis.isPresent() ? workerMillis.getAsLong() : null,
         header.hasWatermarkMillis() ? header.getWatermarkMillis() : null,
         header.hasWatermarkMillis() ? describeWatermarkDelay() : "");
   }
@@ -260,6 +273,7 @@ public final class TimePlanner {
     }
     raisedAlarms = reading.alarms();
     raisedAlarms.forEach(context.alarms::raiseAlarm);
+    workerClocks.compareClocks(reading);
     return reading;
   }
 

@@ -20,7 +20,8 @@ public final class PendingWork {
         || state.workers.getWorkers().stream()
             .anyMatch(
                 worker ->
-                    worker.isDraining() || !worker.isReconciled()
+                    worker.isDraining()
+                        || !worker.isReconciled()
                         || worker.getReport().getAssignmentVersion()
                             != worker.getAssignmentVersion());
   }

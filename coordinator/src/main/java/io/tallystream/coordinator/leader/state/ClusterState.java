@@ -94,8 +94,8 @@ public final class ClusterState {
 
   /** Forgets what an unreachable worker stored, until it reports again. */
   public void discardInventory(WorkerView worker) {
-      replaceInventory(worker, worker.report.getStorage(), StorageInventory.getDefaultInstance());
-      worker.report = worker.report.toBuilder().clearStorage().build();
+    replaceInventory(worker, worker.report.getStorage(), StorageInventory.getDefaultInstance());
+    worker.report = worker.report.toBuilder().clearStorage().build();
   }
 
   /** Derives the progress of the map and reduce stages from the latest reports. */

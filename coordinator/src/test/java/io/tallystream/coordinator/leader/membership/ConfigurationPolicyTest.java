@@ -79,7 +79,9 @@ class ConfigurationPolicyTest {
     Membership next =
         new ConfigurationPolicy(createSpec(true, moved)).planLeaderChange(LOGGED).orElseThrow();
 
-    assertThat(next.getWorkersList()).extracting(WorkerMember::getHost).containsExactly("new-host", "");
+    assertThat(next.getWorkersList())
+        .extracting(WorkerMember::getHost)
+        .containsExactly("new-host", "");
   }
 
   private static List<WorkerMember> listWorkers(Decision decision) {

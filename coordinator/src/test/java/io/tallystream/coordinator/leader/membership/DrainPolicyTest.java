@@ -1,13 +1,12 @@
 package io.tallystream.coordinator.leader.membership;
 
-import java.util.Set;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.leader.TestCluster;
 import io.tallystream.coordinator.leader.state.Command.FinishRepairRound;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
