@@ -1,25 +1,23 @@
 package io.tallystream.formats;
 
-import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.FieldType;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives a stream's identity from parsed values, so that it does not depend on how they were
- * written. The derivation must never change: a file sent again would be billed again.
- *
- * <p>It is the SHA-256 of cells by row: a number as 8 little-endian bytes, and a string as its
- * length in that form followed by its UTF-8 bytes.
+ * Derives a stream's identity from the {@link RowDigest} of parsed values, so that it does not
+ * depend on how they were written. The derivation must never change: a file sent again would be
+ * billed again.
  */
 public final class ContentHash {
+  private static final int MAX_SAMPLE_SIZE = 8192;
+
   /**
    * The first two big-endian 64-bit words of the hash, without their sign bits. Unless release 0.1
    * assigned it, {@code streamId} has only the low 32 bits, which tells the two apart.
@@ -35,48 +33,49 @@ public final class ContentHash {
    */
   public record Prefix(StreamIdentity identity, long rowCount) {}
 
-  private final ByteWriter rowBytes = new ByteWriter(256);
-  private final MessageDigest digest = createDigest();
+  private final RowDigest rowDigest = new RowDigest();
+  private final RowDigest paddedPrefixDigest = new RowDigest();
+  private final NavigableSet<Long> leastRowHashes = new TreeSet<>();
   private final LongSet knownSiteIds;
+  private final RowReader reader;
   private long rowCount;
   private @Nullable Prefix knownPrefix;
   private @Nullable StreamIdentity firstRowIdentity;
+  private @Nullable StreamIdentity paddedFirstRowIdentity;
 
-  ContentHash(LongSet knownSiteIds) {
+  ContentHash(LongSet knownSiteIds, RowReader reader) {
     this.knownSiteIds = knownSiteIds;
+    this.reader = reader;
   }
 
   /** Returns the identity of a source that the user has named. */
   public static StreamIdentity deriveFromName(String sourceName) {
-    return parseIdentity(
-            createDigest().digest(("name:" + sourceName).getBytes(StandardCharsets.UTF_8)))
-        .truncateStreamId();
+    byte[] hash = RowDigest.createDigest().digest(("name:" + sourceName).getBytes(StandardCharsets.UTF_8));
+    return parseIdentity(ByteBuffer.wrap(hash)).truncateStreamId();
   }
 
+  /** Adds the reader's latest row. */
   void addRow(Columns rows, int rowIndex) {
-    rowBytes.clear();
-    for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
-      if (rows.getSchema().getField(fieldIndex).type() == FieldType.STRING) {
-        ByteSlice text = rows.getUtf8(fieldIndex, rowIndex);
-        rowBytes.writeLong(text.length());
-        rowBytes.writeBytes(text);
-      } else {
-        rowBytes.writeLong(rows.getLong(fieldIndex, rowIndex));
-      }
-    }
-    ByteSlice encoded = rowBytes.asSlice();
-    digest.update(encoded.array(), encoded.offset(), encoded.length());
-    if (firstRowIdentity == null) {
-      firstRowIdentity =
-          parseIdentity(createDigest().digest(encoded.toByteArray())).truncateStreamId();
-    }
+    rowDigest.addRow(rows, rowIndex);
+    StreamIdentity rowIdentity = parseIdentity(rowDigest.finishHash());
+    sampleRow(rowIdentity.siteId());
     rowCount++;
-    if (!knownSiteIds.isEmpty()) {
-      StreamIdentity identity = parseIdentity(copyDigest().digest());
-      if (knownSiteIds.contains(identity.siteId())) {
-        knownPrefix = new Prefix(identity, rowCount);
-      }
+    if (rowCount > 1 && knownSiteIds.isEmpty()) {
+      return;
     }
+    paddedPrefixDigest.addRow(rows, rowIndex, reader::findPaddedString);
+    StreamIdentity identity = parseIdentity(paddedPrefixDigest.computeHash());
+    if (knownSiteIds.contains(identity.siteId())) {
+      knownPrefix = new Prefix(identity, rowCount);
+    }
+    if (rowCount == 1) {
+      firstRowIdentity = rowIdentity.truncateStreamId();
+      paddedFirstRowIdentity = identity.truncateStreamId();
+    }
+  }
+
+  public long getRowCount() {
+    return rowCount;
   }
 
   /** Returns the identity of the first row alone, which a file keeps as it grows. */
@@ -84,29 +83,33 @@ public final class ContentHash {
     return Optional.ofNullable(firstRowIdentity);
   }
 
+  /** Returns that identity as format version 2 derived it, with the padding of CSV strings. */
+  public Optional<StreamIdentity> findPaddedFirstRowIdentity() {
+    return Optional.ofNullable(paddedFirstRowIdentity);
+  }
+
   /** Returns the longest prefix whose site id is a known one. */
   public Optional<Prefix> findKnownPrefix() {
     return Optional.ofNullable(knownPrefix);
   }
 
-  private MessageDigest copyDigest() {
-    try {
-      return (MessageDigest) digest.clone();
-    } catch (CloneNotSupportedException unsupported) {
-      throw new IllegalStateException(unsupported);
+  /**
+   * Returns the least 63-bit hashes of single rows in ascending order: a sample that does not depend
+   * on the rows' positions.
+   */
+  public List<Long> listLeastRowHashes() {
+    return List.copyOf(leastRowHashes);
+  }
+
+  private void sampleRow(long rowHash) {
+    if (leastRowHashes.size() < MAX_SAMPLE_SIZE) {
+      leastRowHashes.add(rowHash);
+    } else if (rowHash < leastRowHashes.last() && leastRowHashes.add(rowHash)) {
+      leastRowHashes.pollLast();
     }
   }
 
-  private static StreamIdentity parseIdentity(byte[] hash) {
-    ByteBuffer words = ByteBuffer.wrap(hash);
+  private static StreamIdentity parseIdentity(ByteBuffer words) {
     return new StreamIdentity(words.getLong(0) & Long.MAX_VALUE, words.getLong(8) & Long.MAX_VALUE);
-  }
-
-  private static MessageDigest createDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException impossible) {
-      throw new IllegalStateException(impossible);
-    }
   }
 }

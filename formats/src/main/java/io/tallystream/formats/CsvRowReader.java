@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import org.jspecify.annotations.Nullable;
 import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
 import static io.tallystream.formats.FieldNames.createLineError;
 
@@ -75,6 +76,24 @@ final class CsvRowReader implements RowReader {
   @Override
   public long getLineNumber() {
     return row.lineNumber;
+  }
+
+  @Override
+  public @Nullable String findPaddedString(int fieldIndex) {
+    for (int columnIndex = 0; columnIndex < header.namedColumnCount(); columnIndex++) {
+      if (header.fieldIndexes()[columnIndex] == fieldIndex && hasRemovablePadding(columnIndex)) {
+        return row.getValue(columnIndex);
+      }
+    }
+    return null;
+  }
+
+  /** Exports of rejects by earlier releases do not quote padding. */
+  private boolean hasRemovablePadding(int columnIndex) {
+    int start = row.offsets[columnIndex];
+    int end = row.offsets[columnIndex + 1];
+    return !row.quotedColumns[columnIndex] && !names.isRejectExport() && start < end
+        && (FieldValues.isPadding(row.text[start]) || FieldValues.isPadding(row.text[end - 1]));
   }
 
   private void parseRow(Columns target) {
@@ -158,8 +177,7 @@ final class CsvRowReader implements RowReader {
   private String readString(int fieldIndex, int columnIndex) {
     int start = row.offsets[columnIndex];
     int end = row.offsets[columnIndex + 1];
-    // Exports of rejects by earlier releases do not quote padding.
-    if (!row.quotedColumns[columnIndex] && !names.isRejectExport()) {
+    if (hasRemovablePadding(columnIndex)) {
       start = FieldValues.findValueStart(row.text, start, end);
       end = FieldValues.findValueEnd(row.text, start, end);
     }

@@ -73,7 +73,7 @@ public final class RecordReader {
    * @return the hash of the values of those records, which grows as they are read
    */
   public ContentHash allowMissingIds(LongSet knownSiteIds) {
-    contentHash = new ContentHash(knownSiteIds);
+    contentHash = new ContentHash(knownSiteIds, reader);
     return contentHash;
   }
 

@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import org.jspecify.annotations.Nullable;
 import io.tallystream.api.data.Columns;
 import java.io.IOException;
 
@@ -17,6 +18,11 @@ public interface RowReader {
 
   /** Returns the physical line, from 1, on which the latest row started. */
   long getLineNumber();
+
+  /** Returns a string of the latest row with its padding, or null if none was removed. */
+  default @Nullable String findPaddedString(int fieldIndex) {
+    return null;
+  }
 
   /** Appends up to {@code maxRowCount} rows and returns their count, which is 0 only at the end. */
   default int readRows(Columns target, int maxRowCount) throws IOException {

@@ -70,7 +70,8 @@ public final class CorrectionIds {
     return KeyHash.combineHash(KeyHash.combineHash(TAG, kind), streamId);
   }
 
-  private static long toStreamId(long hash) {
+  /** Returns the id of a correction stream with the low bits of {@code hash}. */
+  public static long toStreamId(long hash) {
     return TAG | (hash & ~TAG_MASK);
   }
 }

@@ -10,8 +10,8 @@ public final class HashedSites {
 
   private HashedSites() {}
 
-  /** This misses one hash in 2^30. */
+  /** This misses one hash in 2^24. */
   public static boolean isHashedStream(long siteId, long streamId) {
-    return siteId >= MIN_HASH && streamId >= MIN_HASH;
+    return siteId >= MIN_HASH && streamId >= MIN_HASH && !CorrectionIds.isCorrectionStream(streamId);
   }
 }

@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.cli.send.IdStore.IdRange;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.NodeHttpClient;
@@ -86,13 +87,20 @@ final class AcceptedIds {
   }
 
   /** Returns how many ids of {@code runs} are accepted, or nothing if no leader answers in time. */
-  OptionalLong countAccepted(List<Run> runs, Duration timeout) {
+  private OptionalLong countAccepted(List<Run> runs, Duration timeout) {
+    return countIds(
+        runs.stream().map(run -> new IdRange(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount())).toList(),
+        timeout);
+  }
+
+  /** As {@link #countAccepted}, for ranges of any length. */
+  OptionalLong countIds(List<IdRange> ranges, Duration timeout) {
     long total = 0;
-    for (int start = 0; start < runs.size(); start += AcceptedIdsRoute.MAX_RUN_COUNT) {
+    for (int start = 0; start < ranges.size(); start += AcceptedIdsRoute.MAX_RUN_COUNT) {
       RunList page = new RunList();
-      for (Run run :
-          runs.subList(start, Math.min(runs.size(), start + AcceptedIdsRoute.MAX_RUN_COUNT))) {
-        page.addRun(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount(), 0);
+      for (IdRange range :
+          ranges.subList(start, Math.min(ranges.size(), start + AcceptedIdsRoute.MAX_RUN_COUNT))) {
+        page.addRun(range.siteId(), range.streamId(), range.firstSequence(), range.count(), 0);
       }
       byte[] body = page.encodeRuns().toByteArray();
       Optional<JsonNode> answer = askLeader(AcceptedIdsRoute.PATH, body, timeout);

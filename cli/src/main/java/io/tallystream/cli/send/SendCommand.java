@@ -17,13 +17,11 @@ import io.tallystream.formats.ContentHash;
 import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Lines;
-import io.tallystream.formats.RecordReader.Run;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -83,6 +81,11 @@ public final class SendCommand implements Callable<Integer> {
           "With --assign-ids, identify the file by this name instead of its first record.")
   private @Nullable String sourceName;
 
+  @Option(
+      names = "--allow-changed-rows",
+      description = "With --assign-ids, send a file whose earlier rows have changed. A row that has moved to an unused position is billed twice.")
+  private boolean allowChangedRows;
+
   @Option(names = "--check", description = "Check the file, and send nothing.")
   private boolean checkOnly;
 
@@ -102,6 +105,9 @@ public final class SendCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     if (sourceName != null && !assignIds) {
       throw new ConfigurationException("--source-name needs --assign-ids");
+    }
+    if (allowChangedRows && !assignIds) {
+      throw new ConfigurationException("--allow-changed-rows needs --assign-ids");
     }
     ClusterConfig config =
         (checkOnly ? directoryOption.openCluster() : directoryOption.openRunningCluster())
@@ -163,49 +169,40 @@ public final class SendCommand implements Callable<Integer> {
             ? acceptedIds.readHashedSiteIds(timeout).orElseThrow(this::createLeaderError)
             : LongSet.of();
     ContentHash hash = checkFile(pipeline.getSchemas().inputSchema(), spool, hashedSiteIds);
-    AssignedIds ids = hash == null ? AssignedIds.NONE : selectIds(hash, acceptedIds);
-    spool.startReading(ids);
-    OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
-    spool.startReading(ids);
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
+      AssignedIds ids =
+          hash == null ? AssignedIds.NONE : selectIds(new IdAssigner(createIdStore(acceptedIds, sender), hash, spool));
+      spool.startReading(ids);
+      OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
+      spool.startReading(ids);
       // The wait lets a send that follows at once count these records as duplicates.
       acceptedIds.waitUntilAccepted(
           sender.sendRecords(pipeline.window().isPresent()), MAX_PLANNING_WAIT);
+      return duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny();
     }
-    return duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny();
   }
 
-  /**
-   * A file that begins with all rows of one that release 0.1 sent continues that one's stream.
-   * Those rows are left out if the cluster has them all, because their hash proves them equal.
-   */
-  private AssignedIds selectIds(ContentHash hash, AcceptedIds acceptedIds) {
-    ContentHash.Prefix prefix = hash.findKnownPrefix().orElse(null);
-    if (prefix != null) {
-      StreamIdentity stream = prefix.identity();
-      List<Run> runs = new ArrayList<>();
-      for (long first = 0; first < prefix.rowCount(); first += Integer.MAX_VALUE) {
-        runs.add(
-            new Run(
-                stream.siteId(),
-                stream.streamId(),
-                first,
-                0,
-                (int) Math.min(Integer.MAX_VALUE, prefix.rowCount() - first)));
-      }
-      long acceptedCount =
-          acceptedIds.countAccepted(runs, timeout).orElseThrow(this::createLeaderError);
-      if (acceptedCount > 0) {
-        return new AssignedIds(stream, acceptedCount == prefix.rowCount() ? acceptedCount : 0);
-      }
+  private AssignedIds selectIds(IdAssigner assigner) throws IOException, InterruptedException {
+    try {
+      return assigner.assignIds(sourceName, allowChangedRows);
+    } catch (MalformedDataException refusal) {
+      throw createRefusal(String.valueOf(refusal.getMessage()), refusal);
     }
-    return hash.findFirstRowIdentity()
-        .map(
-            firstRow ->
-                new AssignedIds(
-                    sourceName == null ? firstRow : ContentHash.deriveFromName(sourceName), 0))
-        .orElse(AssignedIds.NONE);
+  }
+
+  private IdStore createIdStore(AcceptedIds acceptedIds, SpoolSender sender) {
+    return new IdStore() {
+      @Override
+      public long countIds(List<IdRange> ranges) {
+        return acceptedIds.countIds(ranges, timeout).orElseThrow(() -> createLeaderError());
+      }
+
+      @Override
+      public void addEmptyIds(List<IdRange> ranges) throws InterruptedException {
+        sender.sendEmptyIds(ranges);
+      }
+    };
   }
 
   private ClusterException createLeaderError() {

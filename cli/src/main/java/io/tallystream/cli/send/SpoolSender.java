@@ -1,5 +1,7 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.cli.send.IdStore.IdRange;
+import io.tallystream.client.Frame;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.client.TallyClient;
 import io.tallystream.cluster.ClusterException;
@@ -61,6 +63,15 @@ final class SpoolSender implements AutoCloseable {
     }
     awaitAcknowledgements(0);
     return lastRuns;
+  }
+
+  /** Sends ids without records, and waits for their acknowledgement. */
+  void sendEmptyIds(List<IdRange> ranges) throws InterruptedException {
+    for (IdRange range : ranges) {
+      Frame frame = Frame.createEmptyRange(range.siteId(), range.streamId(), range.firstSequence(), Math.toIntExact(range.count()));
+      pendingRuns.addLast(new PendingRun(client.sendFrames(List.of(frame)), 0));
+    }
+    awaitAcknowledgements(0);
   }
 
   @Override

@@ -1,0 +1,124 @@
+package io.tallystream.cli.send;
+
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cli.send.ChunkSpool.AssignedIds;
+import io.tallystream.cli.send.IdStore.IdRange;
+import io.tallystream.formats.ContentHash;
+import io.tallystream.formats.ContentHash.Prefix;
+import io.tallystream.formats.ContentHash.StreamIdentity;
+import io.tallystream.formats.RecordReader;
+import io.tallystream.formats.RecordReader.Chunk;
+import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.formats.RowDigest;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the stream of a file's records without ids. Their sequences are their positions, so it
+ * refuses a file in which a row that was sent before may have moved to an unused id.
+ */
+final class IdAssigner {
+  private static final int MARKED_ROW_COUNT = 8;
+
+  private final IdStore store;
+  private final SourceMarkers markers;
+  private final ContentHash hash;
+  private final ChunkSpool spool;
+
+  IdAssigner(IdStore store, ContentHash hash, ChunkSpool spool) {
+    this.store = store;
+    this.hash = hash;
+    this.spool = spool;
+    markers = new SourceMarkers(store);
+  }
+
+  /**
+   * Stores the file's {@link SourceMarkers}, and returns the ids under which to send it.
+   *
+   * @throws MalformedDataException if the file is refused; nothing is then stored
+   */
+  AssignedIds assignIds(@Nullable String sourceName, boolean allowsChangedRows)
+      throws IOException, InterruptedException {
+    if (hash.getRowCount() == 0) {
+      return AssignedIds.NONE;
+    }
+    StreamIdentity source =
+        sourceName == null ? hash.findFirstRowIdentity().orElseThrow() : ContentHash.deriveFromName(sourceName);
+    Optional<Prefix> prefix = hash.findKnownPrefix().filter(known -> isUsed(known.identity()));
+    Optional<StreamIdentity> alias = markers.findAlias(source);
+    StreamIdentity stream =
+        prefix
+            .map(Prefix::identity)
+            .or(() -> hash.findPaddedFirstRowIdentity().filter(padded -> sourceName == null && isUsed(padded)))
+            .or(() -> alias)
+            .orElse(source);
+
+    List<Long> leastRowHashes = hash.listLeastRowHashes();
+    List<Long> sample = leastRowHashes.subList(0, Math.min(MARKED_ROW_COUNT, leastRowHashes.size()));
+    long sentCount = markers.findMaxRowCount(stream);
+    if (sentCount == 0 && sourceName == null && !isUsed(stream) && markers.countRows(leastRowHashes) > 0) {
+      throw new MalformedDataException(
+          "it has rows of a file that was sent with another first record, and would bill them again; restore that record, or give --source-name if all rows are new usage");
+    }
+    if (sentCount > 0 && !allowsChangedRows && !startsWithSentRows(stream, sentCount)) {
+      checkChangedFile(stream, sentCount, sourceName != null || 2 * markers.countRows(sample) > sample.size());
+    }
+
+    // In this order, a send that is interrupted between two steps can be repeated.
+    if (alias.isEmpty() && !stream.equals(source)) {
+      markers.addAlias(source, stream);
+    }
+    markers.addContent(stream, hash.getRowCount(), hashRows(hash.getRowCount()));
+    markers.addRows(sample);
+    // The hash of release 0.1 proves its rows equal.
+    long skippedCount =
+        prefix.map(Prefix::rowCount).filter(count -> countAccepted(stream, count) == count).orElse(0L);
+    return new AssignedIds(stream, skippedCount);
+  }
+
+  /** A changed file bills nothing if all of its ids are used: each changed row becomes a reject. */
+  private void checkChangedFile(StreamIdentity stream, long sentCount, boolean isSameSource) {
+    if (!isSameSource) {
+      throw new MalformedDataException(
+          "a file of %d rows with the same first record and other rows was sent before; give --source-name if this is another file, or --allow-changed-rows if it is that file and no row has moved"
+              .formatted(sentCount));
+    }
+    long newCount = hash.getRowCount() - countAccepted(stream, hash.getRowCount());
+    if (newCount > 0) {
+      throw new MalformedDataException(
+          "it does not start with the %d rows that were sent before, so the %d at unused positions may be billed already; put new rows at the end, or give --allow-changed-rows if rows were only corrected in place"
+              .formatted(sentCount, newCount));
+    }
+  }
+
+  private boolean startsWithSentRows(StreamIdentity stream, long sentCount) throws IOException {
+    long comparedCount = Math.min(sentCount, hash.getRowCount());
+    return markers.containsContent(stream, comparedCount, hashRows(comparedCount));
+  }
+
+  private boolean isUsed(StreamIdentity stream) {
+    return countAccepted(stream, Long.MAX_VALUE) > 0;
+  }
+
+  private long countAccepted(StreamIdentity stream, long rowCount) {
+    return store.countIds(List.of(new IdRange(stream.siteId(), stream.streamId(), 0, rowCount)));
+  }
+
+  /** Hashes the first {@code rowCount} records without an id. */
+  private long hashRows(long rowCount) throws IOException {
+    RowDigest digest = new RowDigest();
+    spool.startReading(AssignedIds.NONE);
+    while (spool.hasNextChunk()) {
+      Chunk chunk = spool.readChunk();
+      for (Run run : chunk.runs()) {
+        int count = run.siteId() == RecordReader.NO_ID ? (int) Math.max(0, Math.min(run.rowCount(), rowCount - run.firstSequence())) : 0;
+        for (int index = 0; index < count; index++) {
+          digest.addRow(chunk.records(), run.firstRow() + index);
+        }
+      }
+    }
+    return digest.computeHash().getLong();
+  }
+}

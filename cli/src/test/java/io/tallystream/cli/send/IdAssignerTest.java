@@ -1,0 +1,149 @@
+package io.tallystream.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.cli.send.ChunkSpool.AssignedIds;
+import io.tallystream.formats.ContentHash;
+import io.tallystream.formats.ContentHash.StreamIdentity;
+import io.tallystream.formats.RecordReader;
+import io.tallystream.formats.RecordReader.Chunk;
+import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.formats.TextFormat;
+import io.tallystream.protocol.HashedSites;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file is written as its values, separated by slashes. */
+class IdAssignerTest {
+  private final FakeIdStore store = new FakeIdStore();
+  private final List<String> billedValues = new ArrayList<>();
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "name")
+  void billsOnlyAppendedRowsOfAFileThatIsCorrectedAndThenGrows(@Nullable String name) throws Exception {
+    for (String file : List.of("a/b/c", "a/b/c/d", "a/b/c", "a/x/c/d", "a/x/c/d/e")) {
+      sendFile(file, name, false);
+    }
+    assertThat(billedValues).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "name")
+  void refusesInsertedRow(@Nullable String name) throws Exception {
+    sendFile("a/b/c", name, false);
+    assertThatThrownBy(() -> sendFile("a/x/b/c", name, false)).hasMessageContaining("does not start with the 3 rows");
+    sendFile("a/b/c/x", name, false);
+    assertThat(billedValues).containsExactly("a", "b", "c", "x");
+  }
+
+  @Test
+  void needsTheOverrideOnceForAFileThatIsCorrectedWhileItGrows() throws Exception {
+    sendFile("a/b/c", "name", false);
+    sendFile("a/x/c/d", "name", true);
+    sendFile("a/x/c/d/e", "name", false);
+    assertThat(billedValues).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x/b/c", "b/c", "c/b/a", "x/a/b/c"})
+  void refusesFileWhoseFirstRowChanged(String file) throws Exception {
+    sendFile("a/b/c", null, false);
+    assertThatThrownBy(() -> sendFile(file, null, false)).hasMessageContaining("another first record");
+  }
+
+  @Test
+  void requiresANameForAnotherFileWithTheSameFirstRow() throws Exception {
+    sendFile("a/b/c", null, false);
+    assertThatThrownBy(() -> sendFile("a/x/y", null, false)).hasMessageContaining("same first record");
+    sendFile("a/x/y", "south", false);
+    assertThat(billedValues).containsExactly("a", "b", "c", "a", "x", "y");
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "name")
+  void keepsTheStreamOfVersionOneAfterACorrection(@Nullable String name) throws Exception {
+    addRecord(new StreamIdentity(3510171159933651842L, 1011031009436287826L), 0, "a");
+    addRecord(new StreamIdentity(3510171159933651842L, 1011031009436287826L), 1, " b");
+    sendFile("a/ b/c/d", name, false);
+    sendFile("a/x/c/d", name, false);
+    assertThat(billedValues).containsExactly("a", " b", "c", "d");
+  }
+
+  @Test
+  void keepsTheStreamThatVersionTwoDerivedFromAPaddedString() throws Exception {
+    addRecord(new StreamIdentity(6775470660950056985L, 3766504767L), 0, " a");
+    sendFile(" a/b", null, false);
+    sendFile("a/b/c", null, false);
+    assertThat(billedValues).containsExactly(" a", "b", "c");
+  }
+
+  private void sendFile(String file, @Nullable String name, boolean allowsChangedRows)
+      throws IOException, InterruptedException {
+    Schema schema = Schema.of(Field.ofString("value"));
+    byte[] text = ("value/" + file).replace('/', '\n').getBytes(UTF_8);
+    RecordReader reader = new RecordReader(TextFormat.CSV, new ByteArrayInputStream(text), schema);
+    ContentHash hash =
+        reader.allowMissingIds(
+            LongOpenHashSet.toSet(
+                store.ids.stream()
+                    .filter(id -> HashedSites.isHashedStream(id.siteId(), id.streamId()))
+                    .mapToLong(IdStore.IdRange::siteId)));
+    try (ChunkSpool spool = new ChunkSpool(schema)) {
+      for (Chunk chunk = reader.readChunk(2, 2); !chunk.runs().isEmpty(); chunk = reader.readChunk(2, 2)) {
+        spool.writeChunk(chunk);
+      }
+      AssignedIds ids = new IdAssigner(store, hash, spool).assignIds(name, allowsChangedRows);
+      spool.startReading(ids);
+      while (spool.hasNextChunk()) {
+        Chunk chunk = spool.readChunk();
+        for (Run run : chunk.runs()) {
+          for (int index = 0; index < run.rowCount(); index++) {
+            addRecord(ids.stream(), run.firstSequence() + index, chunk.records().getString(0, run.firstRow() + index));
+          }
+        }
+      }
+    }
+  }
+
+  private void addRecord(StreamIdentity stream, long sequence, String value) {
+    if (store.ids.add(new IdStore.IdRange(stream.siteId(), stream.streamId(), sequence, 1))) {
+      billedValues.add(value);
+    }
+  }
+
+  private static final class FakeIdStore implements IdStore {
+    final Set<IdRange> ids = new HashSet<>();
+
+    @Override
+    public long countIds(List<IdRange> ranges) {
+      return ranges.stream()
+          .flatMap(range -> ids.stream().filter(id -> id.siteId() == range.siteId()
+              && id.streamId() == range.streamId()
+              && id.firstSequence() >= range.firstSequence()
+              && id.firstSequence() - range.firstSequence() < range.count()))
+          .count();
+    }
+
+    @Override
+    public void addEmptyIds(List<IdRange> ranges) {
+      ids.addAll(ranges);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.tallystream.formats;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.Utf8;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SHA-256 of cells by row: a number as 8 little-endian bytes, and a string as its length in
+ * that form followed by its UTF-8 bytes. Record ids depend on it, so it must never change.
+ */
+public final class RowDigest {
+  private final ByteWriter rowBytes = new ByteWriter(256);
+  private final MessageDigest digest = createDigest();
+
+  public void addRow(Columns rows, int rowIndex) {
+    addRow(rows, rowIndex, fieldIndex -> null);
+  }
+
+  /** Hashes a field's result of {@code replacements}, if not null, in place of its string. */
+  void addRow(Columns rows, int rowIndex, IntFunction<@Nullable String> replacements) {
+    rowBytes.clear();
+    for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
+      if (rows.getSchema().getField(fieldIndex).type() == FieldType.STRING) {
+        String replacement = replacements.apply(fieldIndex);
+        ByteSlice text = replacement == null ? rows.getUtf8(fieldIndex, rowIndex) : Utf8.encodeText(replacement);
+        rowBytes.writeLong(text.length());
+        rowBytes.writeBytes(text);
+      } else {
+        rowBytes.writeLong(rows.getLong(fieldIndex, rowIndex));
+      }
+    }
+    ByteSlice encoded = rowBytes.asSlice();
+    digest.update(encoded.array(), encoded.offset(), encoded.length());
+  }
+
+  /** Returns the hash of the rows so far. */
+  public ByteBuffer computeHash() {
+    try {
+      return ByteBuffer.wrap(((MessageDigest) digest.clone()).digest());
+    } catch (CloneNotSupportedException unsupported) {
+      throw new IllegalStateException(unsupported);
+    }
+  }
+
+  /** Returns the hash of the rows so far, and starts again without rows. */
+  ByteBuffer finishHash() {
+    return ByteBuffer.wrap(digest.digest());
+  }
+
+  static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+# Assigned ids billed moved rows twice
+
+Independent, model-run tests of the clients and of the manual's admissions found that `send --assign-ids` billed the last rows again after an insertion, billed a whole file again after its first row was corrected, and turned a second file with the same first row into conflicts. An id is a position in a stream that the first row names, and `send` knew nothing of what it had sent before.
+
+`send` now stores markers as ids without records: the row count with a hash of those rows, and the eight least hashes of single rows. It refuses a file that has unused positions and does not start with the rows sent before, an unnamed new file that has a marked row, and an unnamed file that shares little but its first row.
+
+Sending the overlap first and awaiting its verdicts would fail once the originals are gone. Requiring `--source-name` would stop every existing caller.
+
+The cost: up to eleven filtered ids per send, and `--allow-changed-rows` for a file that is corrected and grows at once. An unnamed file in which the first and all sampled rows changed is still a new file, and a file of an earlier release has no markers until it is sent again.
+
+`IdAssignerTest` shows it.
