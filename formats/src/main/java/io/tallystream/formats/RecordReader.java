@@ -26,7 +26,8 @@ public final class RecordReader {
   /** The site id and stream id of records that have none; see {@link #allowMissingIds}. */
   public static final long NO_ID = FieldNames.OMITTED;
 
-  private static final int MAX_CHUNK_STRING_BYTES = 32 << 20;
+  public static final int MAX_CHUNK_STRING_BYTES = 32 << 20;
+  private static final int MAX_CHUNK_CELL_COUNT = 6 << 20;
 
   /** Rows {@code firstRow} onwards of a chunk, with consecutive sequences of one stream. */
   public record Run(long siteId, long streamId, long firstSequence, int firstRow, int rowCount) {}
@@ -99,10 +100,11 @@ public final class RecordReader {
    * Returns up to {@code maxRowCount} new rows for {@link RunGrouper}, and none only at the end.
    */
   public Lines readLines(int maxRowCount) throws IOException {
-    Columns rows = new Columns(schema, previousRowCount == maxRowCount ? maxRowCount : 64);
+    int rowLimit = Math.min(maxRowCount, MAX_CHUNK_CELL_COUNT / schema.getFieldCount());
+    Columns rows = new Columns(schema, previousRowCount == rowLimit ? rowLimit : 64);
     LongList lineNumbers = new LongArrayList();
     long stringBytes = 0;
-    while (rows.getRowCount() < maxRowCount
+    while (rows.getRowCount() < rowLimit
         && stringBytes < MAX_CHUNK_STRING_BYTES
         && reader.readRow(rows)) {
       int rowIndex = rows.getRowCount() - 1;

@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -131,5 +132,17 @@ class RecordReaderTest {
             new Run(2, 1, 12, 6, 1));
     assertThat(chunk.records().getColumn(0)).containsExactly(3, 1, 1, 6, 0, 2, 4);
     assertThat(reader.readChunk(100, 2).runs()).isEmpty();
+  }
+
+  @Test
+  void boundsTheCellsOfAChunkOfWideRecords() throws IOException {
+    Schema schema = new Schema(IntStream.range(0, 1_000).mapToObj(index -> Field.ofInteger("f" + index).asOptional()).toList());
+    byte[] file = ("site_id,stream_id,sequence\n" + "1,1,0\n".repeat(10_000)).getBytes(UTF_8);
+    RecordReader reader = new RecordReader(TextFormat.CSV, new ByteArrayInputStream(file), schema);
+
+    int rowCount = reader.readLines(1 << 19).rows().getRowCount();
+
+    assertThat(rowCount).isBetween(5_000, 8_000);
+    assertThat(reader.readLines(1 << 19).rows().getRowCount()).isEqualTo(10_000 - rowCount);
   }
 }

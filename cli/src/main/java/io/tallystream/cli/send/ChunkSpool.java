@@ -43,6 +43,7 @@ final class ChunkSpool implements Closeable {
   private final ByteWriter encoded = new ByteWriter(1 << 16);
   private long readPosition;
   private long recordCount;
+  private int chunkCount;
   private AssignedIds assignedIds = AssignedIds.NONE;
 
   ChunkSpool(Schema schema) throws IOException {
@@ -54,14 +55,28 @@ final class ChunkSpool implements Closeable {
     return recordCount;
   }
 
+  int getChunkCount() {
+    return chunkCount;
+  }
+
+  Schema getSchema() {
+    return schema;
+  }
+
+  /** As {@link #startReading}, with the same ids. */
+  void restartReading() {
+    readPosition = 0;
+  }
+
   /** Restarts reading at the first chunk. */
   void startReading(AssignedIds ids) {
     assignedIds = ids;
     readPosition = 0;
   }
 
-  /** Appends a chunk. All writes precede the first read. */
-  void writeChunk(Chunk chunk) throws IOException {
+  /** Appends a chunk, and returns its position. All writes precede the first read. */
+  long writeChunk(Chunk chunk) throws IOException {
+    long position = file.position();
     RunList runs = new RunList();
     for (Run run : chunk.runs()) {
       runs.addRun(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount(), 0);
@@ -75,6 +90,13 @@ final class ChunkSpool implements Closeable {
     output.writeInt(Checksums.computeCrc32c(bytes));
     output.write(bytes.array(), bytes.offset(), bytes.length());
     recordCount += chunk.records().getRowCount();
+    chunkCount++;
+    return position;
+  }
+
+  Chunk readChunkAt(long position) throws IOException {
+    readPosition = position;
+    return readChunk();
   }
 
   boolean hasNextChunk() throws IOException {

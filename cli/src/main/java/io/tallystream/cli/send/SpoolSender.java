@@ -21,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 /** Sends a spool with at most two chunks in flight, and waits for every acknowledgement. */
 final class SpoolSender implements AutoCloseable {
   private static final int MAX_PENDING_RUNS = 20_000;
+  private static final int MAX_BUCKET_ROW_COUNT = 1 << 17;
 
   private record PendingRun(Future<?> acknowledgement, int rowCount) {}
 
@@ -41,25 +42,28 @@ final class SpoolSender implements AutoCloseable {
   }
 
   /**
-   * Sends the rest of the spool, and returns the runs of its last chunk.
+   * Sends the spool, and returns the runs of its last chunk.
    *
-   * @param holdsWatermark whether to send each chunk in a {@link WatermarkOrder}
+   * @param holdsWatermark whether to send it in an order that makes no record late
    */
   List<Run> sendRecords(boolean holdsWatermark) throws IOException, InterruptedException {
     List<Run> lastRuns = List.of();
-    while (spool.hasNextChunk()) {
-      Chunk chunk = spool.readChunk();
-      if (holdsWatermark) {
-        WatermarkOrder order = WatermarkOrder.splitChunk(chunk);
-        for (List<Run> runs : List.of(order.firstRecords(), order.remainingRuns())) {
-          sendRuns(chunk, runs);
-          awaitAcknowledgements(0);
+    // Wide records have smaller chunks, and a bucket may reach twice its intended size.
+    int bucketRowCount =
+        spool.getChunkCount() > 1
+            ? (int) Math.min(MAX_BUCKET_ROW_COUNT, 1 + spool.getRecordCount() / spool.getChunkCount() / 2)
+            : MAX_BUCKET_ROW_COUNT;
+    if (holdsWatermark && spool.getRecordCount() > bucketRowCount && spool.getSchema().findEventTimeIndex() >= 0) {
+      try (EventTimeSorter sorter = new EventTimeSorter(spool, bucketRowCount, System.currentTimeMillis())) {
+        sorter.distributeRecords();
+        while (sorter.hasNextChunk()) {
+          lastRuns = sendChunk(sorter.readChunk(), holdsWatermark);
         }
-      } else {
-        sendRuns(chunk, chunk.runs());
       }
-      awaitAcknowledgements(chunk.runs().size());
-      lastRuns = chunk.runs();
+    } else {
+      while (spool.hasNextChunk()) {
+        lastRuns = sendChunk(spool.readChunk(), holdsWatermark);
+      }
     }
     awaitAcknowledgements(0);
     return lastRuns;
@@ -77,6 +81,20 @@ final class SpoolSender implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  private List<Run> sendChunk(Chunk chunk, boolean holdsWatermark) throws InterruptedException {
+    if (holdsWatermark) {
+      WatermarkOrder order = WatermarkOrder.splitChunk(chunk);
+      for (List<Run> runs : List.of(order.firstRecords(), order.remainingRuns())) {
+        sendRuns(chunk, runs);
+        awaitAcknowledgements(0);
+      }
+    } else {
+      sendRuns(chunk, chunk.runs());
+    }
+    awaitAcknowledgements(chunk.runs().size());
+    return chunk.runs();
   }
 
   private void sendRuns(Chunk chunk, List<Run> runs) throws InterruptedException {
