@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 public final class FileAgent {
   private static final String CLAIMED_SUFFIX = ".sending";
   private static final int ROWS_PER_SEND = 1000;
+  private static final int MAX_NAME_LENGTH = 200;
   private static final long MAX_SPOOL_BYTES = 1L << 30;
   private static final Duration FLUSH_TIMEOUT = Duration.ofMinutes(1);
 
@@ -85,8 +86,14 @@ public final class FileAgent {
       sendFile(claimed);
     }
     for (Path file : listFiles(".csv")) {
+      if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+        log.accept("skipped " + file + ": not a readable file");
+        continue;
+      }
+      // The locale may be unable to encode the name, and the suffix could make it too long.
+      String name = file.getFileName().toString().replaceAll("[^\\w.-]", "_");
       Path claimed =
-          file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + CLAIMED_SUFFIX);
+          file.resolveSibling(name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH)) + "." + UUID.randomUUID() + CLAIMED_SUFFIX);
       Files.move(file, claimed, StandardCopyOption.ATOMIC_MOVE);
       syncDirectory();
       log.accept("claimed " + file);

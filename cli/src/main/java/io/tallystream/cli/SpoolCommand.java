@@ -49,7 +49,7 @@ final class SpoolCommand {
       @Parameters(paramLabel = "SPOOL", description = "The spool's directory.") Path directory)
       throws IOException {
     PrintWriter out = command.commandLine().getOut();
-    try (OfflineSpool spool = OfflineSpool.openDirectory(directory)) {
+    try (OfflineSpool spool = OfflineSpool.openReadOnly(directory)) {
       out.println("Records to send: " + spool.getPendingRecordCount());
       spool.findCursor().ifPresent(cursor -> out.println("Cursor: " + cursor));
       spool.listLosses().forEach(loss -> out.println("Loss: " + loss));
@@ -80,7 +80,7 @@ final class SpoolCommand {
     if (Files.exists(outputFile)) {
       throw new ConfigurationException("--output %s already exists".formatted(outputFile));
     }
-    try (OfflineSpool spool = OfflineSpool.openDirectory(directory)) {
+    try (OfflineSpool spool = remove ? OfflineSpool.openDirectory(directory) : OfflineSpool.openReadOnly(directory)) {
       long recordCount = spool.getRefusedRecordCount();
       OwnerOnlyFiles.writeBytes(outputFile, new byte[0]);
       try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(outputFile))) {
@@ -107,8 +107,8 @@ final class SpoolCommand {
     }
   }
 
-  /** Returns one line per record, or one with the encoded body if that cannot be decoded. */
-  private static byte[] formatFrame(RefusedFrame refused, Schema schema) throws IOException {
+  /** Returns one line per record, or one with the encoded body if that has no decodable records. */
+  static byte[] formatFrame(RefusedFrame refused, Schema schema) throws IOException {
     Frame frame = refused.frame();
     List<Field> fields = new ArrayList<>(JobSchemas.RECORD_ID_FIELDS);
     fields.addAll(schema.fields());
@@ -116,6 +116,9 @@ final class SpoolCommand {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       Columns records = refused.decodeRecords(schema);
+      if (records.getRowCount() == 0) {
+        return formatEncodedFrame(frame);
+      }
       rows.addRows(records.getRowCount());
       for (int rowIndex = 0; rowIndex < records.getRowCount(); rowIndex++) {
         rows.setLong(0, rowIndex, frame.siteId());
@@ -135,6 +138,11 @@ final class SpoolCommand {
       writer.flush();
       return text.toByteArray();
     } catch (RuntimeException undecodable) {
+      return formatEncodedFrame(frame);
+    }
+  }
+
+  private static byte[] formatEncodedFrame(Frame frame) {
       return ("{\"site_id\":%d,\"stream_id\":%d,\"first_sequence\":%d,\"record_count\":%d,"
               + "\"body_base64\":\"%s\"}\n")
           .formatted(
@@ -144,6 +152,5 @@ final class SpoolCommand {
               frame.recordCount(),
               Base64.getEncoder().encodeToString(frame.body().toByteArray()))
           .getBytes(UTF_8);
-    }
   }
 }

@@ -1,5 +1,10 @@
 package io.tallystream.client;
 
+import io.tallystream.runtime.process.OverlayDisk;
+import io.tallystream.runtime.Disk;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.attribute.UserPrincipal;
 import io.tallystream.api.data.Schema;
 import io.tallystream.runtime.process.FileSystemDisk;
 import java.io.Closeable;
@@ -13,32 +18,61 @@ import java.util.function.Consumer;
 
 /** A spool that no client is using, opened for inspection. It sends nothing. Not thread-safe. */
 public final class OfflineSpool implements Closeable {
-  private final FileSystemDisk disk;
+  private final @Nullable FileSystemDisk lockedDisk;
   private final Schema schema;
   private final SpoolStore store;
 
-  private OfflineSpool(FileSystemDisk disk, Schema schema) throws IOException {
-    this.disk = disk;
+  private OfflineSpool(Disk disk, @Nullable FileSystemDisk lockedDisk, Schema schema) throws IOException {
+    this.lockedDisk = lockedDisk;
     this.schema = schema;
     store = new SpoolStore(disk, schema, Long.MAX_VALUE, new SecureRandom().nextLong());
   }
 
-  /** Locks and recovers the spool in {@code directory}. */
+  /**
+   * Locks and recovers the spool in {@code directory}. Only its owner may, because recovery creates
+   * files that the client must be able to open.
+   */
   public static OfflineSpool openDirectory(Path directory) throws IOException {
-    if (SpoolStateFiles.NAMES.stream().noneMatch(name -> Files.exists(directory.resolve(name)))) {
-      throw createMissingStateError(directory);
+    Path stateFile = findStateFile(directory);
+    Path probe = Files.createTempFile(directory, ".", ".tmp");
+    UserPrincipal user = Files.getOwner(probe);
+    Files.delete(probe);
+    if (!user.equals(Files.getOwner(stateFile))) {
+      throw new IOException("%s belongs to user=%s; change it as that user, not as %s".formatted(directory, Files.getOwner(stateFile).getName(), user.getName()));
     }
-    FileSystemDisk disk = FileSystemDisk.openDirectory(directory);
-    try (SpoolStateFiles stateFiles = new SpoolStateFiles(disk)) {
-      SpoolState state = stateFiles.recoverState();
+    return openSpool(directory, true);
+  }
+
+  /** As {@link #openDirectory}, for any user with access. Every change stays in memory. */
+  public static OfflineSpool openReadOnly(Path directory) throws IOException {
+    findStateFile(directory);
+    return openSpool(directory, false);
+  }
+
+  private static OfflineSpool openSpool(Path directory, boolean writable) throws IOException {
+    FileSystemDisk lockedDisk =
+        writable || Files.exists(directory.resolve(".lock")) ? FileSystemDisk.openDirectory(directory) : null;
+    try {
+      Disk disk = writable ? Objects.requireNonNull(lockedDisk) : new OverlayDisk(directory);
+      SpoolState state;
+      try (SpoolStateFiles stateFiles = new SpoolStateFiles(disk)) {
+        state = stateFiles.recoverState();
+      }
       if (state == null) {
         throw createMissingStateError(directory);
       }
-      return new OfflineSpool(disk, state.schema());
+      return new OfflineSpool(disk, lockedDisk, state.schema());
     } catch (IOException | RuntimeException failure) {
-      disk.close();
+      if (lockedDisk != null) {
+lockedDisk.close();
+}
       throw failure;
     }
+  }
+
+  private static Path findStateFile(Path directory) throws IOException {
+    return SpoolStateFiles.NAMES.stream().map(directory::resolve).filter(Files::exists).findFirst()
+        .orElseThrow(() -> createMissingStateError(directory));
   }
 
   public Schema getSchema() {
@@ -74,7 +108,7 @@ public final class OfflineSpool implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (disk) {
+    try (lockedDisk) {
       store.close();
     }
   }

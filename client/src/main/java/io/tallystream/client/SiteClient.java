@@ -106,6 +106,10 @@ public final class SiteClient {
     workerListListener = listener;
   }
 
+  List<Endpoint> getConfiguredReceivers() {
+    return options.receivers();
+  }
+
   List<Endpoint> getAnnouncedReceivers() {
     return selector.getAnnounced();
   }

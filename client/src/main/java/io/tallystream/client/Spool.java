@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class Spool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
   private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
+  private static final long FULL_DISK_RETRY_MILLIS = 1_000;
 
   private interface StoreAction {
     void run() throws IOException;
@@ -45,12 +46,13 @@ public final class Spool implements Closeable {
   private final long openedMillis;
   private final TaskExecutor diskExecutor;
   private final ThrottledWarning refusalWarning;
+  private final ThrottledWarning fullDiskWarning;
 
   /** Used only on {@link #diskExecutor}, once open. */
   private final SpoolStore store;
 
   private final Deque<FrameListener> writeListeners = new ArrayDeque<>();
-  private final List<FrameListener> drainListeners = new ArrayList<>();
+  private final List<DrainWait> drainWaits = new ArrayList<>();
   private final Set<Delivery> deliveries = new LinkedHashSet<>();
   private final Set<Long> refusedSiteIds = new HashSet<>();
   private final List<Write> newWrites = new ArrayList<>();
@@ -61,6 +63,9 @@ public final class Spool implements Closeable {
   private String lastRefusalReason = "";
   private long lastCursorVersion;
   private long inFlightBytes;
+  private long writeCount;
+  private long startedCycleCount;
+  private long finishedCycleCount;
   private int drainLossCount;
   private boolean cycleRunning;
   private boolean cycleRequested;
@@ -81,11 +86,13 @@ public final class Spool implements Closeable {
     openedMillis = environment.getWallClockMillis();
     diskExecutor = environment.createSerialExecutor("spool");
     refusalWarning = new ThrottledWarning(LOG, environment.getEventLoop());
+    fullDiskWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     store =
         new SpoolStore(environment.getDisk(), schema, maxBytes, environment.getRandom().nextLong());
     summary = store.createSummary();
     lastCursorVersion = summary.cursor().version();
-    client.trackReceivers(store.getReceivers(), this::requestCycle);
+    client.trackReceivers(store.restoreReceivers(client.getConfiguredReceivers()), this::requestCycle);
+    environment.getEventLoop().scheduleRepeating(FULL_DISK_RETRY_MILLIS, this::retryWrites);
     requestCycle();
   }
 
@@ -97,22 +104,35 @@ public final class Spool implements Closeable {
     storeEntry(List.of(frame), Cursor.NONE, listener);
   }
 
-  /** Like {@link #storeFrame}. A crash keeps all of {@code frames} and {@code cursor}, or none. */
-  public void storeFrames(List<Frame> frames, String cursor, FrameListener listener) {
-    storeEntry(frames, new Cursor(++lastCursorVersion, cursor), listener);
-  }
-
-  /** Returns the cursor that was stored last, by this or an earlier process. */
-  public Optional<String> findCursor() {
-    return summary.cursor().findValue();
+  /**
+   * Like {@link #storeFrame}. A crash keeps all of {@code frames} and {@code cursor}, or none.
+   *
+   * @return false if the listener has been told of a failure at once
+   */
+  public boolean storeFrames(List<Frame> frames, @Nullable String cursor, FrameListener listener) {
+    return storeEntry(frames, cursor == null ? Cursor.NONE : new Cursor(++lastCursorVersion, cursor), listener);
   }
 
   /**
-   * Tells {@code listener} once no frame is left to send. It reports a failure if data was lost on
+   * Returns the cursor that was stored last, by this or an earlier process.
+   *
+   * @throws SendException if there may have been one that is lost
+   */
+  public Optional<String> findCursor() {
+    Optional<String> value = summary.cursor().findValue();
+    if (value.isEmpty() && summary.losses().contains(SpoolStore.STATE_LOSS_MESSAGE)) {
+      throw new SendException(
+          SpoolStore.STATE_LOSS_MESSAGE + "; find out what was sent, then flush and connect again, or delete the drained spool");
+    }
+    return value;
+  }
+
+  /**
+   * Tells {@code listener} once no frame of an earlier call is left to send. It reports a failure if data was lost on
    * disk, or the spool holds refused frames.
    */
   public void awaitDrain(FrameListener listener) {
-    drainListeners.add(listener);
+    drainWaits.add(new DrainWait(listener));
     requestCycle();
   }
 
@@ -134,7 +154,7 @@ public final class Spool implements Closeable {
         summary.refusedRecordCount(),
         status.limitedBytesBySite(),
         summary.losses(),
-        status.lastProblem());
+        summary.diskFull() ? "the spool's disk is full; " + status.lastProblem() : status.lastProblem());
   }
 
   void setRefusalListener(Consumer<RefusedFrame> listener) {
@@ -183,17 +203,19 @@ public final class Spool implements Closeable {
     return outcome;
   }
 
-  private void storeEntry(List<Frame> frames, Cursor cursor, FrameListener listener) {
+  private boolean storeEntry(List<Frame> frames, Cursor cursor, FrameListener listener) {
     long nowMillis = Math.max(1, environment.getWallClockMillis());
     Write write = store.encodeWrite(new SpoolEntry(frames, cursor, nowMillis, ""));
     String problem = findProblem(write);
     if (problem != null) {
       listener.handleFailure(new SendException(problem));
-      return;
+      return false;
     }
     newWrites.add(write);
     writeListeners.add(listener);
+    writeCount++;
     requestCycle();
+    return true;
   }
 
   private @Nullable String findProblem(Write write) {
@@ -220,6 +242,7 @@ public final class Spool implements Closeable {
       return;
     }
     cycleRunning = true;
+    startedCycleCount++;
     SpoolStore.Request request =
         new SpoolStore.Request(
             takeAll(newWrites),
@@ -227,8 +250,15 @@ public final class Spool implements Closeable {
             takeAll(newRefusals),
             client.getAnnouncedReceivers(),
             MAX_IN_FLIGHT_BYTES - inFlightBytes,
-            !drainListeners.isEmpty());
+            !drainWaits.isEmpty());
     diskExecutor.submitTask(() -> store.runCycle(request), this::finishCycle);
+  }
+
+  private void retryWrites() {
+    if (summary.diskFull()) {
+      fullDiskWarning.logWarning(() -> "the spool's disk is full; new records wait in memory");
+      requestCycle();
+    }
   }
 
   private void finishCycle(SpoolStore.Result result) {
@@ -245,18 +275,19 @@ public final class Spool implements Closeable {
       listeners.forEach(listener -> listener.handleFailure(failure));
     }
     cycleRunning = false;
+    finishedCycleCount++;
     if (cycleRequested || (result.storedCount() > 0 && !writeListeners.isEmpty())) {
       requestCycle();
     }
-    boolean drained = deliveries.isEmpty() && writeListeners.isEmpty() && !cycleRunning;
-    if (!drainListeners.isEmpty() && (drained || client.getTerminalFailure() != null)) {
-      drainLossCount = summary.losses().size();
-      SendException failure = findDrainFailure();
-      for (FrameListener listener : takeAll(drainListeners)) {
+    for (DrainWait wait : List.copyOf(drainWaits)) {
+      if (wait.updateProgress() || client.getTerminalFailure() != null) {
+        drainWaits.remove(wait);
+        drainLossCount = summary.losses().size();
+        SendException failure = findDrainFailure();
         if (failure == null) {
-          listener.handleAcknowledgement();
+          wait.listener.handleAcknowledgement();
         } else {
-          listener.handleFailure(failure);
+          wait.listener.handleFailure(failure);
         }
       }
     }
@@ -282,6 +313,29 @@ public final class Spool implements Closeable {
     List<T> elements = List.copyOf(source);
     source.clear();
     return elements;
+  }
+
+  /** A call of {@link #awaitDrain}. */
+  private final class DrainWait {
+    private final FrameListener listener;
+    private final long earlierWriteCount = writeCount;
+    private final long earlierCycleCount = startedCycleCount;
+    private SpoolLog.@Nullable Position endPosition;
+
+    DrainWait(FrameListener listener) {
+      this.listener = listener;
+    }
+
+    /** Returns whether the wait is over. Call it after each cycle. */
+    boolean updateProgress() {
+      if (endPosition == null && writeCount - writeListeners.size() >= earlierWriteCount) {
+        endPosition = summary.endPosition();
+      }
+      return endPosition != null
+          && finishedCycleCount > earlierCycleCount
+          && !summary.completePosition().isBefore(endPosition)
+          && !summary.resendingRefusals();
+    }
   }
 
   /** An entry in flight. */

@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  * has no length.
  *
  * <p>A state is the length (4) and the CRC-32C (4) of the rest, the format version (1), and the
- * components of {@link SpoolState}. Bytes after it are ignored.
+ * components of {@link SpoolState}. Bytes after it are ignored. Version 2 lacks the files' complete offsets and the configured receivers.
  */
 final class SpoolCodec {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int STATE_HEADER_BYTES = 2 * Integer.BYTES;
 
   private final int layoutChecksum;
@@ -96,16 +96,12 @@ final class SpoolCodec {
           writeText(file.prefix(), output);
           output.writeVarLong(file.fileId());
           output.writeVarLong(file.endOffset());
+          output.writeVarLong(file.completeOffset());
         });
     writeCursor(state.cursor(), output);
     writeList(state.losses(), output, loss -> writeText(loss, output));
-    writeList(
-        state.receivers(),
-        output,
-        receiver -> {
-          writeText(receiver.host(), output);
-          output.writeInt(receiver.port());
-        });
+    writeEndpoints(state.receivers(), output);
+    writeEndpoints(state.configuredReceivers(), output);
     int length = output.getLength() - STATE_HEADER_BYTES;
     output.setInt(0, length);
     output.setInt(
@@ -127,16 +123,17 @@ final class SpoolCodec {
         return null;
       }
       ByteReader input = new ByteReader(payload);
-      readVersion(input);
+      int version = readVersion(input);
       return new SpoolState(
           input.readVarLong(),
           SiteCodec.readSchema(input),
           readList(
               input,
-              () -> new SyncedFile(readText(input), input.readVarLong(), input.readVarLong())),
+              () -> new SyncedFile(readText(input), input.readVarLong(), input.readVarLong(), version < 3 ? 0 : input.readVarLong())),
           readCursor(input),
           readList(input, () -> readText(input)),
-          readList(input, () -> new Endpoint(readText(input), input.readInt())));
+          readEndpoints(input),
+ version < 3 ? List.of() : readEndpoints(input));
     } catch (MalformedDataException truncated) {
       return null;
     }
@@ -159,6 +156,20 @@ final class SpoolCodec {
         input.readInt(),
         input.readSlice(
             version == 1 ? input.getRemaining() : input.readCount(input.getRemaining())));
+  }
+
+  private static void writeEndpoints(List<Endpoint> endpoints, ByteWriter output) {
+    writeList(
+        endpoints,
+        output,
+        endpoint -> {
+          writeText(endpoint.host(), output);
+          output.writeInt(endpoint.port());
+        });
+  }
+
+  private static List<Endpoint> readEndpoints(ByteReader input) {
+    return readList(input, () -> new Endpoint(readText(input), input.readInt()));
   }
 
   private static void writeCursor(Cursor cursor, ByteWriter output) {

@@ -1,5 +1,9 @@
 package io.tallystream.client;
 
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.client.SpoolState.SyncedFile;
 import io.tallystream.runtime.Disk;
@@ -29,15 +33,29 @@ final class SpoolLog implements Closeable {
     private long endOffset;
     private long readOffset;
     private long recordCount;
-    private int inFlightCount;
+    private final NavigableSet<Long> inFlightOffsets = new TreeSet<>();
 
     private LogFile(long id) {
       this.id = id;
     }
+
+    private long getCompleteOffset() {
+      return inFlightOffsets.isEmpty() ? readOffset : inFlightOffsets.first();
+    }
+  }
+
+  /** A position between two entries. */
+  record Position(long fileId, long offset) {
+    static final Position START = new Position(0, 0);
+    static final Position END = new Position(Long.MAX_VALUE, 0);
+
+    boolean isBefore(Position other) {
+      return fileId == other.fileId ? offset < other.offset : fileId < other.fileId;
+    }
   }
 
   /** An entry that was read for sending, and keeps its file until {@link #completeEntry}. */
-  record ReadEntry(LogFile file, SpoolEntry entry) {}
+  record ReadEntry(LogFile file, long offset, SpoolEntry entry) {}
 
   private record LocatedEntry(RecordLocation location, SpoolEntry entry) {}
 
@@ -53,18 +71,25 @@ final class SpoolLog implements Closeable {
       RecordLog.Options options,
       long randomSeed,
       SpoolCodec codec,
+      List<SyncedFile> syncedFiles,
       Consumer<SpoolEntry> entryListener,
       Consumer<String> lossListener)
       throws IOException {
     this.prefix = options.prefix();
     this.codec = codec;
     this.lossListener = lossListener;
+    Map<Long, Long> completeOffsetsById =
+        syncedFiles.stream().filter(file -> file.prefix().equals(prefix)).collect(Collectors.toMap(SyncedFile::fileId, SyncedFile::completeOffset));
     RecordLog.Visitor visitor =
         new RecordLog.Visitor() {
           @Override
           public void visitRecord(RecordLocation location, ByteSlice payload) throws IOException {
             SpoolEntry entry = codec.decodeEntry(payload);
-            addEntry(location, entry);
+            LogFile file = addEntry(location, entry);
+            if (file.endOffset <= completeOffsetsById.getOrDefault(file.id, 0L)) {
+              file.readOffset = file.endOffset;
+              file.recordCount = 0;
+            }
             entryListener.accept(entry);
           }
 
@@ -97,8 +122,21 @@ final class SpoolLog implements Closeable {
 
   List<SyncedFile> listSyncedFiles() {
     return filesById.values().stream()
-        .map(file -> new SyncedFile(prefix, file.id, file.endOffset))
+        .map(file -> new SyncedFile(prefix, file.id, file.endOffset, file.getCompleteOffset()))
         .toList();
+  }
+
+  Position getEndPosition() {
+    return filesById.isEmpty() ? Position.START : new Position(filesById.lastKey(), filesById.lastEntry().getValue().endOffset);
+  }
+
+  /** Returns the position before which every entry is complete. */
+  Position getCompletePosition() {
+    return filesById.values().stream()
+        .filter(file -> file.getCompleteOffset() < file.endOffset)
+        .findFirst()
+        .map(file -> new Position(file.id, file.getCompleteOffset()))
+        .orElse(Position.END);
   }
 
   long getByteCount() {
@@ -131,8 +169,8 @@ final class SpoolLog implements Closeable {
       LocatedEntry next = findEntry(file, file.readOffset);
       if (next != null) {
         file.readOffset = next.location().getEndOffset();
-        file.inFlightCount++;
-        return new ReadEntry(file, next.entry());
+        file.inFlightOffsets.add(next.location().offset());
+        return new ReadEntry(file, next.location().offset(), next.entry());
       }
       file.readOffset = file.endOffset;
     }
@@ -151,7 +189,7 @@ final class SpoolLog implements Closeable {
   }
 
   static void completeEntry(ReadEntry read) {
-    read.file().inFlightCount--;
+    read.file().inFlightOffsets.remove(read.offset());
     read.file().recordCount -= read.entry().getRecordCount();
   }
 
@@ -163,7 +201,7 @@ final class SpoolLog implements Closeable {
     List<Long> fileIds = new ArrayList<>();
     for (LogFile file : filesById.values()) {
       boolean retained = file.id == log.getActiveFileId() && file.endOffset < retainedBytes;
-      if (file.readOffset == file.endOffset && file.inFlightCount == 0 && !retained) {
+      if (file.readOffset == file.endOffset && file.inFlightOffsets.isEmpty() && !retained) {
         fileIds.add(file.id);
       }
     }
@@ -192,10 +230,11 @@ final class SpoolLog implements Closeable {
     log.close();
   }
 
-  private void addEntry(RecordLocation location, SpoolEntry entry) {
+  private LogFile addEntry(RecordLocation location, SpoolEntry entry) {
     LogFile file = filesById.computeIfAbsent(location.fileId(), LogFile::new);
     file.endOffset = location.getEndOffset();
     file.recordCount += entry.getRecordCount();
+    return file;
   }
 
   /** Returns the first intact entry from {@code startOffset} on, and reports any before it. */

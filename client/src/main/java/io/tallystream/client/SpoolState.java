@@ -12,6 +12,7 @@ import java.util.List;
  * @param files the files that must exist
  * @param losses descriptions of lost data that no flush has reported yet
  * @param receivers the workers that the cluster announced last
+ * @param configuredReceivers the options' receivers at that time; empty in format version 2
  */
 record SpoolState(
     long generation,
@@ -19,11 +20,12 @@ record SpoolState(
     List<SyncedFile> files,
     Cursor cursor,
     List<String> losses,
-    List<Endpoint> receivers) {
+    List<Endpoint> receivers,
+    List<Endpoint> configuredReceivers) {
   static SpoolState createEmpty(Schema schema) {
-    return new SpoolState(0, schema, List.of(), Cursor.NONE, List.of(), List.of());
+    return new SpoolState(0, schema, List.of(), Cursor.NONE, List.of(), List.of(), List.of());
   }
 
-  /** A file of the log {@code prefix}, whose entries up to {@code endOffset} were synced. */
-  record SyncedFile(String prefix, long fileId, long endOffset) {}
+  /** A file of the log {@code prefix}, whose entries up to {@code endOffset} were synced. Those before {@code completeOffset} are acknowledged or have moved to the refused frames. */
+  record SyncedFile(String prefix, long fileId, long endOffset, long completeOffset) {}
 }

@@ -1,5 +1,7 @@
 package io.tallystream.client;
 
+import java.nio.file.NoSuchFileException;
+import io.tallystream.client.SpoolLog.Position;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.SpoolEntry.Cursor;
@@ -33,10 +35,16 @@ final class SpoolStore implements Closeable {
       "the spool's directory, lock or files were deleted or replaced while it was open; it sends"
           + " what it can still read and stores nothing more: flush, close and connect again";
 
+  static final String STATE_LOSS_MESSAGE = "both state files are missing or damaged; records and the cursor may be lost";
+
   private static final Logger LOG = LoggerFactory.getLogger(SpoolStore.class);
   private static final int FILES_PER_FULL_SPOOL = 32;
+  private static final String REFUSED_LOG_PREFIX = "spool_refused";
 
-  /** Bounds both the rate of file creation and what a healthy site resends after a restart. */
+  /** Stays free for the state, and for the file system's rounding to blocks. */
+  private static final int RESERVED_DISK_BYTES = 256 << 10;
+
+  /** Bounds the rate of file creation. */
   private static final int MAX_ACKNOWLEDGED_BYTES = 256 << 10;
 
   /** An entry and its encoding. */
@@ -65,6 +73,8 @@ final class SpoolStore implements Closeable {
    *
    * @param losses all that this start knows of
    * @param detached whether the directory is no longer this store's, so that it writes nothing
+   * @param diskFull whether a write waits for the file system's space
+   * @param completePosition of the frames to send, as is {@code endPosition}
    */
   record Summary(
       long recordCount,
@@ -73,7 +83,11 @@ final class SpoolStore implements Closeable {
       long refusedByteCount,
       Cursor cursor,
       List<String> losses,
-      boolean detached) {}
+      boolean detached,
+      boolean diskFull,
+      Position endPosition,
+      Position completePosition,
+      boolean resendingRefusals) {}
 
   private final Disk disk;
   private final Schema schema;
@@ -86,12 +100,14 @@ final class SpoolStore implements Closeable {
   private final Deque<Write> waitingWrites = new ArrayDeque<>();
   private final Set<String> losses = new LinkedHashSet<>();
   private List<Endpoint> receivers;
+  private List<Endpoint> configuredReceivers;
   private Cursor cursor;
   private long generation;
   private int reportedLossCount;
   private int savedLossCount;
   private boolean version2EntryFound;
   private boolean detached;
+  private boolean diskFull;
 
   /** The refused files below this id are sent again. */
   private long resendEndFileId;
@@ -112,12 +128,17 @@ final class SpoolStore implements Closeable {
       generation = state.generation();
       cursor = state.cursor();
       receivers = state.receivers();
+      configuredReceivers = state.configuredReceivers();
       state.losses().forEach(this::addLoss);
       mainLog = openLog("spool", randomSeed, state);
-      refusedLog = openLog("spool_refused", randomSeed + 1, state);
-      if (recovered == null && version2EntryFound) {
-        addLoss("both state files are missing or damaged; records and the cursor may be lost");
+      if (recovered == null) {
+        // The state precedes the refused log, which release 0.1 did not have.
+        if (version2EntryFound || disk.listFiles().stream().anyMatch(name -> name.startsWith(REFUSED_LOG_PREFIX))) {
+          addLoss(STATE_LOSS_MESSAGE);
+        }
+        writeState(mainLog.listSyncedFiles(), true);
       }
+      refusedLog = openLog(REFUSED_LOG_PREFIX, randomSeed + 1, state);
       resendEndFileId = refusedLog.sealFiles();
       saveState(true);
     } catch (IOException | RuntimeException failure) {
@@ -141,7 +162,12 @@ final class SpoolStore implements Closeable {
     return new Write(entry, codec.encodeEntry(entry));
   }
 
-  List<Endpoint> getReceivers() {
+  /** Returns the workers that were announced last, unless {@code configured} may be another cluster. */
+  List<Endpoint> restoreReceivers(List<Endpoint> configured) {
+    if (!Set.copyOf(configured).equals(Set.copyOf(configuredReceivers))) {
+      receivers = receivers.containsAll(configured) ? receivers : List.of();
+      configuredReceivers = configured;
+    }
     return receivers;
   }
 
@@ -153,7 +179,11 @@ final class SpoolStore implements Closeable {
         refusedLog.getByteCount(),
         cursor,
         List.copyOf(losses),
-        detached);
+        detached,
+        diskFull,
+        mainLog.getEndPosition(),
+        mainLog.getCompletePosition(),
+        refusedLog.getCompletePosition().fileId() < resendEndFileId);
   }
 
   /** Deletes, appends and reads whatever is due. */
@@ -161,22 +191,10 @@ final class SpoolStore implements Closeable {
     waitingWrites.addAll(request.writes());
     request.completions().forEach(SpoolLog::completeEntry);
     int storedCount = 0;
-    if (checkAttached()) {
-      if (!request.refusals().isEmpty()) {
-        appendWrites(refusedLog, request.refusals().stream().map(this::encodeWrite).toList());
-      }
-      boolean retainsActiveFile =
-          !request.flushing()
-              && request.refusals().isEmpty()
-              && (waitingWrites.isEmpty() || hasSpace(mainLog.getByteCount()));
-      deleteFiles(
-          mainLog.takeCompleteFiles(retainsActiveFile ? MAX_ACKNOWLEDGED_BYTES : 0),
-          refusedLog.takeCompleteFiles(0));
-      storedCount = storeWaitingWrites();
-      if (storedCount > 0 || !receivers.equals(request.receivers())) {
-        receivers = request.receivers();
-        saveState(false);
-      }
+    try {
+      storedCount = checkAttached() ? writeFiles(request) : 0;
+    } catch (NoSuchFileException deleted) {
+      markDetached();
     }
     if (detached) {
       waitingWrites.clear();
@@ -230,6 +248,7 @@ final class SpoolStore implements Closeable {
             new RecordLog.Options(prefix, maxBytes / FILES_PER_FULL_SPOOL, 0),
             randomSeed,
             codec,
+            state.files(),
             entry -> {
               cursor = cursor.selectNewer(entry.cursor());
               version2EntryFound |= entry.storedMillis() != 0;
@@ -245,36 +264,65 @@ final class SpoolStore implements Closeable {
    */
   private boolean checkAttached() throws IOException {
     if (!detached) {
-      List<String> listing = disk.isLocked() ? disk.listFiles() : List.of();
-      detached =
-          !mainLog.matchesListing(listing)
+      List<String> listing;
+      try {
+        listing = disk.isLocked() ? disk.listFiles() : List.of();
+      } catch (NoSuchFileException deleted) {
+        listing = List.of();
+      }
+      if (!mainLog.matchesListing(listing)
               || !refusedLog.matchesListing(listing)
-              || !listing.containsAll(SpoolStateFiles.NAMES);
-      if (detached) {
-        addLoss(DETACHED_MESSAGE);
+              || !listing.containsAll(SpoolStateFiles.NAMES)) {
+        markDetached();
       }
     }
     return !detached;
   }
 
-  private boolean hasSpace(long usedBytes) {
-    return usedBytes + getChargedBytes(waitingWrites.element()) <= maxBytes;
+  private void markDetached() {
+    detached = true;
+    addLoss(DETACHED_MESSAGE);
+  }
+
+  /** Returns the number of waiting writes that it stored. */
+  private int writeFiles(Request request) throws IOException {
+    if (!request.refusals().isEmpty()) {
+      appendWrites(refusedLog, request.refusals().stream().map(this::encodeWrite).toList());
+    }
+    boolean retainsActiveFile =
+        !request.flushing()
+            && request.refusals().isEmpty()
+            && (waitingWrites.isEmpty() || getChargedBytes(waitingWrites.element()) <= measureFreeBytes());
+    deleteFiles(
+        mainLog.takeCompleteFiles(retainsActiveFile ? MAX_ACKNOWLEDGED_BYTES : 0),
+        refusedLog.takeCompleteFiles(0));
+    int storedCount = storeWaitingWrites();
+    if (storedCount > 0 || !request.completions().isEmpty() || !receivers.equals(request.receivers())) {
+      receivers = request.receivers();
+      saveState(storedCount > 0);
+    }
+    return storedCount;
+  }
+
+  private long measureFreeBytes() throws IOException {
+    return Math.min(maxBytes - mainLog.getByteCount(), disk.getUsableBytes() - RESERVED_DISK_BYTES);
   }
 
   private int storeWaitingWrites() throws IOException {
     List<Write> writes = new ArrayList<>();
-    long usedBytes = mainLog.getByteCount();
-    while (!waitingWrites.isEmpty() && hasSpace(usedBytes)) {
-      usedBytes += getChargedBytes(waitingWrites.element());
+    long freeBytes = waitingWrites.isEmpty() ? 0 : measureFreeBytes();
+    boolean limitedByDisk = freeBytes < maxBytes - mainLog.getByteCount();
+    while (!waitingWrites.isEmpty() && getChargedBytes(waitingWrites.element()) <= freeBytes) {
+      freeBytes -= getChargedBytes(waitingWrites.element());
       writes.add(waitingWrites.remove());
     }
+    diskFull = limitedByDisk && !waitingWrites.isEmpty();
     if (writes.isEmpty()) {
       return 0;
     }
     appendWrites(mainLog, writes);
-    if (!checkAttached()) {
-      return 0;
-    }
+    // These entries are sent even if the directory has just been deleted, so they count as stored.
+    checkAttached();
     writes.forEach(write -> cursor = cursor.selectNewer(write.entry().cursor()));
     return writes.size();
   }
@@ -313,9 +361,13 @@ final class SpoolStore implements Closeable {
   private void saveState(boolean durable) throws IOException {
     List<SyncedFile> files = new ArrayList<>(mainLog.listSyncedFiles());
     files.addAll(refusedLog.listSyncedFiles());
+    writeState(files, durable);
+  }
+
+  private void writeState(List<SyncedFile> files, boolean durable) throws IOException {
     List<String> unreportedLosses = losses.stream().skip(reportedLossCount).toList();
     stateFiles.writeState(
-        new SpoolState(++generation, schema, files, cursor, unreportedLosses, receivers), durable);
+        new SpoolState(++generation, schema, files, cursor, unreportedLosses, receivers, configuredReceivers), durable);
     savedLossCount = durable ? losses.size() : savedLossCount;
   }
 

@@ -1,5 +1,6 @@
 package io.tallystream.client;
 
+import java.util.function.Consumer;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.runtime.process.ProcessEnvironment;
@@ -128,6 +129,7 @@ public final class TallyClient implements AutoCloseable {
   /**
    * Returns the cursor of the last send that reached the spool, in this or an earlier process.
    *
+   * @throws SendException if the spool has lost its state, and with it any cursor
    * @throws IllegalStateException if the client has no spool
    */
   public Optional<String> findCursor() {
@@ -195,21 +197,14 @@ public final class TallyClient implements AutoCloseable {
   /** Like {@code sendRecords}, for frames in the client's schema. The list must not change. */
   public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames)
       throws InterruptedException {
-    if (frames.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    PendingSend send = reserveSend(frames, frames.size());
-    startSend(send, () -> frames.forEach(frame -> submitFrame(frame, send)));
-    return send.outcome.copy();
+    return scheduleSend(frames, null, send -> submitFrames(frames, null, send));
   }
 
   /** Like {@link #sendRecords(long, RecordBatch, String)}, for frames of any sites. */
   public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames, String cursor)
       throws InterruptedException {
     checkCursor(cursor);
-    PendingSend send = reserveSend(frames, 1);
-    startSend(send, () -> requireSpool().storeFrames(frames, cursor, send));
-    return send.outcome.copy();
+    return scheduleSend(frames, cursor, send -> submitFrames(frames, cursor, send));
   }
 
   /**
@@ -268,23 +263,36 @@ public final class TallyClient implements AutoCloseable {
     if (invalid != null) {
       return failSend(invalid);
     }
-    long firstSequence;
-    synchronized (nextSequencesBySite) {
-      firstSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
-      nextSequencesBySite.put(siteId, firstSequence + records.getRowCount());
-    }
-    List<Frame> frames = Frame.encodeFrames(siteId, ownStreamId, firstSequence, records);
-    return cursor == null ? sendFrames(frames) : sendFrames(frames, cursor);
+    List<Frame> frames = Frame.encodeFrames(siteId, ownStreamId, 0, records);
+    return scheduleSend(frames, cursor, send -> submitNewFrames(siteId, frames, cursor, send));
   }
 
-  private PendingSend reserveSend(List<Frame> frames, int outcomeCount)
-      throws InterruptedException {
+  /** Numbers the frames on the event loop, so that they are sent in order and leave no gap. */
+  private void submitNewFrames(long siteId, List<Frame> frames, @Nullable String cursor, PendingSend send) {
+    long nextSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
+    List<Frame> numberedFrames = new ArrayList<>(frames.size());
+    for (Frame frame : frames) {
+      numberedFrames.add(new Frame(siteId, ownStreamId, nextSequence, frame.recordCount(), frame.body()));
+      nextSequence += frame.recordCount();
+    }
+    if (submitFrames(numberedFrames, cursor, send)) {
+      nextSequencesBySite.put(siteId, nextSequence);
+    }
+  }
+
+  /** Reserves the memory of {@code frames}, and runs {@code submission} on the event loop. */
+  private CompletableFuture<@Nullable Void> scheduleSend(
+      List<Frame> frames, @Nullable String cursor, Consumer<PendingSend> submission) throws InterruptedException {
+    if (frames.isEmpty() && cursor == null) {
+      return CompletableFuture.completedFuture(null);
+    }
     // A send without frames holds its cursor.
     long byteCount = frames.isEmpty() ? MAX_CURSOR_LENGTH : estimateMemoryBytes(frames);
     PendingSend send =
-        new PendingSend(outcomeCount, (int) Math.min(maxPendingBytes, byteCount), true);
+        new PendingSend(spool == null ? frames.size() : 1, (int) Math.min(maxPendingBytes, byteCount), true);
     freeBytes.acquire(send.reservedBytes);
-    return send;
+    startSend(send, () -> submission.accept(send));
+    return send.outcome.copy();
   }
 
   private CompletableFuture<@Nullable Void> failSend(SendException failure) {
@@ -300,13 +308,14 @@ public final class TallyClient implements AutoCloseable {
     return spool;
   }
 
-  private void submitFrame(Frame frame, FrameListener listener) {
-    if (spool == null) {
-      // The semaphore has applied the bound on the sending thread.
-      client.queueFrame(frame, listener);
-    } else {
-      spool.storeFrame(frame, listener);
+  /** Returns false if the spool refuses the frames. */
+  private boolean submitFrames(List<Frame> frames, @Nullable String cursor, PendingSend send) {
+    if (spool != null) {
+      return spool.storeFrames(frames, cursor, send);
     }
+    // The semaphore has applied the bound on the sending thread.
+    frames.forEach(frame -> client.queueFrame(frame, send));
+    return true;
   }
 
   private void startSend(PendingSend send, Runnable action) {

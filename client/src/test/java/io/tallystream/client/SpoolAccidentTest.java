@@ -1,5 +1,6 @@
 package io.tallystream.client;
 
+import io.tallystream.protocol.site.SiteMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -133,6 +134,51 @@ class SpoolAccidentTest {
       assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("truncated");
     }
     assertThat(acknowledgedIds).contains(List.of(1L, 1L));
+  }
+
+  @Test
+  void refusesCursorOfDrainedSpoolWithoutStateUntilFlushHasThrown() throws Exception {
+    acceptFrames();
+    try (TallyClient client = openClient()) {
+      sendRecords(client);
+      client.flush(TIMEOUT);
+    }
+    deleteFiles("state-");
+
+    try (TallyClient client = openClient()) {
+      assertThatThrownBy(client::findCursor).hasMessageContaining("both state files");
+      assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("both state files");
+    }
+    try (TallyClient client = openClient()) {
+      assertThat(client.findCursor()).isEmpty();
+    }
+  }
+
+  @Test
+  void storesNoFrameOfOversizedSend() throws Exception {
+    RecordBatch batch = new RecordBatch(FakeReceiver.SCHEMA);
+    for (int index = 0; index <= SiteMessage.MAX_FRAME_RECORDS; index++) {
+      batch.addRecord(Map.of("subscriber_id", "0012", "volume", index % 1000));
+    }
+    acceptFrames();
+    try (TallyClient client = openClient()) {
+      assertThatThrownBy(() -> client.sendRecords(7, batch).join()).hasMessageContaining("maxBytes");
+      client.sendRecords(7, createBatch()).join();
+      assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("maxBytes");
+      assertThat(acknowledgedIds).containsExactly(List.of(client.getStreamId(), 0L));
+    }
+  }
+
+  @Test
+  void inspectionLeavesTheFilesUnchanged() throws Exception {
+    try (TallyClient client = openClient()) {
+      sendRecords(client);
+    }
+    List<Path> files = listFiles("");
+    try (OfflineSpool spool = OfflineSpool.openReadOnly(directory)) {
+      assertThat(spool.getPendingRecordCount()).isEqualTo(SEND_COUNT);
+    }
+    assertThat(listFiles("")).isEqualTo(files);
   }
 
   @Test

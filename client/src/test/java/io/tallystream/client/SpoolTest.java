@@ -35,6 +35,7 @@ class SpoolTest {
   private final FakeReceiver receiver = new FakeReceiver();
   private final List<Long> storedSequences = new ArrayList<>();
   private final Set<List<Long>> acknowledgedIds = new HashSet<>();
+  private Endpoint configuredEndpoint = ENDPOINT;
   private Simulator simulator;
   private SimulatedHost site;
   private SimulatedHost worker;
@@ -205,6 +206,78 @@ class SpoolTest {
   }
 
   @Test
+  void forgetsLearnedWorkersWhenConfiguredReceiversChange() {
+    receiver.workers = List.of(ENDPOINT);
+    startHosts(1);
+    simulator.runFor(1000);
+    site.killProcess();
+    configuredEndpoint = new Endpoint("production", 7000);
+    simulator.createHost(configuredEndpoint.host());
+    restartSite();
+    storeFrames(1);
+    simulator.runFor(120_000);
+
+    assertThat(storedSequences).hasSize(1);
+    assertThat(receiver.frames).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void reportsFileThatDisappearsAtPowerLoss(long seed) {
+    startHosts(seed);
+    worker.killProcess();
+    storeFrames(1);
+    simulator.runUntil("the frame is stored", 60_000, () -> storedSequences.size() == 1);
+    site.cutPower();
+    site.getDisk().deleteFiles(name -> name.startsWith("spool-"));
+    restartSite();
+
+    assertThat(drainSpool()).isCompletedExceptionally();
+  }
+
+  @Test
+  void resendsNoAcknowledgedFrameAfterRestart() {
+    startHosts(1);
+    storeFrames(1);
+    simulator.runFor(5000);
+    site.killProcess();
+    restartSite();
+
+    assertThat(drainSpool()).isCompleted();
+    assertThat(listReceivedSequences()).containsExactly(0L);
+  }
+
+  @Test
+  void holdsWritesWhileDiskIsFull() {
+    startHosts(1);
+    site.getDisk().setCapacityBytes(site.getDisk().getUsedBytes() + 128);
+    storeFrames(40);
+    simulator.runFor(5000);
+    assertThat(storedSequences).isEmpty();
+    assertThat(site.callOnEventLoop(spool::getStatus).lastProblem()).contains("disk is full");
+
+    site.getDisk().setCapacityBytes(1 << 20);
+    assertThat(drainSpool()).isCompleted();
+    assertThat(listReceivedSequences()).hasSize(40);
+  }
+
+  @Test
+  void drainAwaitsOnlyEarlierFrames() {
+    startHosts(1);
+    receiver.answerDelayMillis = 200;
+    storeFrames(5);
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    site.getEnvironment().getEventLoop().execute(() -> spool.awaitDrain(new FutureListener(drained)));
+    for (int step = 0; step < 500 && !drained.isDone(); step++) {
+      storeFrames(1);
+      simulator.runFor(20);
+    }
+
+    assertThat(drained).isCompleted();
+    assertThat(site.callOnEventLoop(spool::getStatus).acknowledgedRecordCount()).isGreaterThanOrEqualTo(5);
+  }
+
+  @Test
   void ignoresEveryTornOrMutatedState() throws IOException {
     SpoolState state = SpoolState.createEmpty(FakeReceiver.SCHEMA);
     ByteSlice encoded = SpoolCodec.encodeState(state);
@@ -309,7 +382,7 @@ class SpoolTest {
 
   private void openSpool(NodeEnvironment environment) {
     ClientOptions options =
-        ClientOptions.forReceivers(List.of(ENDPOINT)).withSchema(FakeReceiver.SCHEMA);
+        ClientOptions.forReceivers(List.of(configuredEndpoint)).withSchema(FakeReceiver.SCHEMA);
     try {
       spool = new Spool(environment, new SiteClient(environment, options, 0), MAX_BYTES);
     } catch (IOException failure) {

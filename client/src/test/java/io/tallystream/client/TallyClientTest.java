@@ -94,6 +94,17 @@ class TallyClientTest {
   }
 
   @Test
+  void interruptedSendUsesNoSequences() throws Exception {
+    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
+      RecordBatch batch = createBatch(3);
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(() -> client.sendRecords(7, batch).join()).isInstanceOf(InterruptedException.class);
+      client.sendRecords(7, batch).join();
+      assertThat(receiver.frames).extracting(DataFrame::firstSequence).containsExactly(0L);
+    }
+  }
+
+  @Test
   void flushReportsEarlierRefusal() throws Exception {
     receiver.responder =
         frame -> new Refusal(frame.requestId(), RefusalCode.FORBIDDEN_SITE, "site_id=7");
