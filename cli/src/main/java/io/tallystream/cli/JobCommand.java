@@ -1,6 +1,8 @@
 package io.tallystream.cli;
 
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.Schema;
 import io.tallystream.cli.send.InputFile;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.CycleDayUpload;
@@ -8,6 +10,7 @@ import io.tallystream.cluster.job.JobClient;
 import io.tallystream.cluster.job.JobStatus;
 import io.tallystream.cluster.job.LookupTableReader;
 import io.tallystream.cluster.job.LookupTableUpload;
+import io.tallystream.formats.FormulaEscape;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
 import java.io.FileDescriptor;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -215,11 +219,20 @@ final class JobCommand {
     @Override
     public Integer call() throws IOException {
       LookupTableReader reader = options.createClient().openTable(tableName);
+      Schema schema = reader.getTable().toDefinition().getSchema();
+      TextFormat format = options.isJson() ? TextFormat.JSON_LINES : TextFormat.CSV;
+      // The header keeps the plain field names wherever it can.
+      AtomicBoolean marksColumns = new AtomicBoolean();
+      if (format == TextFormat.CSV
+          && schema.fields().stream().anyMatch(field -> field.type() == FieldType.STRING)) {
+        reader.readRows(
+            rows -> marksColumns.set(marksColumns.get() || FormulaEscape.needsMarkedColumns(rows)));
+      }
+      FileOutputStream output = new FileOutputStream(FileDescriptor.out);
       RowWriter writer =
-          (options.isJson() ? TextFormat.JSON_LINES : TextFormat.CSV)
-              .openWriter(
-                  new FileOutputStream(FileDescriptor.out),
-                  reader.getTable().toDefinition().getSchema());
+          marksColumns.get()
+              ? format.openRoundTripWriter(output, schema)
+              : format.openWriter(output, schema);
       long rowCount = reader.readRows(writer::writeRows);
       writer.flush();
       options.printNote(

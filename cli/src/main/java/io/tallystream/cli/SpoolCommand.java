@@ -80,7 +80,8 @@ final class SpoolCommand {
     if (Files.exists(outputFile)) {
       throw new ConfigurationException("--output %s already exists".formatted(outputFile));
     }
-    try (OfflineSpool spool = remove ? OfflineSpool.openDirectory(directory) : OfflineSpool.openReadOnly(directory)) {
+    try (OfflineSpool spool =
+        remove ? OfflineSpool.openDirectory(directory) : OfflineSpool.openReadOnly(directory)) {
       long recordCount = spool.getRefusedRecordCount();
       OwnerOnlyFiles.writeBytes(outputFile, new byte[0]);
       try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(outputFile))) {
@@ -143,14 +144,14 @@ final class SpoolCommand {
   }
 
   private static byte[] formatEncodedFrame(Frame frame) {
-      return ("{\"site_id\":%d,\"stream_id\":%d,\"first_sequence\":%d,\"record_count\":%d,"
-              + "\"body_base64\":\"%s\"}\n")
-          .formatted(
-              frame.siteId(),
-              frame.streamId(),
-              frame.firstSequence(),
-              frame.recordCount(),
-              Base64.getEncoder().encodeToString(frame.body().toByteArray()))
-          .getBytes(UTF_8);
+    return ("{\"site_id\":%d,\"stream_id\":%d,\"first_sequence\":%d,\"record_count\":%d,"
+            + "\"body_base64\":\"%s\"}\n")
+        .formatted(
+            frame.siteId(),
+            frame.streamId(),
+            frame.firstSequence(),
+            frame.recordCount(),
+            Base64.getEncoder().encodeToString(frame.body().toByteArray()))
+        .getBytes(UTF_8);
   }
 }

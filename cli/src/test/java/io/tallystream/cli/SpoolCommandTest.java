@@ -17,7 +17,9 @@ class SpoolCommandTest {
     Frame frame = Frame.createReject(7, 1, 5, "undecodable");
 
     JsonNode line =
-        Json.parseJson(new String(SpoolCommand.formatFrame(new RefusedFrame(frame, ""), UsageRecord.SCHEMA), UTF_8));
+        Json.parseJson(
+            new String(
+                SpoolCommand.formatFrame(new RefusedFrame(frame, ""), UsageRecord.SCHEMA), UTF_8));
 
     assertThat(line.path("first_sequence").asLong()).isEqualTo(5);
     assertThat(line.path("body_base64").binaryValue()).isEqualTo(frame.body().toByteArray());

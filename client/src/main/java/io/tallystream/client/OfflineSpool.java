@@ -1,20 +1,20 @@
 package io.tallystream.client;
 
-import io.tallystream.runtime.process.OverlayDisk;
-import io.tallystream.runtime.Disk;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.attribute.UserPrincipal;
 import io.tallystream.api.data.Schema;
+import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.process.FileSystemDisk;
+import io.tallystream.runtime.process.OverlayDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A spool that no client is using, opened for inspection. It sends nothing. Not thread-safe. */
 public final class OfflineSpool implements Closeable {
@@ -22,7 +22,8 @@ public final class OfflineSpool implements Closeable {
   private final Schema schema;
   private final SpoolStore store;
 
-  private OfflineSpool(Disk disk, @Nullable FileSystemDisk lockedDisk, Schema schema) throws IOException {
+  private OfflineSpool(Disk disk, @Nullable FileSystemDisk lockedDisk, Schema schema)
+      throws IOException {
     this.lockedDisk = lockedDisk;
     this.schema = schema;
     store = new SpoolStore(disk, schema, Long.MAX_VALUE, new SecureRandom().nextLong());
@@ -38,7 +39,9 @@ public final class OfflineSpool implements Closeable {
     UserPrincipal user = Files.getOwner(probe);
     Files.delete(probe);
     if (!user.equals(Files.getOwner(stateFile))) {
-      throw new IOException("%s belongs to user=%s; change it as that user, not as %s".formatted(directory, Files.getOwner(stateFile).getName(), user.getName()));
+      throw new IOException(
+          "%s belongs to user=%s; change it as that user, not as %s"
+              .formatted(directory, Files.getOwner(stateFile).getName(), user.getName()));
     }
     return openSpool(directory, true);
   }
@@ -51,7 +54,9 @@ public final class OfflineSpool implements Closeable {
 
   private static OfflineSpool openSpool(Path directory, boolean writable) throws IOException {
     FileSystemDisk lockedDisk =
-        writable || Files.exists(directory.resolve(".lock")) ? FileSystemDisk.openDirectory(directory) : null;
+        writable || Files.exists(directory.resolve(".lock"))
+            ? FileSystemDisk.openDirectory(directory)
+            : null;
     try {
       Disk disk = writable ? Objects.requireNonNull(lockedDisk) : new OverlayDisk(directory);
       SpoolState state;
@@ -64,14 +69,17 @@ public final class OfflineSpool implements Closeable {
       return new OfflineSpool(disk, lockedDisk, state.schema());
     } catch (IOException | RuntimeException failure) {
       if (lockedDisk != null) {
-lockedDisk.close();
-}
+        lockedDisk.close();
+      }
       throw failure;
     }
   }
 
   private static Path findStateFile(Path directory) throws IOException {
-    return SpoolStateFiles.NAMES.stream().map(directory::resolve).filter(Files::exists).findFirst()
+    return SpoolStateFiles.NAMES.stream()
+        .map(directory::resolve)
+        .filter(Files::exists)
+        .findFirst()
         .orElseThrow(() -> createMissingStateError(directory));
   }
 

@@ -91,7 +91,8 @@ public final class Spool implements Closeable {
         new SpoolStore(environment.getDisk(), schema, maxBytes, environment.getRandom().nextLong());
     summary = store.createSummary();
     lastCursorVersion = summary.cursor().version();
-    client.trackReceivers(store.restoreReceivers(client.getConfiguredReceivers()), this::requestCycle);
+    client.trackReceivers(
+        store.restoreReceivers(client.getConfiguredReceivers()), this::requestCycle);
     environment.getEventLoop().scheduleRepeating(FULL_DISK_RETRY_MILLIS, this::retryWrites);
     requestCycle();
   }
@@ -110,7 +111,8 @@ public final class Spool implements Closeable {
    * @return false if the listener has been told of a failure at once
    */
   public boolean storeFrames(List<Frame> frames, @Nullable String cursor, FrameListener listener) {
-    return storeEntry(frames, cursor == null ? Cursor.NONE : new Cursor(++lastCursorVersion, cursor), listener);
+    return storeEntry(
+        frames, cursor == null ? Cursor.NONE : new Cursor(++lastCursorVersion, cursor), listener);
   }
 
   /**
@@ -122,14 +124,15 @@ public final class Spool implements Closeable {
     Optional<String> value = summary.cursor().findValue();
     if (value.isEmpty() && summary.losses().contains(SpoolStore.STATE_LOSS_MESSAGE)) {
       throw new SendException(
-          SpoolStore.STATE_LOSS_MESSAGE + "; find out what was sent, then flush and connect again, or delete the drained spool");
+          SpoolStore.STATE_LOSS_MESSAGE
+              + "; find out what was sent, then flush and connect again, or delete the drained spool");
     }
     return value;
   }
 
   /**
-   * Tells {@code listener} once no frame of an earlier call is left to send. It reports a failure if data was lost on
-   * disk, or the spool holds refused frames.
+   * Tells {@code listener} once no frame of an earlier call is left to send. It reports a failure
+   * if data was lost on disk, or the spool holds refused frames.
    */
   public void awaitDrain(FrameListener listener) {
     drainWaits.add(new DrainWait(listener));
@@ -154,7 +157,9 @@ public final class Spool implements Closeable {
         summary.refusedRecordCount(),
         status.limitedBytesBySite(),
         summary.losses(),
-        summary.diskFull() ? "the spool's disk is full; " + status.lastProblem() : status.lastProblem());
+        summary.diskFull()
+            ? "the spool's disk is full; " + status.lastProblem()
+            : status.lastProblem());
   }
 
   void setRefusalListener(Consumer<RefusedFrame> listener) {

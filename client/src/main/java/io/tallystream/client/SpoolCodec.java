@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * has no length.
  *
  * <p>A state is the length (4) and the CRC-32C (4) of the rest, the format version (1), and the
- * components of {@link SpoolState}. Bytes after it are ignored. Version 2 lacks the files' complete offsets and the configured receivers.
+ * components of {@link SpoolState}. Bytes after it are ignored. Version 2 lacks the files' complete
+ * offsets and the configured receivers.
  */
 final class SpoolCodec {
   private static final int FORMAT_VERSION = 3;
@@ -129,11 +130,16 @@ final class SpoolCodec {
           SiteCodec.readSchema(input),
           readList(
               input,
-              () -> new SyncedFile(readText(input), input.readVarLong(), input.readVarLong(), version < 3 ? 0 : input.readVarLong())),
+              () ->
+                  new SyncedFile(
+                      readText(input),
+                      input.readVarLong(),
+                      input.readVarLong(),
+                      version < 3 ? 0 : input.readVarLong())),
           readCursor(input),
           readList(input, () -> readText(input)),
           readEndpoints(input),
- version < 3 ? List.of() : readEndpoints(input));
+          version < 3 ? List.of() : readEndpoints(input));
     } catch (MalformedDataException truncated) {
       return null;
     }

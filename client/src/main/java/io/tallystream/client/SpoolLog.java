@@ -1,9 +1,5 @@
 package io.tallystream.client;
 
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.client.SpoolState.SyncedFile;
 import io.tallystream.runtime.Disk;
@@ -14,9 +10,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +79,9 @@ final class SpoolLog implements Closeable {
     this.codec = codec;
     this.lossListener = lossListener;
     Map<Long, Long> completeOffsetsById =
-        syncedFiles.stream().filter(file -> file.prefix().equals(prefix)).collect(Collectors.toMap(SyncedFile::fileId, SyncedFile::completeOffset));
+        syncedFiles.stream()
+            .filter(file -> file.prefix().equals(prefix))
+            .collect(Collectors.toMap(SyncedFile::fileId, SyncedFile::completeOffset));
     RecordLog.Visitor visitor =
         new RecordLog.Visitor() {
           @Override
@@ -127,7 +129,9 @@ final class SpoolLog implements Closeable {
   }
 
   Position getEndPosition() {
-    return filesById.isEmpty() ? Position.START : new Position(filesById.lastKey(), filesById.lastEntry().getValue().endOffset);
+    return filesById.isEmpty()
+        ? Position.START
+        : new Position(filesById.lastKey(), filesById.lastEntry().getValue().endOffset);
   }
 
   /** Returns the position before which every entry is complete. */

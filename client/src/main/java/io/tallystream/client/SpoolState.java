@@ -26,6 +26,9 @@ record SpoolState(
     return new SpoolState(0, schema, List.of(), Cursor.NONE, List.of(), List.of(), List.of());
   }
 
-  /** A file of the log {@code prefix}, whose entries up to {@code endOffset} were synced. Those before {@code completeOffset} are acknowledged or have moved to the refused frames. */
+  /**
+   * A file of the log {@code prefix}, whose entries up to {@code endOffset} were synced. Those
+   * before {@code completeOffset} are acknowledged or have moved to the refused frames.
+   */
   record SyncedFile(String prefix, long fileId, long endOffset, long completeOffset) {}
 }

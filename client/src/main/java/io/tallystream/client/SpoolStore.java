@@ -1,10 +1,9 @@
 package io.tallystream.client;
 
-import java.nio.file.NoSuchFileException;
-import io.tallystream.client.SpoolLog.Position;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.SpoolEntry.Cursor;
+import io.tallystream.client.SpoolLog.Position;
 import io.tallystream.client.SpoolLog.ReadEntry;
 import io.tallystream.client.SpoolState.SyncedFile;
 import io.tallystream.runtime.Disk;
@@ -12,6 +11,7 @@ import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.log.RecordLog;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -35,7 +35,8 @@ final class SpoolStore implements Closeable {
       "the spool's directory, lock or files were deleted or replaced while it was open; it sends"
           + " what it can still read and stores nothing more: flush, close and connect again";
 
-  static final String STATE_LOSS_MESSAGE = "both state files are missing or damaged; records and the cursor may be lost";
+  static final String STATE_LOSS_MESSAGE =
+      "both state files are missing or damaged; records and the cursor may be lost";
 
   private static final Logger LOG = LoggerFactory.getLogger(SpoolStore.class);
   private static final int FILES_PER_FULL_SPOOL = 32;
@@ -133,7 +134,8 @@ final class SpoolStore implements Closeable {
       mainLog = openLog("spool", randomSeed, state);
       if (recovered == null) {
         // The state precedes the refused log, which release 0.1 did not have.
-        if (version2EntryFound || disk.listFiles().stream().anyMatch(name -> name.startsWith(REFUSED_LOG_PREFIX))) {
+        if (version2EntryFound
+            || disk.listFiles().stream().anyMatch(name -> name.startsWith(REFUSED_LOG_PREFIX))) {
           addLoss(STATE_LOSS_MESSAGE);
         }
         writeState(mainLog.listSyncedFiles(), true);
@@ -162,7 +164,9 @@ final class SpoolStore implements Closeable {
     return new Write(entry, codec.encodeEntry(entry));
   }
 
-  /** Returns the workers that were announced last, unless {@code configured} may be another cluster. */
+  /**
+   * Returns the workers that were announced last, unless {@code configured} may be another cluster.
+   */
   List<Endpoint> restoreReceivers(List<Endpoint> configured) {
     if (!Set.copyOf(configured).equals(Set.copyOf(configuredReceivers))) {
       receivers = receivers.containsAll(configured) ? receivers : List.of();
@@ -271,8 +275,8 @@ final class SpoolStore implements Closeable {
         listing = List.of();
       }
       if (!mainLog.matchesListing(listing)
-              || !refusedLog.matchesListing(listing)
-              || !listing.containsAll(SpoolStateFiles.NAMES)) {
+          || !refusedLog.matchesListing(listing)
+          || !listing.containsAll(SpoolStateFiles.NAMES)) {
         markDetached();
       }
     }
@@ -292,12 +296,15 @@ final class SpoolStore implements Closeable {
     boolean retainsActiveFile =
         !request.flushing()
             && request.refusals().isEmpty()
-            && (waitingWrites.isEmpty() || getChargedBytes(waitingWrites.element()) <= measureFreeBytes());
+            && (waitingWrites.isEmpty()
+                || getChargedBytes(waitingWrites.element()) <= measureFreeBytes());
     deleteFiles(
         mainLog.takeCompleteFiles(retainsActiveFile ? MAX_ACKNOWLEDGED_BYTES : 0),
         refusedLog.takeCompleteFiles(0));
     int storedCount = storeWaitingWrites();
-    if (storedCount > 0 || !request.completions().isEmpty() || !receivers.equals(request.receivers())) {
+    if (storedCount > 0
+        || !request.completions().isEmpty()
+        || !receivers.equals(request.receivers())) {
       receivers = request.receivers();
       saveState(storedCount > 0);
     }
@@ -367,7 +374,9 @@ final class SpoolStore implements Closeable {
   private void writeState(List<SyncedFile> files, boolean durable) throws IOException {
     List<String> unreportedLosses = losses.stream().skip(reportedLossCount).toList();
     stateFiles.writeState(
-        new SpoolState(++generation, schema, files, cursor, unreportedLosses, receivers, configuredReceivers), durable);
+        new SpoolState(
+            ++generation, schema, files, cursor, unreportedLosses, receivers, configuredReceivers),
+        durable);
     savedLossCount = durable ? losses.size() : savedLossCount;
   }
 

@@ -1,6 +1,5 @@
 package io.tallystream.client;
 
-import java.util.function.Consumer;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.runtime.process.ProcessEnvironment;
@@ -21,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -268,11 +268,13 @@ public final class TallyClient implements AutoCloseable {
   }
 
   /** Numbers the frames on the event loop, so that they are sent in order and leave no gap. */
-  private void submitNewFrames(long siteId, List<Frame> frames, @Nullable String cursor, PendingSend send) {
+  private void submitNewFrames(
+      long siteId, List<Frame> frames, @Nullable String cursor, PendingSend send) {
     long nextSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
     List<Frame> numberedFrames = new ArrayList<>(frames.size());
     for (Frame frame : frames) {
-      numberedFrames.add(new Frame(siteId, ownStreamId, nextSequence, frame.recordCount(), frame.body()));
+      numberedFrames.add(
+          new Frame(siteId, ownStreamId, nextSequence, frame.recordCount(), frame.body()));
       nextSequence += frame.recordCount();
     }
     if (submitFrames(numberedFrames, cursor, send)) {
@@ -282,14 +284,16 @@ public final class TallyClient implements AutoCloseable {
 
   /** Reserves the memory of {@code frames}, and runs {@code submission} on the event loop. */
   private CompletableFuture<@Nullable Void> scheduleSend(
-      List<Frame> frames, @Nullable String cursor, Consumer<PendingSend> submission) throws InterruptedException {
+      List<Frame> frames, @Nullable String cursor, Consumer<PendingSend> submission)
+      throws InterruptedException {
     if (frames.isEmpty() && cursor == null) {
       return CompletableFuture.completedFuture(null);
     }
     // A send without frames holds its cursor.
     long byteCount = frames.isEmpty() ? MAX_CURSOR_LENGTH : estimateMemoryBytes(frames);
     PendingSend send =
-        new PendingSend(spool == null ? frames.size() : 1, (int) Math.min(maxPendingBytes, byteCount), true);
+        new PendingSend(
+            spool == null ? frames.size() : 1, (int) Math.min(maxPendingBytes, byteCount), true);
     freeBytes.acquire(send.reservedBytes);
     startSend(send, () -> submission.accept(send));
     return send.outcome.copy();

@@ -1,11 +1,11 @@
 package io.tallystream.client;
 
-import io.tallystream.protocol.site.SiteMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
@@ -162,7 +162,8 @@ class SpoolAccidentTest {
     }
     acceptFrames();
     try (TallyClient client = openClient()) {
-      assertThatThrownBy(() -> client.sendRecords(7, batch).join()).hasMessageContaining("maxBytes");
+      assertThatThrownBy(() -> client.sendRecords(7, batch).join())
+          .hasMessageContaining("maxBytes");
       client.sendRecords(7, createBatch()).join();
       assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("maxBytes");
       assertThat(acknowledgedIds).containsExactly(List.of(client.getStreamId(), 0L));

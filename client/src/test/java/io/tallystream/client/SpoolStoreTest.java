@@ -21,15 +21,25 @@ class SpoolStoreTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
-  void deliversExactlyTheConfirmedWritesWhenDeletedDuringACycle(int callIndex, @TempDir Path parent) throws IOException {
+  void deliversExactlyTheConfirmedWritesWhenDeletedDuringACycle(int callIndex, @TempDir Path parent)
+      throws IOException {
     Path directory = parent.resolve("spool");
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory);
-        SpoolStore store = new SpoolStore(createDeletingDisk(disk, directory), FakeReceiver.SCHEMA, 1 << 20, 1)) {
-      SpoolEntry entry = new SpoolEntry(List.of(Frame.createEmptyRange(7, 1, 0, 1)), new Cursor(1, "1"), 1, "");
+        SpoolStore store =
+            new SpoolStore(createDeletingDisk(disk, directory), FakeReceiver.SCHEMA, 1 << 20, 1)) {
+      SpoolEntry entry =
+          new SpoolEntry(List.of(Frame.createEmptyRange(7, 1, 0, 1)), new Cursor(1, "1"), 1, "");
       callsUntilDeletion = callIndex;
 
       SpoolStore.Result result =
-          store.runCycle(new SpoolStore.Request(List.of(store.encodeWrite(entry)), List.of(), List.of(), List.of(), 1 << 20, false));
+          store.runCycle(
+              new SpoolStore.Request(
+                  List.of(store.encodeWrite(entry)),
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  1 << 20,
+                  false));
 
       assertThat(result.reads()).hasSize(result.storedCount());
       assertThat(result.summary().cursor().version()).isEqualTo(result.storedCount());

@@ -267,14 +267,17 @@ class SpoolTest {
     receiver.answerDelayMillis = 200;
     storeFrames(5);
     CompletableFuture<Void> drained = new CompletableFuture<>();
-    site.getEnvironment().getEventLoop().execute(() -> spool.awaitDrain(new FutureListener(drained)));
+    site.getEnvironment()
+        .getEventLoop()
+        .execute(() -> spool.awaitDrain(new FutureListener(drained)));
     for (int step = 0; step < 500 && !drained.isDone(); step++) {
       storeFrames(1);
       simulator.runFor(20);
     }
 
     assertThat(drained).isCompleted();
-    assertThat(site.callOnEventLoop(spool::getStatus).acknowledgedRecordCount()).isGreaterThanOrEqualTo(5);
+    assertThat(site.callOnEventLoop(spool::getStatus).acknowledgedRecordCount())
+        .isGreaterThanOrEqualTo(5);
   }
 
   @Test

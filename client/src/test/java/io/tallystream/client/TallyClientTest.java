@@ -98,7 +98,8 @@ class TallyClientTest {
     try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
       RecordBatch batch = createBatch(3);
       Thread.currentThread().interrupt();
-      assertThatThrownBy(() -> client.sendRecords(7, batch).join()).isInstanceOf(InterruptedException.class);
+      assertThatThrownBy(() -> client.sendRecords(7, batch).join())
+          .isInstanceOf(InterruptedException.class);
       client.sendRecords(7, batch).join();
       assertThat(receiver.frames).extracting(DataFrame::firstSequence).containsExactly(0L);
     }

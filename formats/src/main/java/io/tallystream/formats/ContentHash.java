@@ -50,7 +50,8 @@ public final class ContentHash {
 
   /** Returns the identity of a source that the user has named. */
   public static StreamIdentity deriveFromName(String sourceName) {
-    byte[] hash = RowDigest.createDigest().digest(("name:" + sourceName).getBytes(StandardCharsets.UTF_8));
+    byte[] hash =
+        RowDigest.createDigest().digest(("name:" + sourceName).getBytes(StandardCharsets.UTF_8));
     return parseIdentity(ByteBuffer.wrap(hash)).truncateStreamId();
   }
 
@@ -94,8 +95,8 @@ public final class ContentHash {
   }
 
   /**
-   * Returns the least 63-bit hashes of single rows in ascending order: a sample that does not depend
-   * on the rows' positions.
+   * Returns the least 63-bit hashes of single rows in ascending order: a sample that does not
+   * depend on the rows' positions.
    */
   public List<Long> listLeastRowHashes() {
     return List.copyOf(leastRowHashes);

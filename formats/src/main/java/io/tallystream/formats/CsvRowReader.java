@@ -1,6 +1,5 @@
 package io.tallystream.formats;
 
-import org.jspecify.annotations.Nullable;
 import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
 import static io.tallystream.formats.FieldNames.createLineError;
 
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads CSV with a header row. Title rows above the header and empty rows are skipped. */
 final class CsvRowReader implements RowReader {
@@ -92,7 +92,9 @@ final class CsvRowReader implements RowReader {
   private boolean hasRemovablePadding(int columnIndex) {
     int start = row.offsets[columnIndex];
     int end = row.offsets[columnIndex + 1];
-    return !row.quotedColumns[columnIndex] && !names.isRejectExport() && start < end
+    return !row.quotedColumns[columnIndex]
+        && !names.isRejectExport()
+        && start < end
         && (FieldValues.isPadding(row.text[start]) || FieldValues.isPadding(row.text[end - 1]));
   }
 

@@ -1,5 +1,8 @@
 package io.tallystream.formats;
 
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
+
 /**
  * Keeps a spreadsheet from evaluating a CSV value, by a leading apostrophe. A reader removes it
  * only from an export of rejects, or from a column whose name starts with an apostrophe too.
@@ -14,6 +17,28 @@ public final class FormulaEscape {
   private static final String FORMULA_PREFIXES = "=+-@\t\r";
 
   private FormulaEscape() {}
+
+  /** Returns whether CSV needs {@link TextFormat#openRoundTripWriter} to keep these rows. */
+  public static boolean needsMarkedColumns(Columns rows) {
+    for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      boolean blank = true;
+      for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
+        boolean text = rows.getSchema().getField(fieldIndex).type() == FieldType.STRING;
+        String value = text ? rows.getString(fieldIndex, rowIndex) : "";
+        if (needsEscape(value, true)) {
+          return true;
+        }
+        blank =
+            blank
+                && text
+                && value.chars().allMatch(character -> FieldValues.isPadding((char) character));
+      }
+      if (blank) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   static String markColumnName(String name) {
     return "'" + name;

@@ -29,7 +29,8 @@ public final class RowDigest {
     for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
       if (rows.getSchema().getField(fieldIndex).type() == FieldType.STRING) {
         String replacement = replacements.apply(fieldIndex);
-        ByteSlice text = replacement == null ? rows.getUtf8(fieldIndex, rowIndex) : Utf8.encodeText(replacement);
+        ByteSlice text =
+            replacement == null ? rows.getUtf8(fieldIndex, rowIndex) : Utf8.encodeText(replacement);
         rowBytes.writeLong(text.length());
         rowBytes.writeBytes(text);
       } else {

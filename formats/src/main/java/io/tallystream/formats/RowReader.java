@@ -1,8 +1,8 @@
 package io.tallystream.formats;
 
-import org.jspecify.annotations.Nullable;
 import io.tallystream.api.data.Columns;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads rows of one schema in bounded memory. Invalid input throws a {@link

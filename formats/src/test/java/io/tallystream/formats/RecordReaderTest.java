@@ -1,6 +1,5 @@
 package io.tallystream.formats;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecordReaderTest {
@@ -136,7 +136,11 @@ class RecordReaderTest {
 
   @Test
   void boundsTheCellsOfAChunkOfWideRecords() throws IOException {
-    Schema schema = new Schema(IntStream.range(0, 1_000).mapToObj(index -> Field.ofInteger("f" + index).asOptional()).toList());
+    Schema schema =
+        new Schema(
+            IntStream.range(0, 1_000)
+                .mapToObj(index -> Field.ofInteger("f" + index).asOptional())
+                .toList());
     byte[] file = ("site_id,stream_id,sequence\n" + "1,1,0\n".repeat(10_000)).getBytes(UTF_8);
     RecordReader reader = new RecordReader(TextFormat.CSV, new ByteArrayInputStream(file), schema);
 

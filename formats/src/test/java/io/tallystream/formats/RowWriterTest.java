@@ -46,7 +46,10 @@ class RowWriterTest {
     Columns rows = new Columns(schema, 1);
     rows.setString(0, rows.addRows(1), key);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    RowWriter writer = TextFormat.CSV.openRoundTripWriter(output, schema);
+    RowWriter writer =
+        FormulaEscape.needsMarkedColumns(rows)
+            ? TextFormat.CSV.openRoundTripWriter(output, schema)
+            : TextFormat.CSV.openWriter(output, schema);
     writer.writeRows(rows);
     writer.flush();
 

@@ -12,6 +12,8 @@ public final class HashedSites {
 
   /** This misses one hash in 2^24. */
   public static boolean isHashedStream(long siteId, long streamId) {
-    return siteId >= MIN_HASH && streamId >= MIN_HASH && !CorrectionIds.isCorrectionStream(streamId);
+    return siteId >= MIN_HASH
+        && streamId >= MIN_HASH
+        && !CorrectionIds.isCorrectionStream(streamId);
   }
 }

@@ -1,7 +1,7 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.cli.send.IdStore.IdRange;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.Polling;
@@ -89,7 +89,11 @@ final class AcceptedIds {
   /** Returns how many ids of {@code runs} are accepted, or nothing if no leader answers in time. */
   private OptionalLong countAccepted(List<Run> runs, Duration timeout) {
     return countIds(
-        runs.stream().map(run -> new IdRange(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount())).toList(),
+        runs.stream()
+            .map(
+                run ->
+                    new IdRange(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount()))
+            .toList(),
         timeout);
   }
 

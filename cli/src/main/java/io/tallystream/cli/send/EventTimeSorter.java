@@ -1,6 +1,5 @@
 package io.tallystream.cli.send;
 
-import java.util.SplittableRandom;
 import io.tallystream.api.data.Columns;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
@@ -15,13 +14,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
  * Redistributes a spool into buckets of ascending event time, in a second temporary file. The
- * watermark never passes the latest time that was sent, so no bucket makes a later one late, however
- * long its streams have been idle.
+ * watermark never passes the latest time that was sent, so no bucket makes a later one late,
+ * however long its streams have been idle.
  */
 final class EventTimeSorter implements Closeable {
   private static final int SAMPLES_PER_BUCKET = 128;
@@ -54,7 +54,9 @@ final class EventTimeSorter implements Closeable {
       for (Map.Entry<Integer, List<Run>> bucket : splitRuns(chunk, boundaries).entrySet()) {
         Chunk part = createEmptyChunk();
         appendRuns(chunk.records(), bucket.getValue(), part);
-        partPositionsByBucket.computeIfAbsent(bucket.getKey(), absent -> new LongArrayFIFOQueue()).enqueue(parts.writeChunk(part));
+        partPositionsByBucket
+            .computeIfAbsent(bucket.getKey(), absent -> new LongArrayFIFOQueue())
+            .enqueue(parts.writeChunk(part));
       }
     }
   }
@@ -76,7 +78,12 @@ final class EventTimeSorter implements Closeable {
     if (positions.isEmpty()) {
       partPositionsByBucket.pollFirstEntry();
     }
-    chunk.runs().sort(Comparator.comparingLong(Run::siteId).thenComparingLong(Run::streamId).thenComparingLong(Run::firstSequence));
+    chunk
+        .runs()
+        .sort(
+            Comparator.comparingLong(Run::siteId)
+                .thenComparingLong(Run::streamId)
+                .thenComparingLong(Run::firstSequence));
     return chunk;
   }
 
@@ -125,7 +132,13 @@ final class EventTimeSorter implements Closeable {
         }
         runsByBucket
             .computeIfAbsent(bucket, absent -> new ArrayList<>())
-            .add(new Run(run.siteId(), run.streamId(), run.firstSequence() + (firstRow - run.firstRow()), firstRow, row - firstRow));
+            .add(
+                new Run(
+                    run.siteId(),
+                    run.streamId(),
+                    run.firstSequence() + (firstRow - run.firstRow()),
+                    firstRow,
+                    row - firstRow));
       }
     }
     return runsByBucket;
@@ -133,7 +146,8 @@ final class EventTimeSorter implements Closeable {
 
   /**
    * Returns each row's event time, smoothed so that it never falls within a stream. Sorting by the
-   * time itself would cut a stream with jitter into many frames and gaps. Rows in the future go last.
+   * time itself would cut a stream with jitter into many frames and gaps. Rows in the future go
+   * last.
    */
   private long[] computeSortKeys(Chunk chunk) {
     long[] times = chunk.records().getColumn(timeField);
@@ -142,7 +156,9 @@ final class EventTimeSorter implements Closeable {
     int firstRunIndex = 0;
     for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
       Run run = runs.get(runIndex);
-      if (runIndex + 1 < runs.size() && runs.get(runIndex + 1).siteId() == run.siteId() && runs.get(runIndex + 1).streamId() == run.streamId()) {
+      if (runIndex + 1 < runs.size()
+          && runs.get(runIndex + 1).siteId() == run.siteId()
+          && runs.get(runIndex + 1).streamId() == run.streamId()) {
         continue;
       }
       int endRow = run.firstRow() + run.rowCount();
@@ -172,7 +188,15 @@ final class EventTimeSorter implements Closeable {
 
   private static void appendRuns(Columns records, List<Run> runs, Chunk target) {
     for (Run run : runs) {
-      target.runs().add(new Run(run.siteId(), run.streamId(), run.firstSequence(), target.records().getRowCount(), run.rowCount()));
+      target
+          .runs()
+          .add(
+              new Run(
+                  run.siteId(),
+                  run.streamId(),
+                  run.firstSequence(),
+                  target.records().getRowCount(),
+                  run.rowCount()));
       for (int index = 0; index < run.rowCount(); index++) {
         target.records().appendRow(records, run.firstRow() + index);
       }

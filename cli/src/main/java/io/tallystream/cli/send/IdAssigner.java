@@ -45,25 +45,35 @@ final class IdAssigner {
       return AssignedIds.NONE;
     }
     StreamIdentity source =
-        sourceName == null ? hash.findFirstRowIdentity().orElseThrow() : ContentHash.deriveFromName(sourceName);
+        sourceName == null
+            ? hash.findFirstRowIdentity().orElseThrow()
+            : ContentHash.deriveFromName(sourceName);
     Optional<Prefix> prefix = hash.findKnownPrefix().filter(known -> isUsed(known.identity()));
     Optional<StreamIdentity> alias = markers.findAlias(source);
     StreamIdentity stream =
         prefix
             .map(Prefix::identity)
-            .or(() -> hash.findPaddedFirstRowIdentity().filter(padded -> sourceName == null && isUsed(padded)))
+            .or(
+                () ->
+                    hash.findPaddedFirstRowIdentity()
+                        .filter(padded -> sourceName == null && isUsed(padded)))
             .or(() -> alias)
             .orElse(source);
 
     List<Long> leastRowHashes = hash.listLeastRowHashes();
-    List<Long> sample = leastRowHashes.subList(0, Math.min(MARKED_ROW_COUNT, leastRowHashes.size()));
+    List<Long> sample =
+        leastRowHashes.subList(0, Math.min(MARKED_ROW_COUNT, leastRowHashes.size()));
     long sentCount = markers.findMaxRowCount(stream);
-    if (sentCount == 0 && sourceName == null && !isUsed(stream) && markers.countRows(leastRowHashes) > 0) {
+    if (sentCount == 0
+        && sourceName == null
+        && !isUsed(stream)
+        && markers.countRows(leastRowHashes) > 0) {
       throw new MalformedDataException(
           "it has rows of a file that was sent with another first record, and would bill them again; restore that record, or give --source-name if all rows are new usage");
     }
     if (sentCount > 0 && !allowsChangedRows && !startsWithSentRows(stream, sentCount)) {
-      checkChangedFile(stream, sentCount, sourceName != null || 2 * markers.countRows(sample) > sample.size());
+      checkChangedFile(
+          stream, sentCount, sourceName != null || 2 * markers.countRows(sample) > sample.size());
     }
 
     // In this order, a send that is interrupted between two steps can be repeated.
@@ -74,7 +84,10 @@ final class IdAssigner {
     markers.addRows(sample);
     // The hash of release 0.1 proves its rows equal.
     long skippedCount =
-        prefix.map(Prefix::rowCount).filter(count -> countAccepted(stream, count) == count).orElse(0L);
+        prefix
+            .map(Prefix::rowCount)
+            .filter(count -> countAccepted(stream, count) == count)
+            .orElse(0L);
     return new AssignedIds(stream, skippedCount);
   }
 
@@ -113,7 +126,10 @@ final class IdAssigner {
     while (spool.hasNextChunk()) {
       Chunk chunk = spool.readChunk();
       for (Run run : chunk.runs()) {
-        int count = run.siteId() == RecordReader.NO_ID ? (int) Math.max(0, Math.min(run.rowCount(), rowCount - run.firstSequence())) : 0;
+        int count =
+            run.siteId() == RecordReader.NO_ID
+                ? (int) Math.max(0, Math.min(run.rowCount(), rowCount - run.firstSequence()))
+                : 0;
         for (int index = 0; index < count; index++) {
           digest.addRow(chunk.records(), run.firstRow() + index);
         }

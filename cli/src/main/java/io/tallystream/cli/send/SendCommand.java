@@ -14,7 +14,6 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.formats.ContentHash;
-import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Lines;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -83,7 +82,8 @@ public final class SendCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-changed-rows",
-      description = "With --assign-ids, send a file whose earlier rows have changed. A row that has moved to an unused position is billed twice.")
+      description =
+          "With --assign-ids, send a file whose earlier rows have changed. A row that has moved to an unused position is billed twice.")
   private boolean allowChangedRows;
 
   @Option(names = "--check", description = "Check the file, and send nothing.")
@@ -172,7 +172,9 @@ public final class SendCommand implements Callable<Integer> {
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
       AssignedIds ids =
-          hash == null ? AssignedIds.NONE : selectIds(new IdAssigner(createIdStore(acceptedIds, sender), hash, spool));
+          hash == null
+              ? AssignedIds.NONE
+              : selectIds(new IdAssigner(createIdStore(acceptedIds, sender), hash, spool));
       spool.startReading(ids);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
       spool.startReading(ids);

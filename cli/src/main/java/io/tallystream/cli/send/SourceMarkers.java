@@ -87,15 +87,20 @@ final class SourceMarkers {
   }
 
   private boolean containsSequenceFrom(long siteId, long streamId, long firstSequence) {
-    return containsMarker(new IdRange(siteId, streamId, firstSequence, Long.MAX_VALUE - firstSequence + 1));
+    return containsMarker(
+        new IdRange(siteId, streamId, firstSequence, Long.MAX_VALUE - firstSequence + 1));
   }
 
   private static IdRange createContentMarker(StreamIdentity stream, long rowCount, long hash) {
-    long sequence = Math.multiplyExact(rowCount, 1L << CONTENT_HASH_BITS) | (hash >>> (Long.SIZE - CONTENT_HASH_BITS));
+    long sequence =
+        Math.multiplyExact(rowCount, 1L << CONTENT_HASH_BITS)
+            | (hash >>> (Long.SIZE - CONTENT_HASH_BITS));
     return new IdRange(stream.siteId(), CONTENT_STREAM_ID, sequence, 1);
   }
 
   private static List<IdRange> createRowMarkers(List<Long> rowHashes) {
-    return rowHashes.stream().map(hash -> new IdRange(ROW_SITE_ID, CorrectionIds.toStreamId(hash), hash, 1)).toList();
+    return rowHashes.stream()
+        .map(hash -> new IdRange(ROW_SITE_ID, CorrectionIds.toStreamId(hash), hash, 1))
+        .toList();
   }
 }

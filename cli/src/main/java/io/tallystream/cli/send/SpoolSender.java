@@ -1,8 +1,8 @@
 package io.tallystream.cli.send;
 
 import io.tallystream.cli.send.IdStore.IdRange;
-import io.tallystream.client.Frame;
 import io.tallystream.client.ClientOptions;
+import io.tallystream.client.Frame;
 import io.tallystream.client.TallyClient;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.formats.RecordReader.Chunk;
@@ -51,10 +51,15 @@ final class SpoolSender implements AutoCloseable {
     // Wide records have smaller chunks, and a bucket may reach twice its intended size.
     int bucketRowCount =
         spool.getChunkCount() > 1
-            ? (int) Math.min(MAX_BUCKET_ROW_COUNT, 1 + spool.getRecordCount() / spool.getChunkCount() / 2)
+            ? (int)
+                Math.min(
+                    MAX_BUCKET_ROW_COUNT, 1 + spool.getRecordCount() / spool.getChunkCount() / 2)
             : MAX_BUCKET_ROW_COUNT;
-    if (holdsWatermark && spool.getRecordCount() > bucketRowCount && spool.getSchema().findEventTimeIndex() >= 0) {
-      try (EventTimeSorter sorter = new EventTimeSorter(spool, bucketRowCount, System.currentTimeMillis())) {
+    if (holdsWatermark
+        && spool.getRecordCount() > bucketRowCount
+        && spool.getSchema().findEventTimeIndex() >= 0) {
+      try (EventTimeSorter sorter =
+          new EventTimeSorter(spool, bucketRowCount, System.currentTimeMillis())) {
         sorter.distributeRecords();
         while (sorter.hasNextChunk()) {
           lastRuns = sendChunk(sorter.readChunk(), holdsWatermark);
@@ -72,7 +77,12 @@ final class SpoolSender implements AutoCloseable {
   /** Sends ids without records, and waits for their acknowledgement. */
   void sendEmptyIds(List<IdRange> ranges) throws InterruptedException {
     for (IdRange range : ranges) {
-      Frame frame = Frame.createEmptyRange(range.siteId(), range.streamId(), range.firstSequence(), Math.toIntExact(range.count()));
+      Frame frame =
+          Frame.createEmptyRange(
+              range.siteId(),
+              range.streamId(),
+              range.firstSequence(),
+              Math.toIntExact(range.count()));
       pendingRuns.addLast(new PendingRun(client.sendFrames(List.of(frame)), 0));
     }
     awaitAcknowledgements(0);

@@ -18,7 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EventTimeSorterTest {
-  private static final Schema SCHEMA = Schema.of(Field.ofTimestamp("time"), Field.ofInteger("index"));
+  private static final Schema SCHEMA =
+      Schema.of(Field.ofTimestamp("time"), Field.ofInteger("index"));
 
   /** Three sites follow each other with the times 0 to 999, except for one misdated record. */
   @ParameterizedTest
@@ -26,9 +27,17 @@ class EventTimeSorterTest {
   void noChunkPrecedesTheTimesOfAnEarlierOne(long misdatedMillis) throws IOException {
     StringBuilder file = new StringBuilder("site_id,stream_id,sequence,time,index\n");
     for (int index = 0; index < 3_000; index++) {
-      file.append("%d,1,%d,%d,%d\n".formatted(index / 1_000, index % 1_000, index == 100 ? misdatedMillis : index % 1_000, index));
+      file.append(
+          "%d,1,%d,%d,%d\n"
+              .formatted(
+                  index / 1_000,
+                  index % 1_000,
+                  index == 100 ? misdatedMillis : index % 1_000,
+                  index));
     }
-    RecordReader reader = new RecordReader(TextFormat.CSV, new ByteArrayInputStream(file.toString().getBytes(UTF_8)), SCHEMA);
+    RecordReader reader =
+        new RecordReader(
+            TextFormat.CSV, new ByteArrayInputStream(file.toString().getBytes(UTF_8)), SCHEMA);
     List<Long> indexes = new ArrayList<>();
     try (ChunkSpool spool = new ChunkSpool(SCHEMA);
         EventTimeSorter sorter = new EventTimeSorter(spool, 200, 2_000)) {
@@ -52,6 +61,7 @@ class EventTimeSorterTest {
         }
       }
     }
-    assertThat(indexes.stream().sorted().toList()).isEqualTo(LongStream.range(0, 3_000).boxed().toList());
+    assertThat(indexes.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, 3_000).boxed().toList());
   }
 }

@@ -35,7 +35,8 @@ class IdAssignerTest {
   @ParameterizedTest
   @NullSource
   @ValueSource(strings = "name")
-  void billsOnlyAppendedRowsOfAFileThatIsCorrectedAndThenGrows(@Nullable String name) throws Exception {
+  void billsOnlyAppendedRowsOfAFileThatIsCorrectedAndThenGrows(@Nullable String name)
+      throws Exception {
     for (String file : List.of("a/b/c", "a/b/c/d", "a/b/c", "a/x/c/d", "a/x/c/d/e")) {
       sendFile(file, name, false);
     }
@@ -47,7 +48,8 @@ class IdAssignerTest {
   @ValueSource(strings = "name")
   void refusesInsertedRow(@Nullable String name) throws Exception {
     sendFile("a/b/c", name, false);
-    assertThatThrownBy(() -> sendFile("a/x/b/c", name, false)).hasMessageContaining("does not start with the 3 rows");
+    assertThatThrownBy(() -> sendFile("a/x/b/c", name, false))
+        .hasMessageContaining("does not start with the 3 rows");
     sendFile("a/b/c/x", name, false);
     assertThat(billedValues).containsExactly("a", "b", "c", "x");
   }
@@ -64,13 +66,15 @@ class IdAssignerTest {
   @ValueSource(strings = {"x/b/c", "b/c", "c/b/a", "x/a/b/c"})
   void refusesFileWhoseFirstRowChanged(String file) throws Exception {
     sendFile("a/b/c", null, false);
-    assertThatThrownBy(() -> sendFile(file, null, false)).hasMessageContaining("another first record");
+    assertThatThrownBy(() -> sendFile(file, null, false))
+        .hasMessageContaining("another first record");
   }
 
   @Test
   void requiresANameForAnotherFileWithTheSameFirstRow() throws Exception {
     sendFile("a/b/c", null, false);
-    assertThatThrownBy(() -> sendFile("a/x/y", null, false)).hasMessageContaining("same first record");
+    assertThatThrownBy(() -> sendFile("a/x/y", null, false))
+        .hasMessageContaining("same first record");
     sendFile("a/x/y", "south", false);
     assertThat(billedValues).containsExactly("a", "b", "c", "a", "x", "y");
   }
@@ -106,7 +110,9 @@ class IdAssignerTest {
                     .filter(id -> HashedSites.isHashedStream(id.siteId(), id.streamId()))
                     .mapToLong(IdStore.IdRange::siteId)));
     try (ChunkSpool spool = new ChunkSpool(schema)) {
-      for (Chunk chunk = reader.readChunk(2, 2); !chunk.runs().isEmpty(); chunk = reader.readChunk(2, 2)) {
+      for (Chunk chunk = reader.readChunk(2, 2);
+          !chunk.runs().isEmpty();
+          chunk = reader.readChunk(2, 2)) {
         spool.writeChunk(chunk);
       }
       AssignedIds ids = new IdAssigner(store, hash, spool).assignIds(name, allowsChangedRows);
@@ -115,7 +121,10 @@ class IdAssignerTest {
         Chunk chunk = spool.readChunk();
         for (Run run : chunk.runs()) {
           for (int index = 0; index < run.rowCount(); index++) {
-            addRecord(ids.stream(), run.firstSequence() + index, chunk.records().getString(0, run.firstRow() + index));
+            addRecord(
+                ids.stream(),
+                run.firstSequence() + index,
+                chunk.records().getString(0, run.firstRow() + index));
           }
         }
       }
@@ -134,10 +143,15 @@ class IdAssignerTest {
     @Override
     public long countIds(List<IdRange> ranges) {
       return ranges.stream()
-          .flatMap(range -> ids.stream().filter(id -> id.siteId() == range.siteId()
-              && id.streamId() == range.streamId()
-              && id.firstSequence() >= range.firstSequence()
-              && id.firstSequence() - range.firstSequence() < range.count()))
+          .flatMap(
+              range ->
+                  ids.stream()
+                      .filter(
+                          id ->
+                              id.siteId() == range.siteId()
+                                  && id.streamId() == range.streamId()
+                                  && id.firstSequence() >= range.firstSequence()
+                                  && id.firstSequence() - range.firstSequence() < range.count()))
           .count();
     }
 
