@@ -1,6 +1,6 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.ClusterResizer;
+import io.tallystream.cluster.RollingRestart;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -17,7 +17,7 @@ final class ClusterRestartCommand implements Runnable {
 
   @Override
   public void run() {
-    new ClusterResizer(directoryOption.directory)
-        .restartNodes(name -> command.commandLine().getErr().printf("Restarted %s.%n", name));
+    new RollingRestart(directoryOption.directory, command.commandLine().getErr()::println)
+        .restartNodes();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.Json;
+import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.io.IOException;
@@ -49,9 +50,33 @@ class ScalingIT {
       }
       assertThat(cluster.runClusterCommand("remove-worker", "worker-9").errors())
           .contains("no worker named worker-9");
+      assertThat(cluster.runClusterCommand("remove-worker", "worker-1", "--accept-loss").errors())
+          .contains("worker-1 is running");
       Tally.Result result = cluster.runClusterCommand("add-worker", "ledger-0");
       assertThat(result.exitCode()).isNotZero();
       assertThat(result.errors()).contains("name=ledger-0 belongs to a node of another role");
+    }
+  }
+
+  @Test
+  void rollingRestartNamesStoppedNodeAndAppliesEdits() throws IOException {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--workers", 2);
+      cluster.runClusterCommand("stop", "--node", "ledger-0").requireSuccess();
+      assertThat(cluster.runClusterCommand("restart").errors()).contains("[ledger-0] are stopped");
+      cluster.runClusterCommand("start").requireSuccess();
+      ClusterConfig config = cluster.openCluster().getConfig();
+      int port = config.getNode("ledger-0").httpPort();
+      Files.writeString(
+          config.file(),
+          Files.readString(config.file())
+              .replaceAll("name = (coordinator-.),", "name = $1, domain = rack-$1,")
+              .replace("http_port = " + port, "http_port = " + (port + 100)));
+      assertThat(cluster.getUri("ledger-0", "/").getPort()).isEqualTo(port + 100);
+
+      cluster.runClusterCommand("restart").requireSuccess();
+
+      waitUpToTimeout().until(() -> cluster.getStatus().path("fully_replicated").asBoolean());
     }
   }
 

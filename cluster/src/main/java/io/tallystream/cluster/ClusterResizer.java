@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.NodeHttpClient.Response;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.config.NodeEntries;
 import io.tallystream.cluster.config.SpecValidator;
 import io.tallystream.cluster.security.SecureClusterSetup;
 import io.tallystream.coordinator.leader.planning.InventoryReconciler;
@@ -22,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +31,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/**
- * Adds, removes and restarts the nodes of a running cluster. An interrupted change can be repeated.
- */
+/** Adds and removes the workers of a running cluster. An interrupted change can be repeated. */
 public final class ClusterResizer {
   private static final Duration TIMEOUT = Duration.ofMinutes(15);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(3);
@@ -78,7 +75,7 @@ public final class ClusterResizer {
             .max()
             .orElseThrow();
     String previousText = Files.readString(config.file());
-    OwnerOnlyFiles.writeText(
+    OwnerOnlyFiles.rewriteText(
         config.file(),
         previousText.stripTrailing()
             + "\nnodes += { name = %s, role = worker, host = %s, node_port = %d, http_port = %d, site_port = %d }\n"
@@ -90,7 +87,7 @@ public final class ClusterResizer {
       }
       cluster.startNode(name);
     } catch (ClusterException | ConfigurationException failure) {
-      OwnerOnlyFiles.writeText(config.file(), previousText);
+      OwnerOnlyFiles.rewriteText(config.file(), previousText);
       throw failure;
     }
     addWorker(name);
@@ -133,36 +130,9 @@ public final class ClusterResizer {
                 .forEach(onProgress));
     if (config.spec().findNode(name).isPresent()) {
       cluster.stopNode(name);
-      String nodeLine =
-          "(?m)^[ \\t]*(nodes \\+= )?\\{ name = \"?%s\"?,[^{}\\n]*},?[ \\t]*\\R?"
-              .formatted(Pattern.quote(name));
-      OwnerOnlyFiles.writeText(
-          config.file(), Files.readString(config.file()).replaceAll(nodeLine, ""));
-    }
-  }
-
-  /**
-   * Restarts each node on this machine in turn, each once all data has its copies again. The
-   * coordinators go first, because the leader's file must have an edit before a worker's.
-   */
-  public void restartNodes(Consumer<String> onRestarted) {
-    LocalCluster cluster = openCluster();
-    List<NodeSpec> nodes =
-        cluster.getConfig().spec().nodes().stream()
-            .filter(node -> cluster.findProcess(node.name()).isPresent())
-            .sorted(Comparator.comparing(node -> node.role() != Role.COORDINATOR))
-            .toList();
-    if (nodes.isEmpty()) {
-      throw new ClusterException(
-          "no running node was started from %s; use 'tally cluster start', or restart each node on its own host"
-              .formatted(directory));
-    }
-    waitUntilReplicated(cluster, () -> {});
-    for (NodeSpec node : nodes) {
-      cluster.stopNode(node.name());
-      cluster.startNode(node.name());
-      waitUntilReplicated(cluster, () -> cluster.checkRunning(node));
-      onRestarted.accept(node.name());
+      if (!NodeEntries.deleteEntry(config.file(), name)) {
+        onProgress.accept("Delete the entry of %s from %s by hand.".formatted(name, config.file()));
+      }
     }
   }
 
@@ -172,7 +142,7 @@ public final class ClusterResizer {
     if (config
         .spec()
         .findNode(name)
-        .flatMap(node -> client.fetchText(node, "/v1/status"))
+        .flatMap(node -> client.fetchText(node, "/health"))
         .isPresent()) {
       throw new ConfigurationException(
           "%s is running, and --accept-loss is for a worker that is lost; reconnect it to the leader and omit the option"
@@ -205,19 +175,6 @@ public final class ClusterResizer {
 
   private LocalCluster openCluster() {
     return LocalCluster.openCluster(directory, LaunchOptions.DEFAULT);
-  }
-
-  private static void waitUntilReplicated(LocalCluster cluster, Runnable check) {
-    if (!Polling.waitUntil(
-        TIMEOUT,
-        () -> {
-          check.run();
-          return cluster.getStatus().fullyReplicated();
-        })) {
-      throw new ClusterException(
-          "the cluster is not fully replicated after %d minutes; see tally cluster status"
-              .formatted(TIMEOUT.toMinutes()));
-    }
   }
 
   /** Repeats the request to every coordinator until the leader reports it done. */

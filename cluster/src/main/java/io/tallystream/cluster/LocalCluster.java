@@ -151,6 +151,17 @@ public final class LocalCluster {
         .allMatch(node -> processes.hasPidFile(node.name()) && findProcess(node.name()).isEmpty());
   }
 
+  /** Returns the members that were started from this directory, and do not run now. */
+  List<String> listStoppedMembers() {
+    LocalClusterStatus status = getStatus();
+    WorkerDomains members = WorkerDomains.fromReport(config.spec(), status.leaderReport());
+    return status.nodes().stream()
+        .filter(node -> !node.running())
+        .map(LocalClusterStatus.Node::name)
+        .filter(name -> processes.hasPidFile(name) && members.isMember(config.getNode(name)))
+        .toList();
+  }
+
   /** Returns those of {@code names} that answer, but were not started from this directory. */
   public List<String> listUnmanagedNodes(List<String> names) {
     return getStatus().nodes().stream()

@@ -52,11 +52,29 @@ final class NodeProcesses {
       // A zombie has no command line, so it counts as stopped.
       String marker = NodeCommand.getProcessMarker(config, nodeName);
       return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile(nodeName)).strip()))
-          .filter(process -> process.info().commandLine().orElse("").contains(marker));
+          .filter(process -> process.info().commandLine().orElse("").contains(marker))
+          .filter(process -> !belongsToOtherDirectory(process));
     } catch (NoSuchFileException | NumberFormatException neverStartedOrTornByPowerLoss) {
       return Optional.empty();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * A copy of a directory has the original's cluster id and pid files. A node's last two arguments
+   * are its configuration file, which no longer exists if the directory was moved, and its name.
+   */
+  private boolean belongsToOtherDirectory(ProcessHandle process) {
+    try {
+      // ProcessHandle truncates a long command line.
+      List<String> arguments =
+          List.of(Files.readString(Path.of("/proc/" + process.pid() + "/cmdline")).split("\0"));
+      return arguments.size() > 1
+          && !Files.isSameFile(
+              Path.of(arguments.get(arguments.size() - 2)).resolveSibling("."), directory);
+    } catch (IOException movedOrExited) {
+      return false;
     }
   }
 

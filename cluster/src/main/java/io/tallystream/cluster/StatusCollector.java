@@ -62,12 +62,14 @@ final class StatusCollector {
             .map(status -> status.path("visible_batch").asLong())
             .max(Comparator.naturalOrder())
             .orElse(null);
+    WorkerDomains domains = WorkerDomains.fromReport(config.spec(), leader);
     boolean fullyReplicated =
         leader != null
             && leader.at("/leader_status/fully_replicated").asBoolean()
             && shards.size() == getNodes(Role.LEDGER).size()
-            && pidsByName.size() == config.spec().nodes().size();
-    WorkerDomains domains = WorkerDomains.fromReport(config.spec(), leader);
+            && config.spec().nodes().stream()
+                .filter(domains::isMember)
+                .allMatch(node -> pidsByName.containsKey(node.name()));
     List<String> notes = new ArrayList<>(domains.listNotes());
     if (leader == null) {
       ClusterRecovery.describeMissingCoordinators(config, coordinators).ifPresent(notes::add);

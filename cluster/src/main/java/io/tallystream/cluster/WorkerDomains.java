@@ -30,6 +30,10 @@ record WorkerDomains(ClusterSpec spec, Map<String, String> domainsByMember) {
     return new WorkerDomains(spec, domains);
   }
 
+  boolean isMember(NodeSpec node) {
+    return node.role() != Role.WORKER || domainsByMember.containsKey(node.name());
+  }
+
   String getDomain(NodeSpec node) {
     return domainsByMember.getOrDefault(node.name(), node.domain());
   }

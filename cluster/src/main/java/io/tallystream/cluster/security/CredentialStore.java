@@ -180,7 +180,7 @@ public record CredentialStore(Path directory) {
   public void addTlsNames(List<String> names) throws IOException {
     List<String> allNames =
         Stream.concat(readTlsNames().stream(), names.stream()).distinct().toList();
-    OwnerOnlyFiles.writeText(
+    OwnerOnlyFiles.rewriteText(
         directory.resolve(TLS_NAMES_FILE_NAME), String.join("\n", allNames) + "\n");
   }
 
@@ -217,7 +217,7 @@ public record CredentialStore(Path directory) {
                           new Identity(principal, generation),
                           findHosts.apply(principal),
                           validity);
-                  OwnerOnlyFiles.writeText(getFile(principal), credential.formatPem());
+                  OwnerOnlyFiles.rewriteText(getFile(principal), credential.formatPem());
                 } catch (IOException | GeneralSecurityException failure) {
                   throw new UncheckedIOException(
                       new IOException(
@@ -237,7 +237,7 @@ public record CredentialStore(Path directory) {
       RevocationList list =
           authority.revokePrincipals(
               readRevocations(authority.credential().certificate()), principals);
-      OwnerOnlyFiles.writeText(directory.resolve(REVOCATIONS_FILE_NAME), list.getText());
+      OwnerOnlyFiles.rewriteText(directory.resolve(REVOCATIONS_FILE_NAME), list.getText());
       return list;
     } catch (GeneralSecurityException failure) {
       throw new IOException("cannot sign the revocation list: " + failure.getMessage(), failure);
@@ -249,7 +249,7 @@ public record CredentialStore(Path directory) {
     X509Certificate authority = readAuthority().credential().certificate();
     try (FileChannel lockFile = openLockFile()) {
       lockFile.lock();
-      OwnerOnlyFiles.writeText(
+      OwnerOnlyFiles.rewriteText(
           directory.resolve(REVOCATIONS_FILE_NAME),
           readRevocations(authority)
               .mergeList(RevocationList.parseList(text, authority))

@@ -15,6 +15,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Manifest;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,7 @@ record StatusReporter(
     boolean fullyReplicated =
         state.repair.isComplete()
             && alarms.stream()
+                .filter(alarm -> !isCoordinator(alarm.subject()))
                 .noneMatch(alarm -> alarm.code().equals(ConfigurationPolicy.EDIT_REFUSED.code()))
             && state.isLedgerCaughtUp(context.getMonotonicMillis())
             && isFullyArchived()
@@ -101,6 +103,11 @@ record StatusReporter(
         .allMatch(
             shard ->
                 shard.getStatus().getFullyArchivedBatch() >= context.metadata.getReleasedBatch());
+  }
+
+  /** A coordinator's edit places no copy, and waits for the rest of a rolling restart. */
+  private boolean isCoordinator(String name) {
+    return state.cluster.findNode(name).filter(node -> node.role() == Role.COORDINATOR).isPresent();
   }
 
   private boolean hasAllPartitions() {
