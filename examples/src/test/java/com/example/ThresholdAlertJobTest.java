@@ -34,6 +34,16 @@ class ThresholdAlertJobTest {
   }
 
   @Test
+  void replacesAnAlertAfterItsStreakHasExpired() {
+    List.of(97, 98, 99).forEach(reading -> tester.addRecord("boiler", NOW, reading));
+    tester.runBatch();
+    List.of(91, 92, 93).forEach(reading -> tester.addRecord("boiler", NOW, reading));
+
+    assertThat(tester.advanceTime(Duration.ofHours(1)).runBatch().changedRows())
+        .containsExactly(createRow("boiler", NOW, 93));
+  }
+
+  @Test
   void rejectsAnUnknownSensor() {
     assertThat(tester.addRecord("pump", NOW, 1).runBatch().getRejectReasons())
         .containsExactly("lookup_key_absent: limits");

@@ -9,9 +9,11 @@ import io.tallystream.engine.operator.CallMonitor;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.protocol.proto.LookupChange;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.Arrays;
+import java.util.List;
 
 /** Tracks the rows that a batch touches, collects its output, and evicts the keys that are done. */
 final class BatchChanges {
@@ -39,26 +41,29 @@ final class BatchChanges {
   private final Columns changedOutput;
   private final Columns finalOutput;
   private final StateRow stateRow;
+  private final KeyTombstones tombstones;
 
   /** The output rows that expiry or a function overwrote in this batch. */
   private final Columns resetOutput;
 
   private int firstNewRow;
   private boolean keepsFinalOutput;
+  private PlanRules rules = PlanRules.VERSION_3;
   private int[] resetRows = new int[0];
   private int[] selection = new int[0];
-  private Expiry expiry = new Expiry(0, Long.MIN_VALUE, false);
+  private Expiry expiry = Expiry.NONE;
 
   BatchChanges(Program program) {
     this.program = program;
     pipeline = program.pipeline;
     layout = program.layout;
     recorder = new ChangeRecorder(layout);
+    tombstones = new KeyTombstones(pipeline.keyFields());
     changedOutput = new Columns(layout.outputSchema, 0);
     finalOutput = new Columns(layout.outputSchema, 0);
     resetOutput = new Columns(layout.outputSchema, 0);
     stateRow =
-        new StateRow(layout, new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows());
+        new StateRow(program, new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows());
   }
 
   ChangeRecorder getRecorder() {
@@ -97,19 +102,35 @@ final class BatchChanges {
   void startBatch(StateTables state, OperatorContext context, Expiry batchExpiry) {
     firstNewRow = state.table.getRowCount();
     expiry = batchExpiry;
+    rules = context.getPlanRules();
     keepsFinalOutput =
         pipeline.finalPredicate().isPresent()
             && !pipeline.restartsFinalKeys()
-            && context.getPlanRules() != PlanRules.VERSION_1;
+            && rules != PlanRules.VERSION_1;
     stateRow.setRows(state.table.getRows());
     stateRow.setContext(context);
   }
 
-  /**
-   * Adds those of the first {@code count} of {@code rowIndexes} that were final before the batch.
-   */
+  /** Adds those rows of {@code keys}, at {@code rowIndexes}, that were final before the batch. */
   void findFinalRows(
-      RowStore rows, int[] rowIndexes, int count, OperatorContext context, RowSet finalRows) {
+      StateTables state,
+      Columns keys,
+      int[] rowIndexes,
+      OperatorContext context,
+      RowSet finalRows) {
+    RowStore rows = state.table.getRows();
+    int count = keys.getRowCount();
+    if (rows.getRowCount() > firstNewRow) {
+      tombstones.findCoveredKeys(
+          state.lookups,
+          keys,
+          index -> {
+            if (rowIndexes[index] >= firstNewRow) {
+              finalRows.reserveRows(rows.getRowCount(), 1);
+              finalRows.addRow(rowIndexes[index]);
+            }
+          });
+    }
     if (!keepsFinalOutput) {
       return;
     }
@@ -131,6 +152,11 @@ final class BatchChanges {
     }
   }
 
+  /** Returns whether a row is final, and so keeps the private fields that may show this. */
+  boolean keepsPrivateFields(int rowIndex) {
+    return keepsFinalOutput && rules.isAtLeast(PlanRules.VERSION_3) && matchesPredicate(rowIndex);
+  }
+
   /** Fills the outputs and evicts rows. */
   void finishBatch(StateTables state, OperatorContext operatorContext) {
     BatchContext context = operatorContext.getBatchContext();
@@ -149,19 +175,23 @@ final class BatchChanges {
     CallMonitor monitor = CallMonitor.getCurrent();
     monitor.startStep(STEP_NAME, stateRow, null, operatorContext);
     try {
-      collectTouchedRows(rows, firstNewRow, context);
+      collectTouchedRows(state, context);
       state.imageChanges.markRows(touchedRows, rows.getRowCount());
       removeEvictedRows(state);
       sweepRows(state, context);
     } finally {
       monitor.finishStep();
     }
+    List<LookupChange> tombstoneChanges = tombstones.takeChanges();
+    tombstoneChanges.forEach(state.lookups::applyChange);
+    recorder.recordLookupChanges(tombstoneChanges);
     rows.compactStrings();
     touchedRows.clear();
   }
 
   /** A changed row that is final is reported only as final, so that each key appears once. */
-  private void collectTouchedRows(RowStore rows, int firstNewRow, BatchContext context) {
+  private void collectTouchedRows(StateTables state, BatchContext context) {
+    RowStore rows = state.table.getRows();
     if (!layout.hasStatus && pipeline.finalPredicate().isEmpty()) {
       recorder.gatherAndRecordRows(rows, firstNewRow, touchedRows, changedOutput);
       return;
@@ -170,7 +200,7 @@ final class BatchChanges {
     int count = 0;
     for (int index = 0; index < touchedRows.getSize(); index++) {
       int rowIndex = touchedRows.getMembers()[index];
-      if (!evictIfFinal(rows, rowIndex, context) && takeChangedFlag(rows, rowIndex)) {
+      if (!evictIfFinal(state, rowIndex, context) && takeChangedFlag(rows, rowIndex)) {
         selection[count++] = rowIndex;
       }
     }
@@ -217,10 +247,11 @@ final class BatchChanges {
         Math.max(MIN_SWEEP_ROWS, rows.getRowCount() / SWEEP_SHARE_DIVISOR + touchedRows.getSize());
     state.sweepRemainingRows = Math.max(0, end - budget);
     for (int rowIndex = state.sweepRemainingRows; rowIndex < end; rowIndex++) {
-      if (!evictIfFinal(rows, rowIndex, context)
+      if (!evictIfFinal(state, rowIndex, context)
           && expiry.isActive()
-          && expiry.isExpired(rows.getLong(layout.statusField, rowIndex))) {
-        layout.clearPrivateFields(rows, rowIndex);
+          && expiry.isExpired(rows.getLong(layout.statusField, rowIndex))
+          && !keepsPrivateFields(rowIndex)) {
+        layout.expirePrivateFields(rows, rowIndex, rules);
         state.imageChanges.requireFullImage();
         clearedRows.reserveRows(rows.getRowCount(), 1);
         clearedRows.addRow(rowIndex);
@@ -248,30 +279,42 @@ final class BatchChanges {
     return trigger;
   }
 
-  private boolean evictIfFinal(RowStore rows, int rowIndex, BatchContext context) {
-    boolean isFinal = isFinal(rows, rowIndex, context);
-    if (isFinal) {
-      if (layout.hasOutput(rows, rowIndex)) {
-        rows.exportRows(rowIndex, 1, finalOutput);
-      }
-      markEvicted(rows, rowIndex);
-    }
-    return isFinal;
-  }
-
-  private boolean isFinal(RowStore rows, int rowIndex, BatchContext context) {
-    if (hasNoState(rows, rowIndex)) {
-      return true;
-    }
+  private boolean evictIfFinal(StateTables state, int rowIndex, BatchContext context) {
+    RowStore rows = state.table.getRows();
+    boolean hasOutput = layout.hasOutput(rows, rowIndex);
+    boolean needsTombstone = hasOutput && rules.isAtLeast(PlanRules.VERSION_3);
     if (pipeline.window().isPresent()) {
+      Window window = pipeline.window().get();
       long startMillis = rows.getLong(layout.keyFieldCount - 1, rowIndex);
-      if (pipeline.window().get().isClosed(startMillis, context.watermarkMillis())) {
+      if (window.isClosed(startMillis, context.watermarkMillis())) {
+        evictRow(rows, rowIndex);
+        if (needsTombstone) {
+          state.closedWindows.addWindow(startMillis, window, context.watermarkMillis());
+        }
         return true;
       }
     }
-    // FinalKeyGuard recognizes a key that has left only by its key fields.
-    return matchesPredicate(rowIndex)
-        && (!keepsFinalOutput || stateRow.wasOnlyKeyRead() || !layout.hasOutput(rows, rowIndex));
+    if (hasNoState(rows, rowIndex)) {
+      evictRow(rows, rowIndex);
+      return true;
+    }
+    // A key that has left can be recognized only by its key fields.
+    if (!matchesPredicate(rowIndex)
+        || (keepsFinalOutput && hasOutput && !stateRow.wasOnlyKeyRead())) {
+      return false;
+    }
+    evictRow(rows, rowIndex);
+    if (keepsFinalOutput && needsTombstone) {
+      tombstones.addKey(stateRow.getReadKeyMask(), finalOutput, finalOutput.getRowCount() - 1);
+    }
+    return true;
+  }
+
+  private void evictRow(RowStore rows, int rowIndex) {
+    if (layout.hasOutput(rows, rowIndex)) {
+      rows.exportRows(rowIndex, 1, finalOutput);
+    }
+    markEvicted(rows, rowIndex);
   }
 
   private boolean hasNoState(RowStore rows, int rowIndex) {

@@ -5,15 +5,24 @@ import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.proto.StateImageHeader;
 import java.time.Duration;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which keys have expired in one batch, and what becomes of them.
  *
  * @param nowMillis the time with which updated keys are stamped
  * @param horizonMillis a key whose stamp is at most this has expired
- * @param keepsOutput whether an expired key's output fields stay, so that totals never restart
+ * @param restartHorizonMillis a key whose stamp is at most this loses its output fields too
+ * @param defaultStampMillis the stamp of a key that {@link StateLayout#lacksUpdateTime lacks} one
  */
-record Expiry(long nowMillis, long horizonMillis, boolean keepsOutput) {
+record Expiry(
+    long nowMillis,
+    long horizonMillis,
+    long restartHorizonMillis,
+    OptionalLong defaultStampMillis) {
+  static final Expiry NONE = new Expiry(0, Long.MIN_VALUE, Long.MIN_VALUE, OptionalLong.empty());
+
   /**
    * Returns the expiry of the next batch of {@code state}, and records it there. The horizon never
    * moves back, so a longer time to live revives no key, whether or not a sweep has removed it.
@@ -26,7 +35,7 @@ record Expiry(long nowMillis, long horizonMillis, boolean keepsOutput) {
     long plannedUntilMillis = nowMillis - context.getHeader().getTimes().getExpiryDelayMillis();
     long horizonMillis = computeHorizon(plannedUntilMillis, timeToLiveMillis);
     if (context.getPlanRules() == PlanRules.VERSION_1) {
-      return new Expiry(nowMillis, horizonMillis, false);
+      return new Expiry(nowMillis, horizonMillis, horizonMillis, OptionalLong.empty());
     }
     if (!pipeline.explicitOutput() && !pipeline.restartsOutput()) {
       // An aggregate's output derives from all of its state, so none of it can be dropped.
@@ -43,14 +52,41 @@ record Expiry(long nowMillis, long horizonMillis, boolean keepsOutput) {
                   previous.getHorizonMillis(),
                   computeHorizon(plannedUntilMillis, previous.getTimeToLiveMillis())));
     }
-    state.expiry =
-        horizonMillis == Long.MIN_VALUE
-            ? null
-            : StateImageHeader.Expiry.newBuilder()
-                .setHorizonMillis(horizonMillis)
-                .setTimeToLiveMillis(timeToLiveMillis)
-                .build();
-    return new Expiry(nowMillis, horizonMillis, !pipeline.restartsOutput());
+    StateImageHeader.Expiry.Builder next =
+        StateImageHeader.Expiry.newBuilder()
+            .setHorizonMillis(horizonMillis)
+            .setTimeToLiveMillis(timeToLiveMillis);
+    long restartHorizonMillis = pipeline.restartsOutput() ? horizonMillis : Long.MIN_VALUE;
+    OptionalLong defaultStampMillis = OptionalLong.empty();
+    // Only with explicit output can the horizon be that of an earlier version's expireAfter.
+    if (pipeline.restartsOutput()
+        && pipeline.explicitOutput()
+        && context.getPlanRules().isAtLeast(PlanRules.VERSION_3)) {
+      next.setRestart(advanceRestart(previous, nowMillis, plannedUntilMillis, timeToLiveMillis));
+      restartHorizonMillis = next.getRestart().getHorizonMillis();
+      defaultStampMillis = OptionalLong.of(next.getRestart().getSinceMillis());
+    }
+    state.expiry = horizonMillis == Long.MIN_VALUE ? null : next.build();
+    return new Expiry(nowMillis, horizonMillis, restartHorizonMillis, defaultStampMillis);
+  }
+
+  private static StateImageHeader.Restart.Builder advanceRestart(
+      StateImageHeader.@Nullable Expiry previous,
+      long nowMillis,
+      long plannedUntilMillis,
+      long timeToLiveMillis) {
+    long horizonMillis = computeHorizon(plannedUntilMillis, timeToLiveMillis);
+    if (previous == null || !previous.hasRestart() || previous.getHorizonMillis() >= nowMillis) {
+      return StateImageHeader.Restart.newBuilder()
+          .setSinceMillis(nowMillis)
+          .setHorizonMillis(horizonMillis);
+    }
+    long previousHorizonMillis =
+        Math.max(
+            previous.getRestart().getHorizonMillis(),
+            computeHorizon(plannedUntilMillis, previous.getTimeToLiveMillis()));
+    return previous.getRestart().toBuilder()
+        .setHorizonMillis(Math.max(horizonMillis, previousHorizonMillis));
   }
 
   boolean isActive() {
@@ -59,15 +95,27 @@ record Expiry(long nowMillis, long horizonMillis, boolean keepsOutput) {
 
   boolean isExpired(long status) {
     return ((status & StateLayout.HAS_STATE) != 0
-            || (StateLayout.isOutputFinal(status) && !keepsOutput))
-        && StateLayout.getUpdateMillis(status) <= horizonMillis;
+            && StateLayout.getUpdateMillis(status) <= horizonMillis)
+        || isRestarted(status);
   }
 
   /**
    * Returns whether a key with this status keeps its row, with only its output, once it expires.
    */
   boolean keepsRow(long status) {
-    return keepsOutput && (status & StateLayout.HAS_OUTPUT) != 0;
+    return (status & StateLayout.HAS_OUTPUT) != 0 && !isRestarted(status);
+  }
+
+  private boolean isRestarted(long status) {
+    if (defaultStampMillis.isPresent() && StateLayout.hasOnlyOutput(status)) {
+      long stampMillis =
+          StateLayout.lacksUpdateTime(status)
+              ? defaultStampMillis.getAsLong()
+              : StateLayout.getUpdateMillis(status);
+      return stampMillis <= restartHorizonMillis;
+    }
+    return ((status & StateLayout.HAS_STATE) != 0 || StateLayout.isOutputFinal(status))
+        && StateLayout.getUpdateMillis(status) <= restartHorizonMillis;
   }
 
   private static long computeHorizon(long nowMillis, long timeToLiveMillis) {

@@ -73,8 +73,12 @@ public final class JobVersions {
         .window()
         .map(
             window ->
-                "size %d ms, slide %d ms, lateness %d ms"
-                    .formatted(window.sizeMillis(), window.slideMillis(), window.latenessMillis()));
+                "time field %s, size %d ms, slide %d ms, lateness %d ms"
+                    .formatted(
+                        window.timeField().name(),
+                        window.sizeMillis(),
+                        window.slideMillis(),
+                        window.latenessMillis()));
   }
 
   private static void checkSameFields(String part, Schema current, Schema next) {

@@ -159,6 +159,11 @@ final class ReduceTask {
       return state.getLookupTable(name);
     }
 
+    @Override
+    public boolean hasWindowLeft(long startMillis) {
+      return state.closedWindows.containsWindow(startMillis);
+    }
+
     /** Appends a shuffle block, in the layout of {@link ShuffleBlockWriter}, to the chunk. */
     void readShuffleBlock(int rangeIndex, ByteSlice shuffleBlock) {
       ByteReader reader = new ByteReader(shuffleBlock);
@@ -231,7 +236,7 @@ final class ReduceTask {
     private void reduceChainInput() {
       rejections.clear();
       chain.run(this, rejections, this::countFiltered);
-      updater.updateState(state.table, this, expiry, rejections);
+      updater.updateState(state, this, expiry, rejections);
       rejections.addPartialReasons();
       rejections.visitRejections(this::rejectRecord);
     }

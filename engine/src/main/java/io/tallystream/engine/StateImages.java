@@ -32,8 +32,11 @@ import java.util.List;
  * the key. The appended rows follow.
  */
 final class StateImages {
-  /** Version 1 has no expiry in the header, and no lookup table that the job does not join. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Version 1 has no expiry in the header, and no lookup table that the job does not join. Version
+   * 2 has no tombstones, closed windows, restart horizon or {@link StateLayout#PRIVATE_LOSS}.
+   */
+  private static final int FORMAT_VERSION = 3;
 
   private static final int TARGET_CHUNK_BYTES = 4 << 20;
   private static final int MAX_GROUP_ROWS = 512;
@@ -154,6 +157,7 @@ final class StateImages {
         .setBatch(state.batch)
         .setOutputHash(state.outputHash)
         .setHasChangelog(state.hasChangelog)
+        .addAllClosedWindowBounds(state.closedWindows.listBounds())
         .setSweepTrigger(state.sweepTrigger)
         .setSweepRemainingRows(state.sweepRemainingRows)
         .setState(describeTable(state.table));
@@ -164,6 +168,7 @@ final class StateImages {
     state.outputHash = header.getOutputHash();
     state.expiry = header.hasExpiry() ? header.getExpiry() : null;
     state.hasChangelog = header.getHasChangelog();
+    state.closedWindows.setBounds(header.getClosedWindowBoundsList());
     state.sweepTrigger = header.getSweepTrigger();
     state.sweepRemainingRows = header.getSweepRemainingRows();
   }

@@ -1,9 +1,11 @@
 package io.tallystream.engine;
 
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.changelog.StateContent;
 import io.tallystream.protocol.changelog.TableLayouts;
 import io.tallystream.protocol.proto.StateShape;
@@ -13,7 +15,7 @@ import java.util.List;
 /**
  * The fields of a state row: key, output and private fields and, unless every row always has an
  * output and never expires, a status: the plan time of the last update between three low flag bits
- * and {@link #OUTPUT_FINAL}.
+ * and two high ones.
  */
 final class StateLayout {
   static final long HAS_STATE = 1;
@@ -26,6 +28,9 @@ final class StateLayout {
 
   /** Set by {@code clearState}: no record may continue from the output fields. */
   static final long OUTPUT_FINAL = 1L << 62;
+
+  /** Set while the private fields may lack values that expiry has dropped. */
+  static final long PRIVATE_LOSS = 1L << 61;
 
   final Schema stateSchema;
   final Schema tableSchema;
@@ -61,10 +66,46 @@ final class StateLayout {
   }
 
   /** Leaves a row with its output and without state. */
+  void expirePrivateFields(RowStore rows, int rowIndex, PlanRules rules) {
+    long status = rows.getLong(statusField, rowIndex);
+    rows.setLong(
+        statusField,
+        rowIndex,
+        rules.isAtLeast(PlanRules.VERSION_3)
+            ? (status & ~HAS_STATE) | (hasPrivateValues(rows, rowIndex) ? PRIVATE_LOSS : 0)
+            : HAS_OUTPUT | (isOutputFinal(status) ? OUTPUT_FINAL : 0));
+    clearPrivateFields(rows, rowIndex);
+  }
+
   void clearPrivateFields(RowStore rows, int rowIndex) {
     long status = rows.getLong(statusField, rowIndex);
     rows.clearFields(rowIndex, outputSchema.getFieldCount());
-    rows.setLong(statusField, rowIndex, HAS_OUTPUT | (isOutputFinal(status) ? OUTPUT_FINAL : 0));
+    rows.setLong(statusField, rowIndex, status);
+  }
+
+  private boolean hasPrivateValues(RowStore rows, int rowIndex) {
+    for (int field = outputSchema.getFieldCount(); field < statusField; field++) {
+      if (stateSchema.getField(field).type() == FieldType.STRING
+          ? rows.getUtf8(field, rowIndex).length() > 0
+          : rows.getLong(field, rowIndex) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean hasOnlyOutput(long status) {
+    return (status & (HAS_STATE | HAS_OUTPUT)) == HAS_OUTPUT;
+  }
+
+  /** Returns whether the row expired under plan version 2, which erased the time of its update. */
+  static boolean lacksUpdateTime(long status) {
+    return (status & ~OUTPUT_FINAL) == HAS_OUTPUT;
+  }
+
+  /** Returns whether the private fields may lack values that expiry or clearState has dropped. */
+  static boolean hasPrivateLoss(long status) {
+    return status >= PRIVATE_LOSS || lacksUpdateTime(status);
   }
 
   /** A negative status has a time before 1970, which only a test can use. */
@@ -73,7 +114,7 @@ final class StateLayout {
   }
 
   static long getUpdateMillis(long status) {
-    return (isOutputFinal(status) ? status - OUTPUT_FINAL : status) >> FLAG_BIT_COUNT;
+    return (status < 0 ? status : status & ~(OUTPUT_FINAL | PRIVATE_LOSS)) >> FLAG_BIT_COUNT;
   }
 
   static boolean needsStatusField(Pipeline pipeline) {

@@ -15,6 +15,7 @@ final class StateRow extends RowView implements KeyedState {
 
   private final StateLayout layout;
   private final int outputFieldCount;
+  private final OverwriteGuard guard;
   private RowStore rows;
   private int rowIndex;
   private boolean outputSet;
@@ -24,9 +25,15 @@ final class StateRow extends RowView implements KeyedState {
   /** Bits for the kinds of field that were read. */
   private int readKinds;
 
-  StateRow(StateLayout layout, RowStore rows) {
-    super(layout.stateSchema);
-    this.layout = layout;
+  private long readKeyMask;
+
+  /** Whether {@link #guard} observes the current call. */
+  private boolean guarded;
+
+  StateRow(Program program, RowStore rows) {
+    super(program.layout.stateSchema);
+    layout = program.layout;
+    guard = new OverwriteGuard(layout, program.pipeline.overwritableFields());
     this.rows = rows;
     outputFieldCount = layout.outputSchema.getFieldCount();
   }
@@ -42,7 +49,23 @@ final class StateRow extends RowView implements KeyedState {
     cleared = false;
     restarted = false;
     readKinds = 0;
+    readKeyMask = 0;
+    guarded = false;
     return this;
+  }
+
+  /**
+   * Returns a guard that observes the current row, which has {@code status}, until the next move.
+   */
+  OverwriteGuard startGuard(long status) {
+    guarded = true;
+    guard.startCall(status);
+    return guard;
+  }
+
+  /** Returns a mask with bit {@code index % 64} for the index of each key field that was read. */
+  long getReadKeyMask() {
+    return readKeyMask;
   }
 
   boolean wasOutputSet() {
@@ -67,7 +90,11 @@ final class StateRow extends RowView implements KeyedState {
 
   @Override
   public boolean isNew() {
-    return (rows.getLong(layout.statusField, rowIndex) & StateLayout.HAS_STATE) == 0;
+    boolean isNew = (rows.getLong(layout.statusField, rowIndex) & StateLayout.HAS_STATE) == 0;
+    if (guarded && isNew) {
+      guard.recordNewKeyRead();
+    }
+    return isNew;
   }
 
   @Override
@@ -84,7 +111,8 @@ final class StateRow extends RowView implements KeyedState {
   public long addLong(Field field, long amount) {
     int fieldIndex = resolveLong(field);
     long sum = BuiltInAggregates.addOrReject(getCell(fieldIndex), amount);
-    setCell(checkValue(fieldIndex, sum), sum);
+    recordWrite(checkValue(fieldIndex, sum));
+    rows.setLong(fieldIndex, rowIndex, sum);
     return sum;
   }
 
@@ -102,6 +130,9 @@ final class StateRow extends RowView implements KeyedState {
   @Override
   protected void setCell(int fieldIndex, long value) {
     recordWrite(fieldIndex);
+    if (guarded) {
+      guard.recordLongWrite(fieldIndex, rows.getLong(fieldIndex, rowIndex), value);
+    }
     rows.setLong(fieldIndex, rowIndex, value);
   }
 
@@ -114,12 +145,19 @@ final class StateRow extends RowView implements KeyedState {
   @Override
   protected void setUtf8(int fieldIndex, ByteSlice text) {
     recordWrite(fieldIndex);
+    if (guarded) {
+      guard.recordStringWrite(fieldIndex, rows.getUtf8(fieldIndex, rowIndex), text);
+    }
     rows.setUtf8(fieldIndex, rowIndex, text);
   }
 
   private void recordRead(int fieldIndex) {
+    if (guarded) {
+      guard.recordRead(fieldIndex);
+    }
     if (fieldIndex < layout.keyFieldCount) {
       readKinds |= KEY_FIELD;
+      readKeyMask |= 1L << fieldIndex;
     } else {
       readKinds |= fieldIndex < outputFieldCount ? OUTPUT_FIELD : PRIVATE_FIELD;
     }

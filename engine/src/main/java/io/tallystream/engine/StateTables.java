@@ -24,6 +24,7 @@ final class StateTables {
   final RowHashTable table;
   final LookupTables lookups;
   final ImageChanges imageChanges = new ImageChanges();
+  final ClosedWindows closedWindows = new ClosedWindows();
   long batch;
   long outputHash;
   long sweepTrigger;
@@ -63,6 +64,7 @@ final class StateTables {
     state.sweepTrigger = content.sweep().getTrigger();
     state.sweepRemainingRows = content.sweep().getRemainingRows();
     state.expiry = content.sweep().hasExpiry() ? content.sweep().getExpiry() : null;
+    state.closedWindows.setBounds(content.sweep().getClosedWindowBoundsList());
     state.hasChangelog = true;
     return state;
   }
@@ -73,7 +75,10 @@ final class StateTables {
 
   SweepState getSweepState() {
     SweepState.Builder sweep =
-        SweepState.newBuilder().setTrigger(sweepTrigger).setRemainingRows(sweepRemainingRows);
+        SweepState.newBuilder()
+            .setTrigger(sweepTrigger)
+            .setRemainingRows(sweepRemainingRows)
+            .addAllClosedWindowBounds(closedWindows.listBounds());
     return (expiry == null ? sweep : sweep.setExpiry(expiry)).build();
   }
 
@@ -89,6 +94,7 @@ final class StateTables {
     List<LookupChange> changes = new ArrayList<>();
     for (String name : List.copyOf(lookups.getTables().keySet())) {
       if (!header.getLoadedTableNamesList().contains(name)
+          && !KeyTombstones.isTombstoneTable(name)
           && program.lookupTables.stream().noneMatch(table -> table.name().equals(name))) {
         applyChange(LookupChange.newBuilder().setTableName(name).build(), changes);
       }

@@ -1,6 +1,7 @@
 package io.tallystream.engine;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.KeyedState;
@@ -46,7 +47,7 @@ final class StateUpdater {
   private long[] undoLog = new long[0];
   private RowStore rows;
   private long updatedStatus;
-  private boolean clearsOutput;
+  private PlanRules rules = PlanRules.VERSION_3;
 
   StateUpdater(Program program, RowBatch input, BatchChanges changes) {
     layout = program.layout;
@@ -64,13 +65,14 @@ final class StateUpdater {
     hasBuiltIns = functions.size() < pipeline.aggregates().size();
     inputRow = new ColumnsRow(input.getColumns());
     rows = new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows();
-    stateRow = new StateRow(layout, rows);
+    stateRow = new StateRow(program, rows);
     probeRow = new Columns(layout.tableSchema, 1);
     rowWidth = layout.tableSchema.getFieldCount();
   }
 
   void updateState(
-      RowHashTable table, OperatorContext context, Expiry expiry, Rejections rejections) {
+      StateTables state, OperatorContext context, Expiry expiry, Rejections rejections) {
+    RowHashTable table = state.table;
     int rowCount = input.getRowCount();
     int firstNewRow = table.getRowCount();
     rows = table.getRows();
@@ -85,7 +87,7 @@ final class StateUpdater {
     RowSet touchedRows = changes.getTouchedRows();
     touchedRows.reserveRows(table.getRowCount(), rowCount);
     finalRows.clear();
-    changes.findFinalRows(rows, rowIndexes, rowCount, context, finalRows);
+    changes.findFinalRows(state, keys, rowIndexes, context, finalRows);
     if (!layout.hasStatus && finalRows.getSize() == 0 && builtIns.tryUpdateAll(rows, rowIndexes)) {
       for (int index = 0; index < rowCount; index++) {
         touchedRows.addRow(rowIndexes[index]);
@@ -105,7 +107,7 @@ final class StateUpdater {
     inputRow.setContext(context);
     stateRow.setContext(context);
     stateRow.setRows(rows);
-    clearsOutput = context.getPlanRules() == PlanRules.VERSION_1;
+    rules = context.getPlanRules();
     updatedStatus = expiry.nowMillis() << StateLayout.FLAG_BIT_COUNT | StateLayout.HAS_STATE;
     if (expiry.isActive()) {
       resetExpiredRows(expiry);
@@ -144,37 +146,65 @@ final class StateUpdater {
     int offset = rows.getOffset(rowIndex);
     boolean outputFinal =
         layout.hasStatus && StateLayout.isOutputFinal(page[offset + layout.statusField]);
-    if ((outputFinal && hasBuiltIns)
-        || (finalRows.getSize() > 0 && finalRows.containsRow(rowIndex))) {
+    if ((outputFinal && hasBuiltIns) || isFinalRow(rowIndex)) {
       throw new RecordRejectedException(Rejections.KEY_FINALIZED);
     }
     builtIns.updateRow(page, offset, index);
     if (!layout.hasStatus) {
       return;
     }
-    inputRow.moveTo(index);
-    stateRow.moveTo(rowIndex);
-    for (int functionIndex = 0; functionIndex < functions.size(); functionIndex++) {
-      functions.get(functionIndex).accept(inputRow, stateRow);
-    }
-    if (outputFinal && stateRow.wasOutputRead()) {
-      throw new RecordRejectedException(Rejections.KEY_FINALIZED);
-    }
+    long resetFlags = callFunctions(index, page[offset + layout.statusField]);
     long outputFlags = StateLayout.HAS_OUTPUT | StateLayout.OUTPUT_CHANGED;
     if (!pipeline.explicitOutput() || stateRow.wasOutputSet()) {
       stateRow.checkRequiredFields(layout.keyFieldCount, layout.outputSchema.getFieldCount());
     } else {
       outputFlags &= page[offset + layout.statusField];
     }
-    long status = updatedStatus | outputFlags | (outputFinal ? StateLayout.OUTPUT_FINAL : 0);
+    long status = updatedStatus | outputFlags | resetFlags;
     page[offset + layout.statusField] = status;
-    if (stateRow.wasRestarted() || (stateRow.wasCleared() && (clearsOutput || outputFlags == 0))) {
+    if (stateRow.wasRestarted()
+        || (stateRow.wasCleared() && (rules == PlanRules.VERSION_1 || outputFlags == 0))) {
       resetRow(rowIndex);
     } else if (stateRow.wasCleared()) {
-      layout.clearPrivateFields(rows, rowIndex);
+      if (!changes.keepsPrivateFields(rowIndex)) {
+        layout.clearPrivateFields(rows, rowIndex);
+      }
       page[offset + layout.statusField] =
           (status & ~StateLayout.HAS_STATE) | StateLayout.OUTPUT_FINAL;
     }
+  }
+
+  /** Calls the functions on a row with {@code status}, and returns its next two high flags. */
+  private long callFunctions(int index, long status) {
+    inputRow.moveTo(index);
+    stateRow.moveTo(rowIndexes[index]);
+    OverwriteGuard guard = null;
+    if (OverwriteGuard.isRequired(status) && rules.isAtLeast(PlanRules.VERSION_3)) {
+      guard = stateRow.startGuard(status);
+      if (StateLayout.hasOnlyOutput(status)) {
+        // A key that was final at its clearState has kept them for the predicate.
+        layout.clearPrivateFields(rows, rowIndexes[index]);
+      }
+    }
+    for (int functionIndex = 0; functionIndex < functions.size(); functionIndex++) {
+      functions.get(functionIndex).accept(inputRow, stateRow);
+    }
+    long finalFlag = StateLayout.isOutputFinal(status) ? StateLayout.OUTPUT_FINAL : 0;
+    if (finalFlag != 0 && stateRow.wasOutputRead()) {
+      throw new RecordRejectedException(Rejections.KEY_FINALIZED);
+    }
+    if (guard == null) {
+      return finalFlag;
+    }
+    Field overwritten = guard.findOverwrittenField();
+    if (overwritten != null) {
+      throw new RecordRejectedException("total_would_restart: " + overwritten.name());
+    }
+    return finalFlag | (guard.keepsPrivateLoss() ? StateLayout.PRIVATE_LOSS : 0);
+  }
+
+  private boolean isFinalRow(int rowIndex) {
+    return finalRows.getSize() > 0 && finalRows.containsRow(rowIndex);
   }
 
   private boolean isFirstRowReproducible() {
@@ -201,9 +231,10 @@ final class StateUpdater {
   private void resetExpiredRows(Expiry expiry) {
     for (int index = 0; index < input.getRowCount(); index++) {
       long status = rows.getLong(layout.statusField, rowIndexes[index]);
-      if (expiry.isExpired(status)) {
+      if (expiry.isExpired(status)
+          && !(isFinalRow(rowIndexes[index]) && rules.isAtLeast(PlanRules.VERSION_3))) {
         if (expiry.keepsRow(status)) {
-          layout.clearPrivateFields(rows, rowIndexes[index]);
+          layout.expirePrivateFields(rows, rowIndexes[index], rules);
         } else {
           resetRow(rowIndexes[index]);
         }

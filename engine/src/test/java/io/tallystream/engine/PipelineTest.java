@@ -341,7 +341,8 @@ class PipelineTest {
                       } else if (row.getLong(AMOUNT) == 0) {
                         state.clearState();
                       }
-                    }));
+                    })
+                .allowOverwrite(RESULT));
     tester.addRecord("a", START, 11).addRecord("a", START, 6).addRecord("b", START, 0).runBatch();
     assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 11));
     assertThat(tester.addRecord("a", START, 4).runBatch().changedRows())

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -113,6 +114,50 @@ class RecordOutcomeTest {
   }
 
   @Test
+  void countsAnExpandedRecordInTheOpenWindowsOfItsRows() {
+    JobTester tester =
+        createTester(
+            INPUT
+                .flatMap(
+                    Schema.of(KEY, TIME),
+                    (row, emitter) -> {
+                      for (long minute = row.getLong(AMOUNT); minute >= 0; minute--) {
+                        emitter
+                            .addRow()
+                            .setLong(KEY, row.getLong(KEY))
+                            .setLong(TIME, row.getLong(TIME) - 60_000 * minute);
+                      }
+                    })
+                .keyBy(KEY)
+                .aggregate(Window.ofTumbling(TIME, MINUTE, MINUTE), Aggregate.count("count")));
+    tester.addRecord(0, NOW, 0).runBatch();
+
+    BatchResult result = tester.addRecord(1, NOW, 4).addRecord(2, NOW.minus(HOUR), 4).runBatch();
+
+    assertThat(result.changedRows())
+        .containsExactlyInAnyOrder(createRow(1, NOW, 1), createRow(1, NOW.minus(MINUTE), 1));
+    assertThat(result.getRejectReasons())
+        .containsExactlyInAnyOrder(
+            "partial_record: late for 3 of its windows, counted in the others", "late");
+  }
+
+  @Test
+  void refusesAnUpgradeThatChangesTheTimeFieldOfTheWindow() {
+    Field startTime = Field.ofTimestamp("start_time");
+    Function<Field, Pipeline> countByWindow =
+        timeField ->
+            INPUT
+                .withLong(startTime, row -> row.getLong(TIME) - row.getLong(AMOUNT))
+                .keyBy(KEY)
+                .aggregate(Window.ofTumbling(timeField, MINUTE, MINUTE), Aggregate.count("count"));
+    JobTester tester = createTester(countByWindow.apply(TIME));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> tester.upgradeJob(parameters -> countByWindow.apply(startTime), Map.of()))
+        .withMessageContainingAll("the window would change", "time field start_time");
+  }
+
+  @Test
   void countsAnExpandedRecordAsFilteredOnlyIfAllOfItsRowsAre() {
     JobTester tester =
         createTester(
@@ -195,6 +240,7 @@ class RecordOutcomeTest {
                     state.setLong(RATE, length).addLong(AMOUNT, row.getLong(AMOUNT));
                   }
                 })
+            .allowOverwrite(RATE)
             .expireAfter(HOUR);
     for (boolean sweeps : List.of(false, true)) {
       JobTester tester = createTester(pipeline);

@@ -7,8 +7,9 @@ public interface KeyedState extends MutableRow {
 
   /**
    * Drops the key's private fields once the function returns, and the key itself if it has no
-   * output. Its output fields are then final: a later record may overwrite them, but is rejected as
-   * {@code key_finalized} if it reads one or has a built-in aggregate, so that no total restarts.
+   * output. Its output fields are then final: a later record may overwrite them as {@link
+   * Pipeline#allowOverwrite} describes, but is rejected as {@code key_finalized} if it reads one or
+   * has a built-in aggregate, so that no total restarts.
    */
   void clearState();
 

@@ -70,7 +70,8 @@ public final class KeyedStream {
         Optional.empty(),
         false,
         Optional.empty(),
-        false);
+        false,
+        List.of());
   }
 
   private void checkInputField(Aggregate.Operation operation, Field field) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A complete computation: stateless transforms followed by one keyed stage. Build it from {@link
@@ -15,6 +16,7 @@ import java.util.function.Predicate;
  * @param explicitOutput whether a key's row is written only when a function sets an output field
  * @param restartsOutput whether expiry also drops output fields
  * @param restartsFinalKeys whether a key that {@code finalPredicate} matches accepts later rows
+ * @param overwritableFields the output fields that {@link #allowOverwrite} has declared
  */
 public record Pipeline(
     RecordStream source,
@@ -26,7 +28,8 @@ public record Pipeline(
     Optional<Duration> timeToLive,
     boolean restartsOutput,
     Optional<Predicate<Row>> finalPredicate,
-    boolean restartsFinalKeys) {
+    boolean restartsFinalKeys,
+    List<Field> overwritableFields) {
   private static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_500);
 
   /** Starts a pipeline whose input records have the fields of {@code inputSchema} and an id. */
@@ -37,7 +40,8 @@ public record Pipeline(
   /**
    * Drops the private fields of a {@link KeyedStream#process} key that received no row for {@code
    * duration}, and the key itself if it has no output. Output fields and aggregates stay, so a
-   * later record continues the key's totals.
+   * later record continues the key's totals. A record that would compute an output anew from the
+   * dropped fields is rejected; see {@link #allowOverwrite}.
    */
   public Pipeline expireAfter(Duration duration) {
     return withRetention(
@@ -60,7 +64,8 @@ public record Pipeline(
    * all keys after the job's code or parameters change.
    *
    * <p>Such a key leaves the workers if the predicate matches it by its key fields alone, or if it
-   * has no output. Any other key stays, because only its state shows that it is final.
+   * has no output. Any other key stays, because only its state shows that it is final. A key that
+   * has left with an output stays final, even if a later predicate does not match it.
    */
   public Pipeline finalizeWhen(Predicate<Row> predicate) {
     return withRetention(timeToLive, restartsOutput, Optional.of(predicate), false);
@@ -73,6 +78,37 @@ public record Pipeline(
    */
   public Pipeline restartWhen(Predicate<Row> predicate) {
     return withRetention(timeToLive, restartsOutput, Optional.of(predicate), true);
+  }
+
+  /**
+   * Declares output fields that hold a latest value, such as a session's length, and not a total.
+   *
+   * <p>After {@link #expireAfter} or {@link KeyedState#clearState} has dropped a key's private
+   * fields, a function that reads them or {@link KeyedState#isNew} may only add to any other
+   * integer or string output. If it replaces one, its record is rejected as {@code
+   * total_would_restart}.
+   */
+  public Pipeline allowOverwrite(Field... outputFields) {
+    Schema outputSchema = getSchemas().outputSchema();
+    for (Field field : outputFields) {
+      if (outputSchema.findFieldIndex(field.name()) < keyFields.size()) {
+        throw new IllegalArgumentException(
+            "field=%s of allowOverwrite must be an output field outside the key"
+                .formatted(field.name()));
+      }
+    }
+    return new Pipeline(
+        source,
+        keyFields,
+        partitionFieldCount,
+        aggregates,
+        window,
+        explicitOutput,
+        timeToLive,
+        restartsOutput,
+        finalPredicate,
+        restartsFinalKeys,
+        Stream.concat(overwritableFields.stream(), Stream.of(outputFields)).toList());
   }
 
   public JobSchemas getSchemas() {
@@ -126,6 +162,7 @@ public record Pipeline(
         duration,
         restarts,
         predicate,
-        restartsKeys);
+        restartsKeys,
+        overwritableFields);
   }
 }

@@ -8,6 +8,7 @@ import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Window;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
+import java.util.Arrays;
 import java.util.List;
 
 /** The operators that call no function of the job. */
@@ -30,6 +31,16 @@ final class BuiltInOperators {
         rejections.rejectOrigin(origins[rowIndex], reason);
       }
     }
+  }
+
+  /**
+   * Returns whether a row is the last of a group that makes its record late if none of the group's
+   * windows is open. The group is the whole record, or before plan version 3 each row.
+   */
+  static boolean endsLatenessGroup(int rowIndex, int rowCount, int[] origins, PlanRules rules) {
+    return rowIndex + 1 == rowCount
+        || origins[rowIndex + 1] != origins[rowIndex]
+        || !rules.isAtLeast(PlanRules.VERSION_3);
   }
 
   static final class WithRecordId extends Operator {
@@ -108,6 +119,7 @@ final class BuiltInOperators {
   static final class AssignWindows extends Operator {
     private final Window window;
     private final int timeField;
+    private long[] missedStarts = new long[0];
 
     AssignWindows(RowBatch input, Window window) {
       super(
@@ -121,18 +133,22 @@ final class BuiltInOperators {
     @Override
     void processRows(int rowCount, int[] origins, OperatorContext context, Rejections rejections) {
       long watermarkMillis = context.getBatchContext().watermarkMillis();
+      PlanRules rules = context.getPlanRules();
       Columns source = input.getColumns();
       Columns target = output.getColumns();
       int startField = source.getSchema().getFieldCount();
       target.clear();
+      int firstRowOfGroup = 0;
+      int missedCount = 0;
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         long time = source.getLong(timeField, rowIndex);
         long start = window.getLastStart(time);
-        if (window.isClosed(start, watermarkMillis)) {
-          rejections.rejectOrigin(origins[rowIndex], LATE_REASON);
-          continue;
-        }
-        while (start + window.sizeMillis() > time && !window.isClosed(start, watermarkMillis)) {
+        for (; start + window.sizeMillis() > time; start -= window.slideMillis()) {
+          if (window.isClosed(start, watermarkMillis) || context.hasWindowLeft(start)) {
+            missedStarts = RowBatch.ensureLength(missedStarts, missedCount + 1);
+            missedStarts[missedCount++] = start;
+            continue;
+          }
           int targetRow = target.addRows(1);
           for (int fieldIndex = 0; fieldIndex < startField; fieldIndex++) {
             target.copyCell(fieldIndex, targetRow, source, fieldIndex, rowIndex);
@@ -142,12 +158,17 @@ final class BuiltInOperators {
           }
           target.setLong(startField, targetRow, start);
           output.getOrigins()[targetRow] = origins[rowIndex];
-          start -= window.slideMillis();
         }
-        long missedMillis = start + window.sizeMillis() - time;
-        if (missedMillis > 0 && context.getPlanRules() != PlanRules.VERSION_1) {
-          rejections.reportMissedWindows(
-              origins[rowIndex], (int) ((missedMillis - 1) / window.slideMillis() + 1));
+        if (endsLatenessGroup(rowIndex, rowCount, origins, rules)) {
+          if (target.getRowCount() == firstRowOfGroup) {
+            rejections.rejectOrigin(origins[rowIndex], LATE_REASON);
+          } else if (missedCount > 0 && rules != PlanRules.VERSION_1) {
+            rejections.reportMissedWindows(
+                origins[rowIndex],
+                (int) Arrays.stream(missedStarts, 0, missedCount).distinct().count());
+          }
+          firstRowOfGroup = target.getRowCount();
+          missedCount = 0;
         }
       }
     }

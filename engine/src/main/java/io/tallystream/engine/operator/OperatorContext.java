@@ -40,6 +40,11 @@ public interface OperatorContext {
     return Integer.MAX_VALUE;
   }
 
+  /** Returns whether rows of a window may have left this partition, at any earlier watermark. */
+  default boolean hasWindowLeft(long startMillis) {
+    return false;
+  }
+
   /** Returns this partition's part of a lookup table. Available after the shuffle. */
   default RowHashTable getLookupTable(String name) {
     throw new IllegalStateException(

@@ -36,7 +36,8 @@ final class ShuffleGuard extends Operator {
 
   @Override
   void processRows(int rowCount, int[] origins, OperatorContext context, Rejections rejections) {
-    if (context.getPlanRules() == PlanRules.VERSION_1) {
+    PlanRules rules = context.getPlanRules();
+    if (rules == PlanRules.VERSION_1) {
       return;
     }
     if (firstTable.isPresent()) {
@@ -48,13 +49,19 @@ final class ShuffleGuard extends Operator {
     Window definition = window.get();
     long watermarkMillis = context.getBatchContext().watermarkMillis();
     int maxRowCount = MAX_ROWS_PER_RECORD / definition.getMaxWindowsPerRow();
+    boolean hasOpenWindow = false;
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       if (rowIndex >= maxRowCount && origins[rowIndex - maxRowCount] == origins[rowIndex]) {
         rejections.rejectOrigin(origins[rowIndex], "too_many_rows: window");
-      } else if (timeField >= 0) {
+      }
+      if (timeField >= 0) {
         long start = definition.getLastStart(input.getColumns().getLong(timeField, rowIndex));
-        if (definition.isClosed(start, watermarkMillis)) {
-          rejections.rejectOrigin(origins[rowIndex], BuiltInOperators.LATE_REASON);
+        hasOpenWindow |= !definition.isClosed(start, watermarkMillis);
+        if (BuiltInOperators.endsLatenessGroup(rowIndex, rowCount, origins, rules)) {
+          if (!hasOpenWindow) {
+            rejections.rejectOrigin(origins[rowIndex], BuiltInOperators.LATE_REASON);
+          }
+          hasOpenWindow = false;
         }
       }
     }

@@ -71,6 +71,13 @@ public record StateContent(
     long digest = KeyHash.combineHash(sweep.getTrigger(), sweep.getRemainingRows());
     digest = KeyHash.combineHash(digest, sweep.getExpiry().getHorizonMillis());
     digest = KeyHash.combineHash(digest, sweep.getExpiry().getTimeToLiveMillis());
+    if (sweep.getExpiry().hasRestart()) {
+      digest = KeyHash.combineHash(digest, sweep.getExpiry().getRestart().getHorizonMillis());
+      digest = KeyHash.combineHash(digest, sweep.getExpiry().getRestart().getSinceMillis());
+    }
+    for (long boundMillis : sweep.getClosedWindowBoundsList()) {
+      digest = KeyHash.combineHash(digest, boundMillis);
+    }
     digest = KeyHash.combineHash(digest, lookups.getTables().keySet().hashCode());
     for (RowHashTable table : lookups.listVersions()) {
       digest = addRows(digest, table.getRows(), describeTable(table));

@@ -74,6 +74,7 @@ final class SharedChargesJob {
                     state
                         .setLong(SESSION_LENGTH, state.addLong(PRIVATE_LENGTH, 1))
                         .addLong(CENTS, row.getLong(CENTS)))
+            .allowOverwrite(SESSION_LENGTH)
             .expireAfter(Duration.ofMillis(getTimeToLiveMillis(versionNumber)));
   }
 

@@ -135,7 +135,7 @@ class StateChangelogTest {
   }
 
   static IntStream listSeeds() {
-    return IntStream.rangeClosed(1, 40);
+    return IntStream.rangeClosed(1, 60);
   }
 
   private static long getPlanHash(long batch) {
@@ -149,6 +149,7 @@ class StateChangelogTest {
     final PageCacheDisk disk;
     final SinkSpec spec;
     final int version1BatchCount;
+    final int lastVersion2Batch;
     final List<PartitionState> lineageStates = new ArrayList<>();
     final List<PartitionState> restoredStates = new ArrayList<>();
     final List<Map<List<Object>, List<Object>>> totals = new ArrayList<>();
@@ -164,6 +165,7 @@ class StateChangelogTest {
       disk = new PageCacheDisk(seed);
       spec = new SinkSpec("cluster", 0, 1, scenario.partitionCount, scenario.schemas);
       version1BatchCount = seed % 3 == 0 ? 4 : 0;
+      lastVersion2Batch = seed > 40 ? 8 : BATCH_COUNT;
       for (int partition : spec.listPartitions()) {
         lineageStates.add(scenario.job.createState(partition));
         restoredStates.add(scenario.job.createState(partition));
@@ -310,7 +312,7 @@ class StateChangelogTest {
       BatchHeader.Builder header =
           BatchHeader.newBuilder()
               .setBatch(++batch)
-              .setPlanVersion(batch > version1BatchCount ? 2 : 0)
+              .setPlanVersion(batch > lastVersion2Batch ? 3 : batch > version1BatchCount ? 2 : 0)
               .setCutTimeMillis(scenario.planMillis)
               .setWatermarkMillis(scenario.planMillis - 500);
       if (scenario.joins && random.nextInt(4) == 0) {

@@ -1,0 +1,100 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects a call that may restart a total: one that reads state which expiry or {@code clearState}
+ * has reset, and then replaces the value of an output field instead of extending it.
+ */
+final class OverwriteGuard {
+  private final StateLayout layout;
+  private final int firstPrivateField;
+  private final BitSet guardedFields = new BitSet();
+  private final BitSet readFields = new BitSet();
+  private final BitSet writtenFields = new BitSet();
+  private boolean hasPrivateLoss;
+  private boolean hasReadResetState;
+  private @Nullable Field overwrittenField;
+
+  OverwriteGuard(StateLayout layout, List<Field> overwritableFields) {
+    this.layout = layout;
+    firstPrivateField = layout.outputSchema.getFieldCount();
+    for (int index = layout.keyFieldCount; index < firstPrivateField; index++) {
+      FieldType type = layout.outputSchema.getField(index).type();
+      guardedFields.set(index, type == FieldType.INTEGER || type == FieldType.STRING);
+    }
+    for (int index : Program.getFieldIndexes(layout.outputSchema, overwritableFields)) {
+      guardedFields.clear(index);
+    }
+  }
+
+  /** Returns whether a call on a row with this status can read state that was reset. */
+  static boolean isRequired(long status) {
+    return StateLayout.hasOnlyOutput(status) || StateLayout.hasPrivateLoss(status);
+  }
+
+  void startCall(long status) {
+    hasPrivateLoss = StateLayout.hasPrivateLoss(status);
+    hasReadResetState = false;
+    overwrittenField = null;
+    readFields.clear();
+    writtenFields.clear();
+  }
+
+  /** Records that {@code isNew} has returned true. */
+  void recordNewKeyRead() {
+    hasReadResetState = true;
+  }
+
+  void recordRead(int fieldIndex) {
+    readFields.set(fieldIndex);
+    hasReadResetState |=
+        hasPrivateLoss && fieldIndex >= firstPrivateField && !writtenFields.get(fieldIndex);
+  }
+
+  void recordLongWrite(int fieldIndex, long previous, long next) {
+    recordWrite(fieldIndex, previous == 0, previous > 0 ? next >= previous : next <= previous);
+  }
+
+  void recordStringWrite(int fieldIndex, ByteSlice previous, ByteSlice next) {
+    int length = previous.length();
+    boolean startsWithPrevious =
+        next.length() >= length
+            && Arrays.equals(
+                previous.array(),
+                previous.offset(),
+                previous.offset() + length,
+                next.array(),
+                next.offset(),
+                next.offset() + length);
+    recordWrite(fieldIndex, length == 0, startsWithPrevious);
+  }
+
+  /** Returns the first field whose total the call may have restarted. */
+  @Nullable Field findOverwrittenField() {
+    return overwrittenField;
+  }
+
+  /** Returns whether the private fields may still differ from those of a key without a reset. */
+  boolean keepsPrivateLoss() {
+    return hasReadResetState
+        || (hasPrivateLoss && writtenFields.nextClearBit(firstPrivateField) < layout.statusField);
+  }
+
+  private void recordWrite(int fieldIndex, boolean wasEmpty, boolean extendsValue) {
+    writtenFields.set(fieldIndex);
+    if (hasReadResetState
+        && overwrittenField == null
+        && guardedFields.get(fieldIndex)
+        && !wasEmpty
+        && !(extendsValue && readFields.get(fieldIndex))) {
+      overwrittenField = layout.outputSchema.getField(fieldIndex);
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package io.tallystream.engine;
+
+import static io.tallystream.engine.testkit.JobTester.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.KeyedState;
+import io.tallystream.api.job.KeyedStream;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.Row;
+import io.tallystream.engine.testkit.JobTester;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** Neither expiry, an upgrade nor a time that decreases restarts a total or changes a final one. */
+class FinalTotalsTest {
+  private static final Field ACCOUNT = Field.ofString("account");
+  private static final Field PERIOD = Field.ofInteger("period");
+  private static final Field AMOUNT = Field.ofInteger("amount");
+  private static final Field TOTAL = Field.ofInteger("total");
+  private static final Field PRIVATE_VALUE = Field.ofInteger("private_value");
+  private static final KeyedStream KEYED =
+      Pipeline.readFrom(Schema.of(ACCOUNT, PERIOD, AMOUNT)).keyBy(ACCOUNT, PERIOD);
+  private static final Pipeline SUMS = KEYED.aggregate(Aggregate.sum(AMOUNT));
+  private static final Pipeline OUTPUT_TOTALS =
+      createPipeline((row, state) -> state.addLong(TOTAL, row.getLong(AMOUNT)));
+  private static final Duration HOUR = Duration.ofHours(1);
+  private static final String RESTART_REASON = "total_would_restart: total";
+
+  @Test
+  void rejectsARecordThatWouldRestartATotalAfterExpiry() {
+    List<BiConsumer<Row, KeyedState>> functions =
+        List.of(
+            FinalTotalsTest::copyPrivateTotal,
+            (row, state) -> {
+              if (state.isNew()) {
+                state.setLong(TOTAL, 0);
+              }
+              state.addLong(TOTAL, row.getLong(AMOUNT));
+            });
+    for (BiConsumer<Row, KeyedState> function : functions) {
+      for (boolean sweeps : List.of(false, true)) {
+        JobTester tester = createExpiredKey(createPipeline(function).expireAfter(HOUR), sweeps);
+        List.of(5, 100, 200).forEach(amount -> tester.addRecord("a", 1, amount));
+
+        assertThat(tester.runBatch().getRejectReasons()).hasSize(3).containsOnly(RESTART_REASON);
+        assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 100));
+      }
+    }
+  }
+
+  @Test
+  void rejectsASmallerTotalThatALaterRecordWritesAfterReadingTheOutput() {
+    Pipeline pipeline =
+        createPipeline(
+            (row, state) -> {
+              long total = state.addLong(PRIVATE_VALUE, row.getLong(AMOUNT));
+              if (total >= 10 && total != state.getLong(TOTAL)) {
+                state.setLong(TOTAL, total);
+              }
+            });
+    JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
+
+    assertThat(runRecord(tester, 6)).isEmpty();
+    assertThat(runRecord(tester, 6)).containsExactly(RESTART_REASON);
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 100));
+  }
+
+  @Test
+  void rejectsARecordThatWouldRestartAPrivateTotalAfterClearState() {
+    JobTester tester =
+        createTester(
+            createPipeline(
+                (row, state) -> {
+                  copyPrivateTotal(row, state);
+                  state.clearState();
+                }));
+
+    assertThat(runRecord(tester.addRecord("a", 1, 100), 5)).containsExactly(RESTART_REASON);
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 100));
+  }
+
+  @Test
+  void continuesATotalThatTheFunctionReadsFromTheOutput() {
+    Pipeline pipeline =
+        createPipeline(
+            (row, state) -> {
+              state.addLong(PRIVATE_VALUE, 1);
+              state.setLong(TOTAL, state.getLong(TOTAL) + row.getLong(AMOUNT));
+            });
+    JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
+
+    assertThat(runRecord(tester, 5)).isEmpty();
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 105));
+  }
+
+  @Test
+  void overwritesAnOutputThatTheDroppedFieldsCannotHaveAffected() {
+    Pipeline alerts =
+        createPipeline(
+                (row, state) -> {
+                  if (row.getLong(AMOUNT) == 0) {
+                    state.setLong(PRIVATE_VALUE, 0);
+                  } else if (state.addLong(PRIVATE_VALUE, 1) == 1) {
+                    state.setLong(TOTAL, row.getLong(AMOUNT));
+                  }
+                })
+            .expireAfter(HOUR);
+    JobTester tester = createExpiredKey(alerts, true);
+
+    assertThat(runRecord(tester.addRecord("a", 1, 0), 7)).isEmpty();
+    runRecord(tester, 0);
+    assertThat(runRecord(tester.advanceTime(HOUR), 5)).isEmpty();
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 5));
+  }
+
+  @Test
+  void overwritesAnOutputThatTheJobDeclaresAsALatestValue() {
+    Pipeline pipeline = createPipeline(FinalTotalsTest::copyPrivateTotal);
+    JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
+    upgradeJob(tester, pipeline.allowOverwrite(TOTAL).expireAfter(HOUR));
+
+    assertThat(runRecord(tester, 5)).isEmpty();
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 5));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> pipeline.allowOverwrite(PRIVATE_VALUE))
+        .withMessageContaining("field=private_value");
+  }
+
+  @Test
+  void finalKeyThatHasLeftStaysFinalWhenAnUpgradeNarrowsOrRemovesThePredicate() {
+    for (Pipeline reopened : List.of(SUMS, SUMS.finalizeWhen(row -> row.getLong(PERIOD) <= 0))) {
+      JobTester tester = createTester(SUMS);
+      runRecord(tester, 100);
+      upgradeJob(tester, SUMS.finalizeWhen(row -> row.getLong(PERIOD) <= 1)).runBatch();
+      assertThat(tester.getKeyCount()).isZero();
+
+      upgradeJob(tester, reopened).runBatch();
+
+      assertThat(runRecord(tester.addRecord("a", 2, 7), 5)).containsExactly("key_finalized");
+      assertThat(tester.getLedgerRows())
+          .containsExactlyInAnyOrder(createRow("a", 1, 100), createRow("a", 2, 7));
+    }
+  }
+
+  @Test
+  void finalKeyThatHasLeftStaysFinalWhenTheBatchContextNoLongerMatches() {
+    JobTester tester = createTester(SUMS);
+    runRecord(tester, 100);
+    upgradeJob(
+            tester,
+            SUMS.finalizeWhen(
+                row -> row.getString(ACCOUNT).equals("a") && row.getBatchContext().batch() == 2))
+        .runBatch();
+
+    assertThat(runRecord(tester.addRecord("b", 1, 7), 5)).containsExactly("key_finalized");
+    assertThat(tester.getLedgerRows())
+        .containsExactlyInAnyOrder(createRow("a", 1, 100), createRow("b", 1, 7));
+  }
+
+  @Test
+  void expiryDoesNotReopenAKeyThatAPrivateFieldFinalizes() {
+    Pipeline pipeline =
+        createPipeline(
+                (row, state) -> state.setLong(PRIVATE_VALUE, 1).addLong(TOTAL, row.getLong(AMOUNT)))
+            .finalizeWhen(row -> row.getLong(PRIVATE_VALUE) == 1)
+            .expireAfter(HOUR);
+    for (boolean sweeps : List.of(false, true)) {
+      JobTester tester = createExpiredKey(pipeline, sweeps);
+
+      assertThat(runRecord(tester, 5)).containsExactly("key_finalized");
+      assertThat(runRecord(tester, 5)).containsExactly("key_finalized");
+    }
+  }
+
+  @Test
+  void clearStateDoesNotReopenAKeyThatAPrivateFieldFinalizes() {
+    JobTester tester =
+        createTester(
+            createPipeline(
+                    (row, state) -> {
+                      state.setLong(TOTAL, row.getLong(AMOUNT)).setLong(PRIVATE_VALUE, 1);
+                      state.clearState();
+                    })
+                .finalizeWhen(row -> row.getLong(PRIVATE_VALUE) == 1));
+    runRecord(tester, 100);
+
+    assertThat(runRecord(tester, 5)).containsExactly("key_finalized");
+  }
+
+  @Test
+  void upgradeToRestartAfterRestartsOnlyTheKeysThatWereIdleForItsDuration() {
+    for (boolean sweeps : List.of(false, true)) {
+      for (int idleHours : List.of(22, 23)) {
+        JobTester tester = createExpiredKey(OUTPUT_TOTALS.expireAfter(HOUR), sweeps);
+        upgradeJob(tester, OUTPUT_TOTALS.restartAfter(Duration.ofDays(1))).runBatch();
+
+        runRecord(tester.advanceTime(Duration.ofHours(idleHours)), 5);
+
+        assertThat(tester.getLedgerRows())
+            .containsExactly(createRow("a", 1, idleHours == 22 ? 105 : 5));
+      }
+    }
+  }
+
+  private static void copyPrivateTotal(Row row, KeyedState state) {
+    state.setLong(TOTAL, state.addLong(PRIVATE_VALUE, row.getLong(AMOUNT)));
+  }
+
+  private static Pipeline createPipeline(BiConsumer<Row, KeyedState> function) {
+    return KEYED.process(List.of(TOTAL), List.of(PRIVATE_VALUE), function);
+  }
+
+  private static JobTester createTester(Pipeline pipeline) {
+    return new JobTester(parameters -> pipeline, Instant.parse("2027-01-08T00:00:00Z"));
+  }
+
+  private static JobTester upgradeJob(JobTester tester, Pipeline pipeline) {
+    return tester.upgradeJob(parameters -> pipeline, Map.of());
+  }
+
+  /** Returns a tester with one key, whose total is 100 and which has been idle for an hour. */
+  private static JobTester createExpiredKey(Pipeline pipeline, boolean sweeps) {
+    JobTester tester = createTester(pipeline);
+    runRecord(tester, 100);
+    tester.advanceTime(HOUR);
+    if (sweeps) {
+      tester.runBatch();
+    }
+    return tester;
+  }
+
+  /** Returns the reject reasons of the batch. */
+  private static List<String> runRecord(JobTester tester, int amount) {
+    return tester.addRecord("a", 1, amount).runBatch().getRejectReasons();
+  }
+}
