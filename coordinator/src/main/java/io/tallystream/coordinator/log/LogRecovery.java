@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.log;
 
+import org.jspecify.annotations.Nullable;
+import io.tallystream.runtime.log.UnreadableDataException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.RaftEntry;
@@ -27,6 +29,7 @@ final class LogRecovery implements RecordLog.Visitor {
   private RaftTermState termState = RaftTermState.getDefaultInstance();
   private long lastSequence;
   private boolean tailDamaged;
+  private @Nullable UnreadableDataException readFailure;
 
   @Override
   public void visitRecord(RecordLocation location, ByteSlice payload) {
@@ -52,6 +55,16 @@ final class LogRecovery implements RecordLog.Visitor {
   @Override
   public void handleDamage(RecordLog.Damage damage) {
     tailDamaged = true;
+  }
+
+  @Override
+  public void handleBadSector(long fileId, UnreadableDataException failure) {
+    tailDamaged = true;
+    readFailure = failure;
+  }
+
+  Optional<UnreadableDataException> findReadFailure() {
+    return Optional.ofNullable(readFailure);
   }
 
   /** Returns the log index that {@code record} refers to, or 0. */

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.log;
 
+import io.tallystream.runtime.log.UnreadableDataException;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -31,13 +32,18 @@ import org.jspecify.annotations.Nullable;
 final class LogStore implements RaftStore {
   private static final int FILES_PER_SNAPSHOT_INTERVAL = 4;
 
-  /** What a start found on disk. */
+  /**
+   * What a start found on disk.
+   *
+   * @param readFailure present if the lost entries may be intact behind a bad sector
+   */
   record Recovered(
       LogStore store,
       RaftTermState termState,
       Snapshot snapshot,
       List<RaftEntry> entries,
-      boolean damaged) {
+      boolean damaged,
+ Optional<UnreadableDataException> readFailure) {
     RaftPosition getLastEntry() {
       return entries.isEmpty()
           ? snapshot.position()
@@ -79,6 +85,11 @@ final class LogStore implements RaftStore {
             FILES_PER_SNAPSHOT_INTERVAL);
     RecordLog files = RecordLog.openLog(disk, options, ~randomSeed, recovery);
     boolean damaged = recovery.hasLostEntries(snapshot.position());
+    Optional<UnreadableDataException> readFailure =
+        recovery.findReadFailure().or(snapshots::readFailure).filter(failure -> damaged);
+    if (readFailure.isPresent() && !replicated) {
+      throw readFailure.get();
+    }
     if (damaged && !replicated) {
       throw new CorruptDataException(
           "the metadata log is damaged after index %d, and no other coordinator has a copy"
@@ -88,9 +99,11 @@ final class LogStore implements RaftStore {
     Optional<List<RaftEntry>> entries = recovery.findEntriesAfter(snapshot.position());
     if (entries.isEmpty()) {
       store.pendingRecords.add(RaftLogRecord.newBuilder().setReset(snapshot.position()));
-      store.syncChanges();
+      if (readFailure.isEmpty()) {
+        store.syncChanges();
+      }
     }
-    return new Recovered(store, store.termState, snapshot, entries.orElse(List.of()), damaged);
+    return new Recovered(store, store.termState, snapshot, entries.orElse(List.of()), damaged, readFailure);
   }
 
   SnapshotStore getSnapshotStore() {

@@ -39,6 +39,7 @@ public final class RaftMetadataLog implements MetadataLog {
   private static final int MIN_BULK_MESSAGE_BYTES = 64 << 10;
   private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 1024;
+  private static final long UNREADABLE_LOG_TIMEOUT_MILLIS = 60_000;
 
   private final NodeEnvironment environment;
   private final ClusterSpec spec;
@@ -87,6 +88,7 @@ public final class RaftMetadataLog implements MetadataLog {
       LOGGER.warn("The metadata log is damaged; the leader will send the lost entries");
     }
     recovered = stored;
+    stored.readFailure().ifPresent(failure -> loop.schedule(UNREADABLE_LOG_TIMEOUT_MILLIS, () -> haltUnlessOpen(failure)));
     int term = gate.raiseTermState(stored.termState(), stored.getLastEntry()).getTerm();
     view = new ReplicaView(term, Optional.empty(), stored.getLastEntry(), 0, 0);
     messenger.setHandler(
@@ -171,6 +173,13 @@ public final class RaftMetadataLog implements MetadataLog {
     } catch (IOException failure) {
       throw new UncheckedIOException(
           "Cannot recover the metadata log: " + failure.getMessage(), failure);
+    }
+  }
+
+  /** The next start reads the log again, which may succeed. */
+  private void haltUnlessOpen(IOException failure) {
+    if (!gate.isOpen()) {
+      environment.haltNode(new IOException("No leader can replace the unreadable metadata log: " + failure.getMessage(), failure));
     }
   }
 
@@ -277,6 +286,10 @@ public final class RaftMetadataLog implements MetadataLog {
   }
 
   private void handleProbeResponse(String sender, RaftMessage message) {
+    // Unreadable entries are given up only once a quorum of the other members has replaced them.
+    if (recovered != null && recovered.readFailure().isPresent() && !message.getProbeResponse().getBarrier()) {
+      return;
+    }
     boolean wasOpen = gate.isOpen();
     gate.handleResponse(sender, message.getTerm(), message.getProbeResponse());
     if (!wasOpen && gate.isOpen() && message.getProbeResponse().getBarrier()) {

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.log;
 
+import java.util.Optional;
+import io.tallystream.runtime.log.UnreadableDataException;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
@@ -26,7 +28,7 @@ final class SnapshotStore {
   private static final int MAX_FILE_BYTES_PER_USED_BYTE = 4;
 
   /** A store and its newest complete snapshot, or {@link Snapshot#NONE}. */
-  record Recovered(SnapshotStore store, Snapshot snapshot) {}
+  record Recovered(SnapshotStore store, Snapshot snapshot, Optional<UnreadableDataException> readFailure) {}
 
   private record Position(long fileId, long offset) {}
 
@@ -72,8 +74,11 @@ final class SnapshotStore {
     RecordLog.Options options = new RecordLog.Options("metadata-snapshot", Long.MAX_VALUE, 0);
     RecordLog files = RecordLog.openLog(disk, options, randomSeed, recovery);
     SnapshotStore store = new SnapshotStore(files, recovery);
-    store.deleteUnusedFiles(recovery.newestFileId);
-    return new Recovered(store, recovery.newest);
+    // What is left of an incomplete snapshot stays until another one is durable.
+    if (recovery.newest.getIndex() > 0 && recovery.readFailure == null) {
+      store.deleteUnusedFiles(recovery.newestFileId);
+    }
+    return new Recovered(store, recovery.newest, Optional.ofNullable(recovery.readFailure));
   }
 
   /** Makes {@code snapshot} durable, unless a newer one already is. Returns the bytes written. */
@@ -147,6 +152,7 @@ final class SnapshotStore {
     private Snapshot newest = Snapshot.NONE;
     private Map<ChunkKey, Position> newestPositions = Map.of();
     private long newestFileId;
+    private @Nullable UnreadableDataException readFailure;
 
     @Override
     public void visitRecord(RecordLocation location, ByteSlice payload) {
@@ -179,6 +185,11 @@ final class SnapshotStore {
     @Override
     public void handleDamage(RecordLog.Damage damage) {
       // A snapshot with a lost chunk never reaches its chunk count.
+    }
+
+    @Override
+    public void handleBadSector(long fileId, UnreadableDataException failure) {
+      readFailure = failure;
     }
   }
 }

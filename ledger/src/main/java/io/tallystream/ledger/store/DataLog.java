@@ -1,5 +1,7 @@
 package io.tallystream.ledger.store;
 
+import io.tallystream.runtime.log.DiskReads;
+import io.tallystream.runtime.Disk;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.proto.RecordReference;
@@ -17,12 +19,14 @@ import java.util.List;
  * nothing. A record must be synced before its reference is stored. Thread-safe.
  */
 public final class DataLog implements Closeable {
+  private final Disk disk;
   private final RecordLog log;
 
   public DataLog(StoreContext context, String prefix, int maxRecycledFiles) throws IOException {
     RecordLog.Options options =
         new RecordLog.Options(prefix, context.fileBytes(), maxRecycledFiles);
-    log = RecordLog.openWithoutScan(context.disk(), options, context.randomSeed());
+    disk = context.disk();
+    log = RecordLog.openWithoutScan(disk, options, context.randomSeed());
   }
 
   public RecordReference appendBytes(ByteSlice bytes) throws IOException {
@@ -51,9 +55,10 @@ public final class DataLog implements Closeable {
     if (reference.getLength() == 0) {
       return ByteSlice.EMPTY;
     }
+    RecordLocation location =
+          new RecordLocation(reference.getFileId(), reference.getOffset(), reference.getLength());
     try {
-      return log.readRecord(
-          new RecordLocation(reference.getFileId(), reference.getOffset(), reference.getLength()));
+      return DiskReads.readOrReportBadSector(disk, () -> log.readRecord(location));
     } catch (DeletedRecordException exception) {
       throw new CorruptDataException("missing file: " + exception.getMessage());
     }

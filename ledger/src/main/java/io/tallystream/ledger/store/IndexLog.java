@@ -1,5 +1,6 @@
 package io.tallystream.ledger.store;
 
+import io.tallystream.runtime.log.UnreadableDataException;
 import com.google.protobuf.MessageLite;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -47,6 +48,11 @@ public final class IndexLog implements Closeable {
 
           @Override
           public void handleDamage(RecordLog.Damage damage) {
+            damaged = true;
+          }
+
+          @Override
+          public void handleBadSector(long fileId, UnreadableDataException failure) {
             damaged = true;
           }
         };

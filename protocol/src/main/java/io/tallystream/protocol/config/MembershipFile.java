@@ -1,5 +1,6 @@
 package io.tallystream.protocol.config;
 
+import io.tallystream.runtime.log.DiskReads;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.Membership;
@@ -63,7 +64,7 @@ public final class MembershipFile {
   /** Returns the stored membership, or an empty one if there is none or it is damaged. */
   static Membership readMembership(Disk disk) {
     try {
-      return AtomicFiles.readFile(disk, FILE_NAME)
+      return DiskReads.readOrReportBadSector(disk, () -> AtomicFiles.readFile(disk, FILE_NAME))
           .map(content -> ByteStrings.parseMessage(Membership.parser(), content))
           .orElse(Membership.getDefaultInstance());
     } catch (CorruptDataException damage) {

@@ -48,8 +48,7 @@ public final class AtomicFiles {
     }
     byte[] bytes;
     try (DiskFile file = disk.openFile(name)) {
-      bytes = new byte[Math.toIntExact(file.getSize())];
-      file.readBytes(0, bytes, 0, bytes.length);
+      bytes = DiskReads.readBytes(file, name, 0, Math.toIntExact(file.getSize())).array();
     }
     ByteReader reader = new ByteReader(ByteSlice.wrap(bytes));
     if (bytes.length < HEADER_BYTES

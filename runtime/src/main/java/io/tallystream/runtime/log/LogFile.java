@@ -9,14 +9,17 @@ import org.jspecify.annotations.Nullable;
 /** One open file of a {@link RecordLog}. */
 record LogFile(String name, long id, long salt, DiskFile handle) {
   ByteSlice readBytes(long offset, int length) throws IOException {
-    byte[] bytes = new byte[length];
-    handle.readBytes(offset, bytes, 0, length);
-    return ByteSlice.wrap(bytes);
+    return DiskReads.readBytes(handle, name, offset, length);
   }
 
   /** Returns the payload of the record at {@code offset}, or null if a checksum does not match. */
   @Nullable ByteSlice readPayload(long offset, int length) throws IOException {
-    ByteSlice bytes = readBytes(offset, RecordHeader.BYTES + length);
+    return verifyPayload(offset, readBytes(offset, RecordHeader.BYTES + length));
+  }
+
+  /** Like {@link #readPayload}, given the {@code bytes} of the header and the payload. */
+  @Nullable ByteSlice verifyPayload(long offset, ByteSlice bytes) {
+    int length = bytes.length() - RecordHeader.BYTES;
     RecordHeader header = RecordHeader.decodeHeader(bytes, salt, offset);
     ByteSlice payload = bytes.slice(RecordHeader.BYTES, length);
     boolean intact =

@@ -1,5 +1,6 @@
 package io.tallystream.runtime.log;
 
+import io.tallystream.runtime.Disk;
 import io.tallystream.api.data.ByteSlice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,7 +12,12 @@ final class LogFileScanner {
 
   private record LocatedHeader(long offset, RecordHeader header) {}
 
+  private interface ByteSource {
+    ByteSlice readBytes(long offset, int length) throws IOException;
+  }
+
   private final LogFile file;
+  private final BadSectorReader reader;
   private final long fileSize;
   private final RecordLog.Visitor visitor;
 
@@ -23,8 +29,9 @@ final class LogFileScanner {
   /**
    * @param sealed whether a later file exists, which implies that this one was completely synced
    */
-  LogFileScanner(LogFile file, boolean sealed, RecordLog.Visitor visitor) throws IOException {
+  LogFileScanner(Disk disk, LogFile file, boolean sealed, RecordLog.Visitor visitor) throws IOException {
     this.file = file;
+    this.reader = new BadSectorReader(disk, file);
     this.fileSize = file.handle().getSize();
     this.visitor = visitor;
     this.syncedOffset = sealed ? Long.MAX_VALUE : 0;
@@ -32,7 +39,7 @@ final class LogFileScanner {
 
   /** Returns the first record at or after {@code offset} whose header is intact, or null. */
   static @Nullable RecordLocation findRecord(LogFile file, long offset) throws IOException {
-    LocatedHeader next = findHeader(file, file.handle().getSize(), offset);
+    LocatedHeader next = findHeader(file, file::readBytes, file.handle().getSize(), offset);
     return next == null || next.header().isEndMarker()
         ? null
         : new RecordLocation(file.id(), next.offset(), next.header().length());
@@ -44,6 +51,15 @@ final class LogFileScanner {
   }
 
   void scanFile() throws IOException {
+    scanRecords();
+    UnreadableDataException failure = reader.getFirstFailure();
+    if (failure != null) {
+      empty = false;
+      visitor.handleBadSector(file.id(), failure);
+    }
+  }
+
+  private void scanRecords() throws IOException {
     boolean sealed = syncedOffset == Long.MAX_VALUE;
     long offset = 0;
     while (true) {
@@ -58,7 +74,7 @@ final class LogFileScanner {
           continue;
         }
       }
-      LocatedHeader next = findHeader(file, fileSize, offset + 1);
+      LocatedHeader next = findHeader(file, reader::readBytes, fileSize, offset + 1);
       if (!wasSynced(offset, next)) {
         break;
       }
@@ -77,7 +93,7 @@ final class LogFileScanner {
 
   private boolean visitRecord(long offset, int length) throws IOException {
     ByteSlice payload =
-        offset + RecordHeader.BYTES + length <= fileSize ? file.readPayload(offset, length) : null;
+        offset + RecordHeader.BYTES + length <= fileSize ? file.verifyPayload(offset, reader.readBytes(offset, RecordHeader.BYTES + length)) : null;
     if (payload == null) {
       return false;
     }
@@ -92,7 +108,7 @@ final class LogFileScanner {
     while (current != null && syncedOffset <= offset) {
       syncedOffset = Math.max(syncedOffset, current.header().syncedOffset());
       int payloadLength = Math.max(0, current.header().length());
-      current = findHeader(file, fileSize, current.offset() + RecordHeader.BYTES + payloadLength);
+      current = findHeader(file, reader::readBytes, fileSize, current.offset() + RecordHeader.BYTES + payloadLength);
     }
     return syncedOffset > offset;
   }
@@ -103,9 +119,12 @@ final class LogFileScanner {
     // writing them again gets them to the device.
     for (long offset = syncedOffset; offset < endOffset; offset += WINDOW_BYTES) {
       int length = (int) Math.min(WINDOW_BYTES, endOffset - offset);
-      file.handle().writeBytes(offset, file.readBytes(offset, length));
+      reader.rewriteBytes(offset, length);
     }
-    file.syncPrefix(endOffset);
+    // Synced records may follow a bad sector, and an end marker would cut them off.
+    if (reader.getFirstFailure() == null) {
+      file.syncPrefix(endOffset);
+    }
     file.handle().sync();
   }
 
@@ -113,18 +132,18 @@ final class LogFileScanner {
     return offset + RecordHeader.BYTES > fileSize
         ? null
         : RecordHeader.decodeHeader(
-            file.readBytes(offset, RecordHeader.BYTES), file.salt(), offset);
+            reader.readBytes(offset, RecordHeader.BYTES), file.salt(), offset);
   }
 
   /** Returns the first valid header at or after {@code startOffset}. */
-  private static @Nullable LocatedHeader findHeader(LogFile file, long fileSize, long startOffset)
+  private static @Nullable LocatedHeader findHeader(LogFile file, ByteSource source, long fileSize, long startOffset)
       throws IOException {
     // Most searches end within a few bytes, so the window starts small.
     int stride = RecordHeader.BYTES;
     for (long base = startOffset; base + RecordHeader.BYTES <= fileSize; base += stride) {
       stride = Math.min(WINDOW_BYTES, stride * 8);
       int length = (int) Math.min(stride + RecordHeader.BYTES - 1, fileSize - base);
-      ByteSlice window = file.readBytes(base, length);
+      ByteSlice window = source.readBytes(base, length);
       ByteBuffer view = window.asByteBuffer();
       for (int index = 0; index + RecordHeader.BYTES <= length; index++) {
         if (view.getLong(index) == file.salt()) {

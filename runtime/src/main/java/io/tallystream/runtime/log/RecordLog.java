@@ -56,6 +56,14 @@ public final class RecordLog implements Closeable {
     /** Reports lost records. The scan continues with the next intact one. */
     void handleDamage(Damage damage) throws IOException;
 
+    /**
+     * Reports, after its readable records, a file that has a bad sector. Any of its other records
+     * may have been synced, and none was cut off. By default, the recovery fails.
+     */
+    default void handleBadSector(long fileId, UnreadableDataException failure) throws IOException {
+      throw failure;
+    }
+
     /** Returns true to leave a file unread whose records the visitor knows. Not for the last. */
     default boolean skipFile(long fileId) throws IOException {
       return false;
@@ -185,6 +193,7 @@ public final class RecordLog implements Closeable {
    *
    * @throws DeletedRecordException if its file has been deleted, even during this call
    * @throws CorruptDataException if the record is damaged
+   * @throws UnreadableDataException if the disk reports an error
    */
   public ByteSlice readRecord(RecordLocation location) throws IOException {
     LogFile file = filesById.get(location.fileId());
@@ -319,7 +328,7 @@ public final class RecordLog implements Closeable {
       if (sealed && visitor.skipFile(file.id())) {
         continue;
       }
-      LogFileScanner scanner = new LogFileScanner(file, sealed, visitor);
+      LogFileScanner scanner = new LogFileScanner(disk, file, sealed, visitor);
       scanner.scanFile();
       if (scanner.isEmpty()) {
         emptyFileIds.add(file.id());

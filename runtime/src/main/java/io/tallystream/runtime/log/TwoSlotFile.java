@@ -45,8 +45,13 @@ public final class TwoSlotFile {
     ByteSlice value = null;
     try (DiskFile file = disk.openFile(name)) {
       for (int slot = 0; slot < Math.min(2, file.getSize() / SLOT_BYTES); slot++) {
-        ByteSlice page = ByteSlice.wrap(new byte[SLOT_BYTES]);
-        file.readBytes((long) slot * SLOT_BYTES, page.array(), 0, SLOT_BYTES);
+        long offset = (long) slot * SLOT_BYTES;
+        ByteSlice page;
+        try {
+          page = DiskReads.readOrReportBadSector(disk, () -> DiskReads.readBytes(file, name, offset, SLOT_BYTES));
+        } catch (CorruptDataException badSector) {
+          continue;
+        }
         ByteReader reader = new ByteReader(page);
         if (reader.readInt() != computeChecksum(page)) {
           continue;
@@ -57,7 +62,7 @@ public final class TwoSlotFile {
               "%s has format version %d, expected %d".formatted(name, version, FORMAT_VERSION));
         }
         // The previous process may have stopped before its sync, or after a failed one.
-        file.writeBytes((long) slot * SLOT_BYTES, page);
+        file.writeBytes(offset, page);
         long writeNumber = reader.readLong();
         if (writeNumber >= nextWriteNumber) {
           nextWriteNumber = writeNumber + 1;

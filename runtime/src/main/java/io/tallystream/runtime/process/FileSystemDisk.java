@@ -1,5 +1,6 @@
 package io.tallystream.runtime.process;
 
+import java.io.UncheckedIOException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -110,11 +111,24 @@ public final class FileSystemDisk implements Disk, Closeable {
   public List<String> listFiles() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths
-          .filter(Files::isRegularFile)
+          .filter(FileSystemDisk::isRegularFile)
           .map(path -> path.getFileName().toString())
           .filter(name -> !name.startsWith("."))
           .sorted()
           .toList();
+    } catch (UncheckedIOException failure) {
+      throw new IOException("cannot list %s: %s".formatted(directory, failure.getMessage()), failure);
+    }
+  }
+
+  /** Unlike {@link Files#isRegularFile}, does not take an I/O error for a missing file. */
+  private static boolean isRegularFile(Path path) {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
+    } catch (NoSuchFileException deleted) {
+      return false;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
@@ -139,8 +153,10 @@ public final class FileSystemDisk implements Disk, Closeable {
   }
 
   @Override
-  public long getUsableBytes() {
-    return directory.toFile().getUsableSpace();
+  public long getUsableBytes() throws IOException {
+    // The cheaper call also returns 0 after an I/O error, which the other one reports.
+    long usableBytes = directory.toFile().getUsableSpace();
+    return usableBytes > 0 ? usableBytes : Files.getFileStore(directory).getUsableSpace();
   }
 
   /** Releases the lock. Open files stay open. */

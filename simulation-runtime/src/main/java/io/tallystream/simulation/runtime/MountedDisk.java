@@ -151,6 +151,7 @@ final class MountedDisk implements Disk {
                 .formatted(name, position, length, size));
       }
       transferBytes(length);
+      disk.checkReadable(name, position, length);
       inode.readBytes((int) position, target, offset, length);
     }
 

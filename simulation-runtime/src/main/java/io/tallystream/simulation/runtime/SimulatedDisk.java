@@ -1,5 +1,6 @@
 package io.tallystream.simulation.runtime;
 
+import java.util.function.BiPredicate;
 import io.tallystream.api.data.ByteSlice;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public final class SimulatedDisk {
   private long stalledUntilMicros;
   private double writeFailureProbability;
   private double syncFailureProbability;
+  private BiPredicate<String, Long> isUnreadablePage = (fileName, pageIndex) -> false;
   private int callCountUntilCrash;
   private @Nullable Runnable crashAction;
 
@@ -186,6 +188,11 @@ public final class SimulatedDisk {
     syncFailureProbability = syncProbability;
   }
 
+  /** Makes a read fail if it covers a 4 KiB page whose file name and page index match. */
+  public void setUnreadablePages(BiPredicate<String, Long> filter) {
+    isUnreadablePage = filter;
+  }
+
   /** Withdraws {@link SimulatedHost#crashAtDiskCall}. */
   public void cancelCrash() {
     crashAction = null;
@@ -232,6 +239,14 @@ public final class SimulatedDisk {
 
   long getRemainingStallMicros() {
     return Math.max(0, stalledUntilMicros - simulator.getActionMicros());
+  }
+
+  void checkReadable(String fileName, long position, int length) throws IOException {
+    for (long pageIndex = position / 4096; pageIndex * 4096 < position + length; pageIndex++) {
+      if (isUnreadablePage.test(fileName, pageIndex)) {
+        throw createFailure("read_failure", fileName);
+      }
+    }
   }
 
   boolean drawWriteFailure() {

@@ -39,6 +39,7 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
           "disk_slow",
           "disk_stall",
           "disk_bandwidth",
+          "read_failure",
           "fault_full_disk");
 
   @Override
@@ -69,6 +70,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
               node ->
                   alarm.startsWith("The disk of %s ".formatted(node.getSpec().name()))
                       && node.getHost().getDisk().wasSlowed());
+    }
+    if (alarm.startsWith("Reads fail on")) {
+      return hasOccurred(List.of("read_failure"));
     }
     if (alarm.startsWith("The link between")) {
       // A node refuses the connections of a peer whose file disagrees.

@@ -1,5 +1,7 @@
 package io.tallystream.worker.blob;
 
+import java.util.Optional;
+import java.util.LinkedHashMap;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.EventLoop;
@@ -36,8 +38,14 @@ public final class BlobStore {
     /** Throws if a payload that was read is damaged despite the log's checksum. Any thread. */
     default void checkPayload(ByteSlice payload) throws CorruptDataException {}
 
-    /** Reports a live record that cannot be read. The owner deletes it. */
+    /** Reports a live record that is damaged. The owner deletes it. */
     void handleDamage(StoredBlob record);
+
+    /**
+     * Reports a change of {@link StoredBlob#readFailed}. While that is set, the owner keeps the
+     * record but does not list it, and may replace it with {@link BlobStore#rewriteRecord}.
+     */
+    void updateReadability(StoredBlob record);
   }
 
   private record Write(StoredBlob record, ByteSlice payload) {}
@@ -65,6 +73,9 @@ public final class BlobStore {
   /** The pause between file deletions, which hold up appends while they run. */
   private static final long DELETION_INTERVAL_MILLIS = 10;
 
+  /** A read takes at least a page of the disk. */
+  private static final int MIN_READ_BYTES = 4096;
+
   private final WorkerContext context;
   private final String name;
   private final long syncDelayMillis;
@@ -74,6 +85,12 @@ public final class BlobStore {
   private final TaskExecutor writeExecutor;
   private final FileIndex files = new FileIndex();
   private final PendingReads reads = new PendingReads();
+
+  /** The error of each record whose last read failed. The next one to be retried is first. */
+  private final Map<StoredBlob, String> readErrors = new LinkedHashMap<>();
+
+  private final Optional<String> scanError;
+  private final Metric readErrorCount;
   private final Metric damageCount;
   private final Metric syncCount;
   private final Metric writtenBytes;
@@ -99,6 +116,7 @@ public final class BlobStore {
     this.owner = owner;
     damageCount =
         context.getMetric(name + "_log_damage_total", "Damaged records or ranges found on disk.");
+    readErrorCount = context.getMetric(name + "_log_read_errors_total", "Records that an I/O error made unreadable.");
     syncCount = context.getMetric(name + "_log_syncs_total", "Group commits of the log.");
     writtenBytes = context.getMetric(name + "_log_written_bytes_total", "Bytes appended.");
     deletedFileCount = context.getMetric(name + "_log_deleted_files_total", "Log files deleted.");
@@ -114,6 +132,7 @@ public final class BlobStore {
             environment.getRandom().nextLong(),
             recovery);
     recovery.deleteUnusedSummaries();
+    scanError = recovery.findScanError();
     log.listFileIds().forEach(files::addFile);
   }
 
@@ -133,6 +152,35 @@ public final class BlobStore {
 
   public FileIndex getFiles() {
     return files;
+  }
+
+  /** Returns the error that kept the recovery from reading a whole file, if any did. */
+  public Optional<String> findScanError() {
+    return scanError;
+  }
+
+  /** Returns the error of an unreleased record that is unreadable, or else the scan's. */
+  public Optional<String> findReadError() {
+    return readErrors.entrySet().stream()
+        .filter(entry -> !entry.getKey().released)
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .or(this::findScanError);
+  }
+
+  /** Returns about {@code maxBytes} of the records whose last read failed, in rotation. */
+  public List<StoredBlob> selectRecordsToRetry(long maxBytes) {
+    List<StoredBlob> records = new ArrayList<>();
+    long byteCount = 0;
+    for (StoredBlob record : readErrors.keySet()) {
+      records.add(record);
+      byteCount += Math.max(MIN_READ_BYTES, record.getStoredBytes());
+      if (byteCount >= maxBytes) {
+        break;
+      }
+    }
+    records.forEach(record -> readErrors.put(record, readErrors.remove(record)));
+    return records;
   }
 
   public long getReleasedBytes() {
@@ -213,6 +261,16 @@ public final class BlobStore {
         liveBytes -= record.getStoredBytes();
       }
       files.removeRecord(record);
+      readErrors.remove(record);
+    }
+  }
+
+  /** Notes that {@code record} has been read or written again. */
+  public void clearReadError(StoredBlob record) {
+    if (record.readFailed && !record.deleted) {
+      record.readFailed = false;
+      readErrors.remove(record);
+      owner.updateReadability(record);
     }
   }
 
@@ -235,7 +293,7 @@ public final class BlobStore {
       if (!location.equals(record.location)) {
         return readPayload(record); // It was moved or deleted during the read.
       }
-      context.getEventLoop().execute(() -> reportDamage(record, location, failure));
+      context.getEventLoop().execute(() -> reportFailure(record, location, failure));
       throw failure;
     } finally {
       reads.finishRead(readId);
@@ -301,11 +359,22 @@ public final class BlobStore {
     liveBytes += record.getStoredBytes();
   }
 
-  private void reportDamage(StoredBlob record, RecordLocation location, IOException failure) {
-    if (location.equals(record.location)) {
+  private void reportFailure(StoredBlob record, RecordLocation location, IOException failure) {
+    if (!location.equals(record.location)) {
+      return;
+    }
+    if (failure instanceof CorruptDataException) {
       damageCount.increment();
       LOGGER.warn("Dropping a record of the {} log for repair: {}", name, failure.toString());
       owner.handleDamage(record);
+    } else if (!record.readFailed) {
+      readErrorCount.increment();
+      if (readErrors.isEmpty()) {
+        LOGGER.warn("Keeping an unreadable record of the {} log: {}", name, failure.toString());
+      }
+      record.readFailed = true;
+      readErrors.put(record, String.valueOf(failure.getMessage()));
+      owner.updateReadability(record);
     }
   }
 
@@ -342,6 +411,7 @@ public final class BlobStore {
     for (int index = 0; index < locations.size(); index++) {
       StoredBlob record = group.writes.get(index).record();
       files.addCopy(record, locations.get(index));
+      clearReadError(record);
       writtenBytes.add(record.getStoredBytes());
     }
     syncCount.increment();

@@ -17,12 +17,19 @@ public final class FileIndex {
     long liveBytes;
     long writtenBytes;
     boolean summarized;
+
+    /** Whether a bad sector may hide records, so that every start must scan the file again. */
+    boolean pinned;
   }
 
   private final NavigableMap<Long, FileUsage> filesById = new TreeMap<>();
 
   void addFile(long fileId) {
     filesById.computeIfAbsent(fileId, id -> new FileUsage());
+  }
+
+  void pinFile(long fileId) {
+    filesById.computeIfAbsent(fileId, id -> new FileUsage()).pinned = true;
   }
 
   /** Notes that a copy of {@code record} was synced at {@code location}, and makes it current. */
@@ -45,7 +52,7 @@ public final class FileIndex {
   /** Forgets and returns the first file, other than the last, that has no live record. */
   OptionalLong removeEmptyFile() {
     for (Map.Entry<Long, FileUsage> entry : getSealedFiles().entrySet()) {
-      if (entry.getValue().liveRecords.isEmpty()) {
+      if (entry.getValue().liveRecords.isEmpty() && !entry.getValue().pinned) {
         long fileId = entry.getKey();
         filesById.remove(fileId);
         return OptionalLong.of(fileId);
@@ -68,7 +75,7 @@ public final class FileIndex {
     double leastShare = 0.75;
     for (FileUsage file : getSealedFiles().values()) {
       double liveShare = (double) file.liveBytes / file.writtenBytes;
-      if (!file.liveRecords.isEmpty() && liveShare <= leastShare) {
+      if (!file.liveRecords.isEmpty() && liveShare <= leastShare && file.liveRecords.stream().noneMatch(record -> record.readFailed)) {
         leastShare = liveShare;
         sparsest = file.liveRecords;
       }
@@ -88,7 +95,7 @@ public final class FileIndex {
     getSealedFiles()
         .forEach(
             (fileId, file) -> {
-              if (!file.summarized && !file.liveRecords.isEmpty()) {
+              if (!file.summarized && !file.pinned && !file.liveRecords.isEmpty()) {
                 file.summarized = true;
                 summaries.put(fileId, summarizeFile(file));
               }

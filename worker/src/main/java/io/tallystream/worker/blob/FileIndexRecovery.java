@@ -1,5 +1,7 @@
 package io.tallystream.worker.blob;
 
+import org.jspecify.annotations.Nullable;
+import io.tallystream.runtime.log.UnreadableDataException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics.Metric;
@@ -26,6 +28,7 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   private final Metric damageCount;
   private final Metric summaryCount;
   private final Set<String> usedSummaryNames = new TreeSet<>();
+  private @Nullable String scanError;
 
   FileIndexRecovery(
       WorkerContext context, String logName, int keyBytes, FileIndex files, Metric damageCount) {
@@ -45,7 +48,7 @@ final class FileIndexRecovery implements RecordLog.Visitor {
     Optional<ByteSlice> encoded;
     try {
       encoded = AtomicFiles.readFile(disk, name);
-    } catch (CorruptDataException damaged) {
+    } catch (CorruptDataException | UnreadableDataException unusable) {
       return false;
     }
     if (encoded.isEmpty()) {
@@ -68,6 +71,17 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   public void handleDamage(RecordLog.Damage damage) {
     damageCount.increment();
     LOGGER.warn("The {} log lost {}; repair will restore it", logName, damage);
+  }
+
+  @Override
+  public void handleBadSector(long fileId, UnreadableDataException failure) {
+    LOGGER.warn("The {} log has a bad sector: {}", logName, failure.getMessage());
+    files.pinFile(fileId);
+    scanError = failure.getMessage();
+  }
+
+  Optional<String> findScanError() {
+    return Optional.ofNullable(scanError);
   }
 
   /** Durably deletes the summaries that are damaged or describe no finished file. */

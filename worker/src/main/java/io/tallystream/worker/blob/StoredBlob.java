@@ -17,6 +17,9 @@ public final class StoredBlob {
   /** Whether no guarantee depends on the record any more, so that it needs no scrub. */
   public boolean released;
 
+  /** Whether the last read failed with an I/O error. The record is kept and read again. */
+  public boolean readFailed;
+
   /** Grows in the order of the log. Set when the store first learns of the record. */
   public long ordinal;
 

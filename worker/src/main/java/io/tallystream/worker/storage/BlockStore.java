@@ -1,5 +1,7 @@
 package io.tallystream.worker.storage;
 
+import java.util.function.Function;
+import java.util.Objects;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.Block;
@@ -32,6 +34,9 @@ final class BlockStore implements BlobStore.Owner {
     final NavigableMap<Long, StoredBlob> recordsByIndex = new TreeMap<>();
 
     final IntervalSet syncedIndexes = new IntervalSet();
+
+    /** The blocks that a read error keeps out of {@link #syncedIndexes}. */
+    final IntervalSet unreadableIndexes = new IntervalSet();
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockStore.class);
@@ -80,7 +85,8 @@ final class BlockStore implements BlobStore.Owner {
       onSynced.run();
       return true;
     }
-    if (blocks.recordsByIndex.containsKey(index)) {
+    StoredBlob stored = blocks.recordsByIndex.get(index);
+    if (stored != null && !stored.readFailed) {
       store.runAfterSync(onSynced);
       return true;
     }
@@ -90,6 +96,11 @@ final class BlockStore implements BlobStore.Owner {
     } catch (MalformedDataException damage) {
       LOGGER.warn("Refusing block {} of segment {}: {}", index, segment, damage.getMessage());
       return false;
+    }
+    if (stored != null) {
+      store.rewriteRecord(stored, block);
+      store.runAfterSync(onSynced);
+      return true;
     }
     StoredBlob record = store.appendRecord(new BlockKey(segment, index).encodeKey(), block);
     blocks.recordsByIndex.put(index, record);
@@ -157,6 +168,7 @@ final class BlockStore implements BlobStore.Owner {
     }
     records.clear();
     blocks.syncedIndexes.removeInterval(start, end);
+    blocks.unreadableIndexes.removeInterval(start, end);
     if (blocks.recordsByIndex.isEmpty()) {
       segments.remove(segment);
     }
@@ -164,11 +176,18 @@ final class BlockStore implements BlobStore.Owner {
   }
 
   List<BlockInterval> listSyncedBlocks() {
+    return listBlocks(blocks -> blocks.syncedIndexes);
+  }
+
+  List<BlockInterval> listUnreadableBlocks() {
+    return listBlocks(blocks -> blocks.unreadableIndexes);
+  }
+
+  private List<BlockInterval> listBlocks(Function<SegmentBlocks, IntervalSet> selectIndexes) {
     List<BlockInterval> intervals = new ArrayList<>();
     segments.forEach(
         (segment, blocks) ->
-            blocks
-                .syncedIndexes
+            selectIndexes.apply(blocks)
                 .listIntervals()
                 .forEach(interval -> intervals.add(interval.toBlockInterval(segment))));
     return intervals;
@@ -259,5 +278,18 @@ final class BlockStore implements BlobStore.Owner {
           .values()
           .forEach(store::deleteRecord);
     }
+  }
+
+  @Override
+  public void updateReadability(StoredBlob record) {
+    if (record.released) {
+      return;
+    }
+    BlockKey key = BlockKey.decodeKey(record.key);
+    SegmentBlocks blocks = Objects.requireNonNull(segments.get(key.segment()));
+    IntervalSet source = record.readFailed ? blocks.syncedIndexes : blocks.unreadableIndexes;
+    IntervalSet target = record.readFailed ? blocks.unreadableIndexes : blocks.syncedIndexes;
+    source.removeInterval(key.index(), key.index() + 1);
+    target.addInterval(key.index(), key.index() + 1);
   }
 }

@@ -1,5 +1,7 @@
 package io.tallystream.worker.storage;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The checkpoints that a worker holds, with one log record per chunk. A checkpoint is a full image
  * or a chain of increments that starts with one. It is listed once all chunks of its chain are
- * synced, and leaves the list as a whole if one of them is damaged.
+ * synced, and leaves the list as a whole if one of them is damaged or unreadable.
  */
 final class CheckpointStore implements BlobStore.Owner {
   static final Comparator<CheckpointRef> CHECKPOINT_ORDER =
@@ -64,11 +66,12 @@ final class CheckpointStore implements BlobStore.Owner {
     final CheckpointRef checkpoint;
     final long parentBatch;
     final NavigableMap<Integer, StoredBlob> chunksByIndex = new TreeMap<>();
+    final NavigableSet<Integer> unreadableIndexes = new TreeSet<>();
 
     /** Whether all of its own chunks are synced. */
     boolean synced;
 
-    /** Whether it and all images that it extends are synced. */
+    /** Whether it and all images that it extends are synced and readable. */
     boolean complete;
 
     /** Whether it is kept only for the increments that extend it. */
@@ -77,6 +80,15 @@ final class CheckpointStore implements BlobStore.Owner {
     Image(CheckpointRef checkpoint, long parentBatch) {
       this.checkpoint = checkpoint;
       this.parentBatch = parentBatch;
+    }
+
+    boolean isReadable() {
+      return unreadableIndexes.isEmpty();
+    }
+
+    /** Returns the index of the first chunk that is unreadable or yet to be appended. */
+    int getNextChunkIndex() {
+      return isReadable() ? chunksByIndex.size() : unreadableIndexes.first();
     }
 
     CheckpointRef getParent() {
@@ -90,6 +102,9 @@ final class CheckpointStore implements BlobStore.Owner {
 
   /** The complete images that are not obsolete, in order. Every report copies it. */
   private final List<CheckpointRef> listed = new ArrayList<>();
+
+  /** The images that would be listed, were it not for a read error in their chain. */
+  private final NavigableSet<CheckpointRef> unreadable = new TreeSet<>(CHECKPOINT_ORDER);
 
   private long fullImageBytes;
 
@@ -121,10 +136,10 @@ final class CheckpointStore implements BlobStore.Owner {
     return image != null && image.complete;
   }
 
-  /** Returns the latest image in the chain of {@code checkpoint} that is not synced, or null. */
+  /** Returns the latest image in the chain of {@code checkpoint} that needs chunks, or null. */
   @Nullable CheckpointRef findMissingImage(CheckpointRef checkpoint) {
     Image image = images.get(checkpoint);
-    if (image == null || !image.synced) {
+    if (image == null || !image.synced || !image.isReadable()) {
       return checkpoint;
     }
     return image.parentBatch == 0 ? null : findMissingImage(image.getParent());
@@ -141,9 +156,15 @@ final class CheckpointStore implements BlobStore.Owner {
       int chunkCount,
       Runnable onSynced) {
     Image image = images.computeIfAbsent(checkpoint, key -> new Image(key, parentBatch));
+    int chunkIndex = image.getNextChunkIndex();
     for (ByteSlice chunk : chunks) {
-      ChunkKey key = new ChunkKey(checkpoint, parentBatch, image.chunksByIndex.size(), chunkCount);
-      putChunk(image, key.chunkIndex(), store.appendRecord(key.encodeKey(), chunk));
+      ChunkKey key = new ChunkKey(checkpoint, parentBatch, chunkIndex++, chunkCount);
+      StoredBlob stored = image.chunksByIndex.get(key.chunkIndex());
+      if (stored == null) {
+        putChunk(image, key.chunkIndex(), store.appendRecord(key.encodeKey(), chunk));
+      } else if (stored.readFailed) {
+        store.rewriteRecord(stored, chunk);
+      }
     }
     boolean lastChunkAppended = image.chunksByIndex.size() == chunkCount;
     store.runAfterSync(
@@ -152,6 +173,12 @@ final class CheckpointStore implements BlobStore.Owner {
           updateChain(checkpoint);
           onSynced.run();
         });
+  }
+
+  /** Returns the index of the chunk with which the next {@link #appendChunks} must start. */
+  int getNextChunkIndex(CheckpointRef checkpoint) {
+    Image image = images.get(checkpoint);
+    return image == null ? 0 : image.getNextChunkIndex();
   }
 
   /** Returns the chunks of one image that were appended so far, in order. */
@@ -184,6 +211,10 @@ final class CheckpointStore implements BlobStore.Owner {
 
   List<CheckpointRef> listCheckpoints() {
     return List.copyOf(listed);
+  }
+
+  List<CheckpointRef> listUnreadableCheckpoints() {
+    return List.copyOf(unreadable);
   }
 
   /** Returns the size of the stored images that are not increments. */
@@ -232,6 +263,18 @@ final class CheckpointStore implements BlobStore.Owner {
     }
   }
 
+  @Override
+  public void updateReadability(StoredBlob record) {
+    ChunkKey key = ChunkKey.decodeKey(record.key);
+    Image image = Objects.requireNonNull(images.get(key.checkpoint()));
+    if (record.readFailed) {
+      image.unreadableIndexes.add(key.chunkIndex());
+    } else {
+      image.unreadableIndexes.remove(key.chunkIndex());
+    }
+    updateChain(key.checkpoint());
+  }
+
   private List<StoredBlob> listChainChunks(CheckpointRef checkpoint) {
     Image image = Objects.requireNonNull(images.get(checkpoint));
     List<StoredBlob> chunks =
@@ -241,7 +284,11 @@ final class CheckpointStore implements BlobStore.Owner {
   }
 
   private boolean isChainSynced(Image image) {
-    return findMissingImage(image.checkpoint) == null;
+    if (!image.synced || image.parentBatch == 0) {
+      return image.synced;
+    }
+    Image parent = images.get(image.getParent());
+    return parent != null && isChainSynced(parent);
   }
 
   /** Marks the complete images of a chain, and deletes the obsolete ones that nothing extends. */
@@ -271,7 +318,12 @@ final class CheckpointStore implements BlobStore.Owner {
   }
 
   private void updateListing(Image image) {
-    image.complete = isChainSynced(image);
+    image.complete = findMissingImage(image.checkpoint) == null;
+    if (!image.complete && !image.obsolete && isChainSynced(image)) {
+      unreadable.add(image.checkpoint);
+    } else {
+      unreadable.remove(image.checkpoint);
+    }
     int index = Collections.binarySearch(listed, image.checkpoint, CHECKPOINT_ORDER);
     boolean usable = image.complete && !image.obsolete;
     if (usable && index < 0) {
@@ -296,6 +348,7 @@ final class CheckpointStore implements BlobStore.Owner {
 
   private void removeImage(Image image) {
     images.remove(image.checkpoint);
+    image.obsolete = true;
     updateListing(image);
     image.chunksByIndex.values().forEach(chunk -> deleteChunk(image, chunk));
   }

@@ -54,7 +54,7 @@ final class CheckpointTransfer implements Transfer {
         ? null
         : FetchRequest.newBuilder()
             .setCheckpoint(image)
-            .setFirstChunk(checkpoints.listChunks(image).size());
+            .setFirstChunk(checkpoints.getNextChunkIndex(image));
   }
 
   @Override
@@ -62,8 +62,8 @@ final class CheckpointTransfer implements Transfer {
       FetchRequest request, FetchResponse response, List<ByteSlice> items, Runnable onSynced) {
     CheckpointRef image = request.getCheckpoint();
 
-    // The count differs if an earlier chunk was found damaged, which deletes the partial copy.
-    if (request.getFirstChunk() != checkpoints.listChunks(image).size()
+    // The index differs if an earlier chunk was found damaged, which deletes the partial copy.
+    if (request.getFirstChunk() != checkpoints.getNextChunkIndex(image)
         || response.getParentBatch() >= image.getBatch()
         || !diskSpace.canWriteCheckpoint(Transfer.sumLengths(items))) {
       return false;

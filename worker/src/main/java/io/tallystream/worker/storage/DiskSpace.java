@@ -62,7 +62,8 @@ final class DiskSpace {
             usableBytes -> {
               measuring = false;
               applyMeasurement(usableBytes, writtenBytes);
-            });
+            },
+            failure -> measuring = false);
   }
 
   boolean canAcceptInput() {

@@ -30,6 +30,8 @@ public final class LogMaintainer {
   private static final int FIRST_SCRUB_STEP_FACTOR = 4;
   private static final long FIRST_SCRUB_PAUSE_MILLIS = 20;
 
+  private static final long RETRY_STEP_BYTES = 4 << 20;
+
   private final WorkerContext context;
   private final BlobStore store;
   private final long toleratedPinnedBytes;
@@ -45,6 +47,7 @@ public final class LogMaintainer {
   private long nextScrubMillis;
   private boolean compacting;
   private boolean scrubbing;
+  private boolean retrying;
   private boolean deletingRecycledFiles;
 
   LogMaintainer(WorkerContext context, BlobStore store) {
@@ -93,6 +96,26 @@ public final class LogMaintainer {
     }
     if (!scrubbing && scrubBytesPerStep > 0 && context.getMonotonicMillis() >= nextScrubMillis) {
       scrubNextRecords();
+    }
+    if (!retrying) {
+      retryFailedReads(0);
+    }
+  }
+
+  /** Reads one record per step, since a failing read is slow, and continues once reads succeed. */
+  private void retryFailedReads(long maxBytes) {
+    List<StoredBlob> records = store.selectRecordsToRetry(maxBytes);
+    retrying = !records.isEmpty();
+    if (retrying) {
+      readRecords(
+          records,
+          payloads -> {
+            retrying = false;
+            payloads.keySet().forEach(store::clearReadError);
+            if (!payloads.isEmpty()) {
+              retryFailedReads(RETRY_STEP_BYTES);
+            }
+          });
     }
   }
 
@@ -164,7 +187,7 @@ public final class LogMaintainer {
                 try {
                   payloads.put(record, store.readPayload(record));
                 } catch (IOException ignored) {
-                  // The record was deleted, or the store has reported it as damaged.
+                  // The record was deleted, or the store has reported the failure.
                 }
               }
               return payloads;

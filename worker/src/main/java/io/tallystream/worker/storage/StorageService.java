@@ -1,5 +1,7 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.protocol.proto.UnreadableData;
+import java.util.Optional;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.SegmentId;
@@ -145,7 +147,9 @@ public final class StorageService implements WorkerStorage {
                         diskSpace,
                         () -> {}))
             .toList());
-    return StorageInventory.newBuilder()
+    StorageInventory.Builder inventory = StorageInventory.newBuilder();
+    findUnreadableData().ifPresent(inventory::setUnreadable);
+    return inventory
         .setOwnSegment(ownSegment.toProto())
         .addAllBlocks(blocks.listSyncedBlocks())
         .addAllCheckpoints(checkpoints.listCheckpoints())
@@ -153,6 +157,16 @@ public final class StorageService implements WorkerStorage {
         .setLogUsagePercent(diskSpace.getUsagePercent())
         .setUnverified(maintainers.stream().anyMatch(LogMaintainer::hasUnverifiedRecords))
         .build();
+  }
+
+  private Optional<UnreadableData> findUnreadableData() {
+    return blocks.getStore().findReadError().or(checkpoints.getStore()::findReadError)
+        .map(error -> UnreadableData.newBuilder()
+            .addAllBlocks(blocks.listUnreadableBlocks())
+            .addAllCheckpoints(checkpoints.listUnreadableCheckpoints())
+            .setIncompleteScan(blocks.getStore().findScanError().isPresent())
+            .setError(error)
+            .build());
   }
 
   private void handleMessage(String sender, Envelope envelope) {

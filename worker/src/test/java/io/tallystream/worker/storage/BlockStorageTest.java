@@ -283,6 +283,70 @@ class BlockStorageTest {
   }
 
   @Test
+  void keepsBlocksThroughReadErrors() {
+    TestWorkers cluster = new TestWorkers(1, "a", Map.of(StorageSettings.SCRUB_INTERVAL_MILLIS, 1_000, StorageSettings.LOG_FILE_BYTES, 40_000));
+    TestSite site = cluster.connectSite(0);
+    site.sendAcknowledgedFrames(10, 2_000);
+    TestWorker worker = cluster.getWorker(0);
+
+    worker.host.getDisk().setUnreadablePages((name, pageIndex) -> true);
+    cluster.simulator.runFor(5_000);
+    assertThat(worker.getInventory().getBlocksList()).isEmpty();
+    worker.host.getDisk().setUnreadablePages((name, pageIndex) -> false);
+    cluster.simulator.runFor(2_000);
+
+    assertThat(worker.readAllRows()).hasSize(20_000).isEqualTo(site.acknowledgedRows);
+    assertThat(worker.getInventory().hasUnreadable()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsBlockOnBadSector(boolean restarted) {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of(StorageSettings.SCRUB_INTERVAL_MILLIS, 1_000));
+    TestSite site = cluster.connectSite(0);
+    site.sendAcknowledgedFrames(10, 2_000);
+    TestWorker worker = cluster.getWorker(1);
+    BlockInterval blocks = worker.getInventory().getBlocks(0);
+    List<String> names = worker.host.getDisk().listFiles().stream().filter(name -> name.startsWith("block-")).toList();
+    worker.host.getDisk().setUnreadablePages((name, pageIndex) -> names.contains(name) && pageIndex == 0);
+    if (restarted) {
+      worker.host.killProcess();
+      worker.restartProcess();
+    }
+    cluster.simulator.runFor(5_000);
+    assertThat(worker.readAllBlocks()).hasSize(9);
+    assertThat(worker.getInventory().getUnreadable().getError()).contains(names.get(0));
+
+    worker.applyCommands(StorageCommands.newBuilder()
+            .addBlockCopies(BlockCopyCommand.newBuilder().setBlocks(blocks).setSource("worker-0")));
+    cluster.simulator.runFor(1_000);
+
+    assertThat(worker.readAllRows()).isEqualTo(site.acknowledgedRows);
+    assertThat(worker.getInventory().getUnreadable().getBlocksList()).isEmpty();
+    assertThat(worker.getInventory().getUnreadable().getIncompleteScan()).isEqualTo(restarted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void recoversBlocksThatAnEarlierStartCouldNotRead(int firstUnreadablePage) {
+    TestWorkers cluster = new TestWorkers(1, "a", Map.of());
+    TestSite site = cluster.connectSite(0);
+    site.sendAcknowledgedFrames(10, 2_000);
+    TestWorker worker = cluster.getWorker(0);
+    worker.host.killProcess();
+    worker.host.getDisk().setUnreadablePages((name, pageIndex) -> name.startsWith("block-") && pageIndex >= firstUnreadablePage);
+    worker.restartProcess();
+    cluster.simulator.runFor(5_000);
+    assertThat(worker.readAllBlocks()).hasSizeLessThan(10);
+
+    worker.host.cutPower();
+    worker.host.getDisk().setUnreadablePages((name, pageIndex) -> false);
+    worker.restartProcess();
+
+    assertThat(worker.readAllRows()).isEqualTo(site.acknowledgedRows);
+  }
+
+  @Test
   void deletesRetainedBlocksWhenTheDiskFills() {
     TestWorkers cluster =
         new TestWorkers(

@@ -1,5 +1,7 @@
 package io.tallystream.worker.storage;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
@@ -140,6 +142,30 @@ class CheckpointStorageTest {
     storeImage(fullImage.toBuilder().setBatch(5).build(), 3, "worker-0");
     cluster.simulator.runFor(8_000);
     assertThat(holder.getInventory().getCheckpointsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsChainAgainAfterReadError(boolean permanent) {
+    List<CheckpointRef> chain = storeChain("worker-0");
+    storeChain("worker-1");
+    TestWorker holder = cluster.getWorker(0);
+    List<String> names = holder.host.getDisk().listFiles();
+    holder.host.getDisk().setUnreadablePages((name, pageIndex) -> names.contains(name) && pageIndex == 0);
+    cluster.simulator.runFor(3_000);
+    assertThat(holder.getInventory().getCheckpointsList()).isEmpty();
+    assertThat(holder.getInventory().getUnreadable().getCheckpointsList()).isEqualTo(chain);
+
+    if (permanent) {
+      holder.applyCommands(StorageCommands.newBuilder().addCheckpointCopies(
+                CheckpointCopyCommand.newBuilder().setCheckpoint(chain.get(2)).setSource("worker-1")));
+    } else {
+      holder.host.getDisk().setUnreadablePages((name, pageIndex) -> false);
+    }
+    cluster.simulator.runFor(3_000);
+
+    assertChainIntact(holder, chain);
+    assertThat(holder.getInventory().hasUnreadable()).isFalse();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.polling;
 
+import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.scheduling.WarmStatePlanner;
 import io.tallystream.coordinator.leader.shards.RefusedSiteUnion;
@@ -220,7 +222,25 @@ public final class WorkerPoller {
 
   /** Requests the deletion of whatever the worker reported that the committed release covers. */
   private void addDeletions(WorkerView worker, StorageCommands.Builder storage) {
-    for (BlockInterval held : worker.getReport().getStorage().getBlocksList()) {
+    StorageInventory inventory = worker.getReport().getStorage();
+    addReleasedBlocks(inventory.getBlocksList(), storage);
+    addReleasedBlocks(inventory.getUnreadable().getBlocksList(), storage);
+    inventory.getCheckpointsList().stream().filter(this::isSuperseded).forEach(storage::addObsoleteCheckpoints);
+    inventory.getUnreadable().getCheckpointsList().stream()
+        .filter(checkpoint -> isSuperseded(checkpoint) || isFullyReplicated(checkpoint))
+        .forEach(storage::addObsoleteCheckpoints);
+  }
+
+  private boolean isSuperseded(CheckpointRef checkpoint) {
+    return checkpoint.getBatch() < context.metadata.getReleasedCheckpointBatch(checkpoint.getPartition());
+  }
+
+  private boolean isFullyReplicated(CheckpointRef checkpoint) {
+    return checkpoint.getBatch() == state.checkpoints.findReplicatedBatch(checkpoint.getPartition(), checkpoint.getBatch(), ClusterSpec.TARGET_COPY_COUNT);
+  }
+
+  private void addReleasedBlocks(List<BlockInterval> heldBlocks, StorageCommands.Builder storage) {
+    for (BlockInterval held : heldBlocks) {
       SegmentId segment = SegmentId.fromProto(held.getSegment());
       for (Interval released :
           context
@@ -229,12 +249,6 @@ public final class WorkerPoller {
               .getBlocks(segment)
               .listPresent(held.getStart(), held.getEnd())) {
         storage.addReleasedBlocks(released.toBlockInterval(segment));
-      }
-    }
-    for (CheckpointRef checkpoint : worker.getReport().getStorage().getCheckpointsList()) {
-      if (checkpoint.getBatch()
-          < context.metadata.getReleasedCheckpointBatch(checkpoint.getPartition())) {
-        storage.addObsoleteCheckpoints(checkpoint);
       }
     }
   }

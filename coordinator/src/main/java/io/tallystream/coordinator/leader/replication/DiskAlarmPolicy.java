@@ -1,0 +1,31 @@
+package io.tallystream.coordinator.leader.replication;
+
+import io.tallystream.coordinator.leader.state.Command.ClearAlarm;
+import io.tallystream.coordinator.leader.state.Command.RaiseAlarm;
+import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.coordinator.leader.state.Command;
+import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import java.util.ArrayList;
+import java.util.List;
+/** Raises an alarm for each worker whose report shows a problem of its disk. */
+public record DiskAlarmPolicy(ClusterState state) implements Policy {
+  static final AlarmType DISK_UNREADABLE =
+      new AlarmType("disk_unreadable", "See \"A disk is lost, rolled back or corrupt\" in the runbook.");
+
+  @Override
+  public List<Command> planCommands() {
+    List<Command> commands = new ArrayList<>();
+    for (WorkerView worker : state.workers.getWorkers()) {
+      StorageInventory storage = worker.getReport().getStorage();
+      commands.add(
+          storage.hasUnreadable()
+              ? new RaiseAlarm(DISK_UNREADABLE, worker.name,
+                  "Reads fail on %s, which keeps the data: %s.".formatted(worker.name, storage.getUnreadable().getError()))
+              : new ClearAlarm(DISK_UNREADABLE, worker.name));
+    }
+    return commands;
+  }
+}

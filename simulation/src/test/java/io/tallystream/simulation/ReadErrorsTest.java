@@ -1,0 +1,72 @@
+package io.tallystream.simulation;
+
+import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.model.WindowedUsageModel;
+import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.simulation.runtime.SimulatedDisk;
+import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.protocol.config.Role;
+import java.util.function.BiPredicate;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Reads that fail with an I/O error, for a while or on a bad sector, lose nothing. */
+class ReadErrorsTest extends ScenarioTestBase {
+  @SeededTest
+  void billsUnplannedBlocksAfterAllReadsFailed(long seed) {
+    shape.putSetting(StorageSettings.SCRUB_INTERVAL_MILLIS, 1_000);
+    model = new WindowedUsageModel(shape.getPartitionCount());
+    startCluster(seed);
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    setUnreadablePages(Role.WORKER, (name, pageIndex) -> true);
+    simulator.runFor(10_000);
+    outage.endFault();
+    waitForAlarm("Reads fail on worker-0");
+    simulator.runFor(20_000);
+    assertThat(cluster.isFullyReplicated()).isFalse();
+
+    setUnreadablePages(Role.WORKER, (name, pageIndex) -> false);
+
+    run.finishRun();
+  }
+
+  @SeededTest
+  void startsAndRepairsEachRoleWithBadSectorInEveryFile(long seed) {
+    startCluster(seed);
+    for (Role role : Role.values()) {
+      SimulatedNode node = cluster.listNodes(role).get(0);
+      ActiveFault outage = faults.killNodes(List.of(node));
+      recordDamage(node);
+      SimulatedDisk disk = node.getHost().getDisk();
+      List<String> names = disk.listFiles();
+      disk.setUnreadablePages((name, pageIndex) -> names.contains(name) && pageIndex == 0);
+      simulator.runFor(1_000);
+      outage.endFault();
+
+      run.waitForBatches(5);
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+      cluster.getDamagedDomains().clear();
+    }
+    run.finishRun();
+  }
+
+  @SeededTest
+  void keepsMetadataLogThatNoCoordinatorCouldRead(long seed) {
+    startCluster(seed);
+    List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+    ActiveFault outage = faults.killNodes(coordinators);
+    setUnreadablePages(Role.COORDINATOR, (name, pageIndex) -> name.startsWith("metadata-log"));
+    outage.endFault();
+    simulator.runFor(20_000);
+    assertThat(cluster.findLeader()).isEmpty();
+
+    setUnreadablePages(Role.COORDINATOR, (name, pageIndex) -> false);
+    simulator.runFor(45_000);
+
+    run.waitForBatches(5);
+    run.finishRun();
+  }
+
+  private void setUnreadablePages(Role role, BiPredicate<String, Long> filter) {
+    cluster.listNodes(role).forEach(node -> node.getHost().getDisk().setUnreadablePages(filter));
+  }
+}
