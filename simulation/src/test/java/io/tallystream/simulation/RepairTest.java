@@ -241,6 +241,28 @@ class RepairTest extends ScenarioTestBase {
   }
 
   /** One timeout per incomplete batch would exceed the liveness timeout. */
+  @SeededTest
+  void repairsMetadataFilesOfIdleCoordinators(long seed) {
+    startCluster(seed);
+    run.getWorkload().setProducing(false);
+    simulator.runFor(10_000);
+    List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+    for (String prefix : List.of("metadata-log", "metadata-snapshot")) {
+      for (SimulatedNode coordinator : coordinators) {
+        for (int partIndex = 0; partIndex < 4; partIndex++) {
+          coordinator.getHost().getDisk().flipRandomBit(name -> name.startsWith(prefix), partIndex, 8);
+        }
+      }
+      simulator.runFor(125_000);
+    }
+
+    faults.killNodes(coordinators).endFault();
+
+    run.getWorkload().setProducing(true);
+    run.waitForBatches(5);
+    run.finishRun();
+  }
+
   @Test
   void retriesLostSlicesOfLongReplayAfterOneTimeout() {
     shape

@@ -67,11 +67,22 @@ final class LogCompactor {
     if (!dueBySize && index % intervalEntries != 0) {
       return Optional.empty();
     }
+    return Optional.of(startSnapshot(log, index));
+  }
+
+  /** Like {@link #recordAppliedEntry}, however few entries were applied since the last snapshot. */
+  Optional<RaftPosition> startSnapshotIfBehind(RaftLog log, long appliedIndex) {
+    return unfinishedSnapshotCount == 0 && appliedIndex > log.snapshotIndex()
+        ? Optional.of(startSnapshot(log, appliedIndex))
+        : Optional.empty();
+  }
+
+  private RaftPosition startSnapshot(RaftLog log, long index) {
     RaftPosition position = Positions.getPosition(log.getLogEntry(index));
     log.setSnapshot(createSnapshotEntry(position), findTruncationIndex(log, index));
     bytesSinceSnapshot = 0;
     unfinishedSnapshotCount++;
-    return Optional.of(position);
+    return position;
   }
 
   /** Makes {@code snapshot} available to followers, unless a newer one has replaced it. */

@@ -15,6 +15,7 @@ final class LogMetrics {
   final Metric snapshotsInstalled;
   final Metric preparations;
   final Metric damagedRecoveries;
+  final Metric damagedSnapshots;
   final Metric suppressedPings;
   final Metric droppedMessages;
 
@@ -44,6 +45,7 @@ final class LogMetrics {
     damagedRecoveries =
         metrics.getMetric(
             "metadata_damaged_recoveries_total", "Starts that lost entries to damaged files");
+    damagedSnapshots = metrics.getMetric("metadata_snapshot_damage_total", "Damaged snapshots that were written again from memory");
     suppressedPings =
         metrics.getMetric(
             "metadata_suppressed_pings_total", "Heartbeats omitted because the disk was stalled");

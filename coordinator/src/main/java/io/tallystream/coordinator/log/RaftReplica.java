@@ -59,6 +59,12 @@ final class RaftReplica {
   /** Survivors start their elections this many times per heartbeat period, one after another. */
   private static final int ELECTION_SLOTS_PER_HEARTBEAT = 4;
 
+  /**
+   * Bounds the time for which damage on disk goes unrepaired: this often, the snapshot is verified,
+   * and another one replaces the entries after it.
+   */
+  private static final long SCRUB_INTERVAL_MILLIS = 120_000;
+
   /** Receives the results of each step on the main loop. */
   interface Listener {
     /** Called before the step's messages are sent. */
@@ -79,6 +85,7 @@ final class RaftReplica {
 
   private final StepQueue stepQueue;
   private final LogStore store;
+  private final SnapshotScrubber scrubber;
   private final RaftCodec codec;
   private final LogCompactor compactor;
   private final RaftClock clock;
@@ -119,6 +126,7 @@ final class RaftReplica {
     stateExecutor = environment.createSerialExecutor("raft-state");
     stepQueue = new StepQueue(driver, stateExecutor, metrics);
     store = recovered.store();
+    scrubber = new SnapshotScrubber(store.getSnapshotStore(), mainLoop, snapshotWriter, metrics);
     codec = new RaftCodec(group);
     compactor = new LogCompactor(spec, group, codec);
     clock = new RaftClock(raftLoop, group.getHeartbeatMillis());
@@ -144,6 +152,8 @@ final class RaftReplica {
           store.persistTermState(termState);
           var unused = node.start();
         });
+    scrubber.scheduleStep();
+    mainLoop.scheduleRepeating(SCRUB_INTERVAL_MILLIS, this::scrubStore);
   }
 
   void handleMessage(String sender, RaftMessage message, Runnable onHandled) {
@@ -259,6 +269,12 @@ final class RaftReplica {
     return state.role() == RaftRole.LEADER && state.term() == epoch;
   }
 
+  private void scrubStore() {
+    scrubber.startPass();
+    submitStep(() -> compactor.startSnapshotIfBehind(state.log(), state.lastApplied())
+         .ifPresent(position -> effects.add(() -> takeSnapshot(position))));
+  }
+
   /** Runs on the main loop, directly after the entry at {@code position} was applied. */
   private void takeSnapshot(RaftPosition position) {
     Supplier<List<ByteString>> image = driver.captureSnapshot();
@@ -276,6 +292,7 @@ final class RaftReplica {
                   compactor.recordDurableSnapshot(writtenBytes);
                   store.deleteFilesBefore(snapshot.getIndex());
                 }));
+    scrubber.startPass();
   }
 
   private interface Step {

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.log;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import io.tallystream.runtime.log.UnreadableDataException;
 import com.google.protobuf.ByteString;
@@ -60,11 +62,18 @@ final class SnapshotStore {
   private final Map<Long, Long> byteCountsByFile;
 
   private Map<ChunkKey, Position> storedChunks;
-  private long storedIndex;
+  private Snapshot storedSnapshot;
+
+  /** The records of all files. The next one to be verified is first. */
+  private final Deque<RecordLocation> locations;
+
+  /** The number of {@link #locations} that the current pass of the scrub has yet to verify. */
+  private int unverifiedCount;
 
   private SnapshotStore(RecordLog files, Recovery recovery) {
     this.files = files;
-    storedIndex = recovery.newest.getIndex();
+    storedSnapshot = recovery.newest;
+    locations = recovery.locations;
     byteCountsByFile = recovery.byteCountsByFile;
     storedChunks = recovery.newestPositions;
   }
@@ -83,9 +92,36 @@ final class SnapshotStore {
 
   /** Makes {@code snapshot} durable, unless a newer one already is. Returns the bytes written. */
   synchronized long writeSnapshot(Snapshot snapshot) throws IOException {
-    if (snapshot.getIndex() <= storedIndex) {
-      return 0;
+    return snapshot.getIndex() <= storedSnapshot.getIndex() ? 0 : writeChunks(snapshot);
+  }
+
+  /** Makes {@link #scrubRecords} verify every record once more. */
+  synchronized void startScrubPass() {
+    unverifiedCount = storedSnapshot.getIndex() == 0 ? 0 : locations.size();
+  }
+
+  /**
+   * Verifies about {@code maxBytes} of the current pass. If a record is damaged or unreadable,
+   * writes the whole snapshot again from memory, and returns the failure.
+   */
+  synchronized Optional<IOException> scrubRecords(long maxBytes) throws IOException {
+    for (long byteCount = 0; unverifiedCount > 0 && byteCount < maxBytes; unverifiedCount--) {
+      RecordLocation location = locations.remove();
+      locations.add(location);
+      byteCount += location.length();
+      try {
+        files.verifyRecord(location);
+      } catch (IOException failure) {
+        unverifiedCount = 0;
+        storedChunks = Map.of();
+        writeChunks(storedSnapshot);
+        return Optional.of(failure);
+      }
     }
+    return Optional.empty();
+  }
+
+  private long writeChunks(Snapshot snapshot) throws IOException {
     List<ChunkKey> keys = snapshot.chunks().stream().map(ChunkKey::new).toList();
     Map<ChunkKey, Position> positions = findReusableChunks(keys);
     files.startNewFile();
@@ -102,12 +138,13 @@ final class SnapshotStore {
                 .build();
       }
       RecordLocation location = files.appendRecord(ByteSlice.wrap(chunk.toByteArray()));
+      locations.add(location);
       positions.putIfAbsent(
           keys.get(chunkIndex), new Position(location.fileId(), location.offset()));
       writtenBytes += chunk.getData().size();
     }
     files.sync();
-    storedIndex = snapshot.getIndex();
+    storedSnapshot = snapshot;
     storedChunks = positions;
     byteCountsByFile.put(files.getActiveFileId(), writtenBytes);
     deleteUnusedFiles(files.getActiveFileId());
@@ -136,6 +173,7 @@ final class SnapshotStore {
     Set<Long> usedFileIds = new HashSet<>(List.of(snapshotFileId, files.getActiveFileId()));
     storedChunks.values().forEach(position -> usedFileIds.add(position.fileId()));
     byteCountsByFile.keySet().retainAll(usedFileIds);
+    locations.removeIf(location -> !usedFileIds.contains(location.fileId()));
     for (long fileId : files.listFileIds()) {
       if (!usedFileIds.contains(fileId)) {
         files.deleteFile(fileId);
@@ -148,6 +186,7 @@ final class SnapshotStore {
     private final Map<Long, Long> byteCountsByFile = new HashMap<>();
     private final List<ByteString> chunks = new ArrayList<>();
     private final Map<ChunkKey, Position> positions = new HashMap<>();
+    private final Deque<RecordLocation> locations = new ArrayDeque<>();
     private long currentFileId;
     private Snapshot newest = Snapshot.NONE;
     private Map<ChunkKey, Position> newestPositions = Map.of();
@@ -157,6 +196,7 @@ final class SnapshotStore {
     @Override
     public void visitRecord(RecordLocation location, ByteSlice payload) {
       RaftSnapshotChunk chunk = ByteStrings.parseMessage(RaftSnapshotChunk.parser(), payload);
+      locations.add(location);
       if (location.fileId() != currentFileId) {
         currentFileId = location.fileId();
         chunks.clear();
@@ -175,7 +215,7 @@ final class SnapshotStore {
       chunks.add(data);
       positions.put(new ChunkKey(data), dataPosition);
       RaftPosition position = chunk.getPosition();
-      if (chunks.size() == chunk.getChunkCount() && position.getIndex() > newest.getIndex()) {
+      if (chunks.size() == chunk.getChunkCount() && position.getIndex() >= newest.getIndex()) {
         newest = new Snapshot(position, List.copyOf(chunks));
         newestPositions = new HashMap<>(positions);
         newestFileId = currentFileId;

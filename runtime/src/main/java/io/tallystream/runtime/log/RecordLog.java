@@ -1,5 +1,6 @@
 package io.tallystream.runtime.log;
 
+import io.tallystream.runtime.DiskFile;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Checksums;
 import io.tallystream.runtime.Disk;
@@ -196,7 +197,10 @@ public final class RecordLog implements Closeable {
    * @throws UnreadableDataException if the disk reports an error
    */
   public ByteSlice readRecord(RecordLocation location) throws IOException {
-    LogFile file = filesById.get(location.fileId());
+    return readRecord(filesById.get(location.fileId()), location);
+  }
+
+  private ByteSlice readRecord(@Nullable LogFile file, RecordLocation location) throws IOException {
     try {
       ByteSlice payload =
           file == null ? null : file.readPayload(location.offset(), location.length());
@@ -212,6 +216,20 @@ public final class RecordLog implements Closeable {
       throw new DeletedRecordException(location);
     }
     throw new CorruptDataException("%s in %s is damaged".formatted(location, file.name()));
+  }
+
+  /**
+   * Like {@link #readRecord} for a synced record, but bypasses the page cache, which would hide
+   * damage on the device. It holds up writes.
+   */
+  public synchronized void verifyRecord(RecordLocation location) throws IOException {
+    LogFile file = filesById.get(location.fileId());
+    if (file == null || !disk.hasFile(file.name())) {
+      throw new DeletedRecordException(location);
+    }
+    try (DiskFile handle = disk.openUncached(file.name())) {
+      readRecord(new LogFile(file.name(), file.id(), file.salt(), handle), location);
+    }
   }
 
   /**
