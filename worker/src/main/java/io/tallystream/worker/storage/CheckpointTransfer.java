@@ -1,5 +1,6 @@
 package io.tallystream.worker.storage;
 
+import java.util.function.LongPredicate;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.FetchRequest;
@@ -15,19 +16,19 @@ final class CheckpointTransfer implements Transfer {
   private final CheckpointRef checkpoint;
   private final String source;
   private final CheckpointStore checkpoints;
-  private final DiskSpace diskSpace;
+  private final LongPredicate admitsBytes;
   private final Runnable onFinished;
 
   CheckpointTransfer(
       CheckpointRef checkpoint,
       String source,
       CheckpointStore checkpoints,
-      DiskSpace diskSpace,
+      LongPredicate admitsBytes,
       Runnable onFinished) {
     this.checkpoint = checkpoint;
     this.source = source;
     this.checkpoints = checkpoints;
-    this.diskSpace = diskSpace;
+    this.admitsBytes = admitsBytes;
     this.onFinished = onFinished;
   }
 
@@ -65,7 +66,7 @@ final class CheckpointTransfer implements Transfer {
     // The index differs if an earlier chunk was found damaged, which deletes the partial copy.
     if (request.getFirstChunk() != checkpoints.getNextChunkIndex(image)
         || response.getParentBatch() >= image.getBatch()
-        || !diskSpace.canWriteCheckpoint(Transfer.sumLengths(items))) {
+        || !admitsBytes.test(Transfer.sumLengths(items))) {
       return false;
     }
     checkpoints.appendChunks(

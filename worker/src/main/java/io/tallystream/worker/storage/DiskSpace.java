@@ -1,5 +1,9 @@
 package io.tallystream.worker.storage;
 
+import java.util.stream.Stream;
+import java.util.EnumMap;
+import java.util.Map;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.blob.BlobStore;
 import io.tallystream.worker.context.StorageSettings;
@@ -7,12 +11,15 @@ import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 
 /**
- * Decides which writes fit. As the disk fills, input is refused first, then replicas, then repair,
+ * Decides which writes fit. As the disk fills, input is refused first, then replicas and spare copies, then the repair that makes data durable,
  * and checkpoints last, because only a checkpoint lets the leader release the log.
  */
 final class DiskSpace {
   /** The reserve on a file system too small for the configured one. */
   private static final long MIN_RESERVE_BYTES = 16 << 20;
+
+  /** Long enough for the leader to repeat the refused request with another worker. */
+  private static final long REFUSAL_REPORT_MILLIS = 15_000;
 
   private final WorkerContext context;
   private final BlobStore blockLog;
@@ -22,6 +29,7 @@ final class DiskSpace {
   private final Metric logBytesGauge;
   private final Metric checkpointBytesGauge;
   private final Metric usageGauge;
+  private final Map<DiskLevel, Long> refusalExpiryMillis = new EnumMap<>(DiskLevel.class);
 
   /** The usable bytes at the last measurement, plus all that had been written until then. */
   private long writeLimitBytes;
@@ -80,15 +88,46 @@ final class DiskSpace {
    */
   boolean canAcceptReplica(boolean writerLogFull) {
     return (writerLogFull || blockLog.getLiveBytes() < maxLogBytes + maxLogBytes / 8)
-        && getFreeBytes() > checkpointReserveBytes + reserveBytes * 3 / 4;
+        && hasSpace(DiskLevel.DISK_LEVEL_NO_SPARE_COPIES, 0);
   }
 
-  boolean canRepairBlocks(long byteCount) {
-    return getFreeBytes() - byteCount > reserveBytes / 2;
+  /** Returns the level from which a repair is refused. */
+  static DiskLevel getRepairLimit(boolean spareCopy) {
+    return spareCopy ? DiskLevel.DISK_LEVEL_NO_SPARE_COPIES : DiskLevel.DISK_LEVEL_NO_REPAIR;
+  }
+
+  /**
+   * Returns whether {@code byteCount} more bytes keep the disk below the level {@code limit}. If
+   * not, that level is reported for a while, so that the leader chooses another worker.
+   */
+  boolean admitCopy(DiskLevel limit, long byteCount) {
+    boolean admitted = hasSpace(limit, byteCount);
+    if (!admitted) {
+      refusalExpiryMillis.put(limit, context.getMonotonicMillis() + REFUSAL_REPORT_MILLIS);
+    }
+    return admitted;
+  }
+
+  DiskLevel getLevel() {
+    refusalExpiryMillis.values().removeIf(expiryMillis -> expiryMillis <= context.getMonotonicMillis());
+    return Stream.of(DiskLevel.DISK_LEVEL_NO_CHECKPOINTS, DiskLevel.DISK_LEVEL_NO_REPAIR, DiskLevel.DISK_LEVEL_NO_SPARE_COPIES)
+        .filter(level -> refusalExpiryMillis.containsKey(level) || !hasSpace(level, 0))
+        .findFirst()
+        .orElse(DiskLevel.DISK_LEVEL_NORMAL);
   }
 
   boolean canWriteCheckpoint(long byteCount) {
-    return getFreeBytes() - byteCount > reserveBytes / 8;
+    return hasSpace(DiskLevel.DISK_LEVEL_NO_CHECKPOINTS, byteCount);
+  }
+
+  private boolean hasSpace(DiskLevel limit, long byteCount) {
+    long minFreeBytes =
+        switch (limit) {
+          case DISK_LEVEL_NO_CHECKPOINTS -> reserveBytes / 8;
+          case DISK_LEVEL_NO_REPAIR -> reserveBytes / 2;
+          default -> checkpointReserveBytes + reserveBytes * 3 / 4;
+        };
+    return getFreeBytes() - byteCount > minFreeBytes;
   }
 
   /** Returns whether to free recycled and pinned bytes, which starts before input is refused. */

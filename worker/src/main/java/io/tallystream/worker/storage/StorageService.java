@@ -1,5 +1,6 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.UnreadableData;
 import java.util.Optional;
 import io.tallystream.api.data.Schema;
@@ -144,7 +145,7 @@ public final class StorageService implements WorkerStorage {
                         command.getCheckpoint(),
                         command.getSource(),
                         checkpoints,
-                        diskSpace,
+                        byteCount -> diskSpace.admitCopy(DiskSpace.getRepairLimit(command.getSpare()), byteCount),
                         () -> {}))
             .toList());
     StorageInventory.Builder inventory = StorageInventory.newBuilder();
@@ -155,6 +156,7 @@ public final class StorageService implements WorkerStorage {
         .addAllCheckpoints(checkpoints.listCheckpoints())
         .addAllRunPages(runPages.createPages(commands.getRunRequestsList()))
         .setLogUsagePercent(diskSpace.getUsagePercent())
+        .setDiskLevel(diskSpace.getLevel())
         .setUnverified(maintainers.stream().anyMatch(LogMaintainer::hasUnverifiedRecords))
         .build();
   }
@@ -203,7 +205,7 @@ public final class StorageService implements WorkerStorage {
           responder.sendResponse(Envelope.newBuilder().setStorage(response));
         };
     checkpointTransfers.addOffer(
-        new CheckpointTransfer(checkpoint, source, checkpoints, diskSpace, onFinished));
+        new CheckpointTransfer(checkpoint, source, checkpoints, byteCount -> diskSpace.admitCopy(DiskLevel.DISK_LEVEL_NO_CHECKPOINTS, byteCount), onFinished));
   }
 
   private void runMaintenance() {

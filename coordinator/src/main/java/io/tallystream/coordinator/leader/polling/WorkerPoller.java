@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.polling;
 
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.coordinator.leader.context.LeaderContext;
@@ -225,10 +226,23 @@ public final class WorkerPoller {
     StorageInventory inventory = worker.getReport().getStorage();
     addReleasedBlocks(inventory.getBlocksList(), storage);
     addReleasedBlocks(inventory.getUnreadable().getBlocksList(), storage);
-    inventory.getCheckpointsList().stream().filter(this::isSuperseded).forEach(storage::addObsoleteCheckpoints);
+    CheckpointRef previous = CheckpointRef.getDefaultInstance();
+    for (CheckpointRef checkpoint : inventory.getCheckpointsList()) {
+      // A retry stores the same state again, and the inventory lists such images in a row.
+      if (isSuperseded(checkpoint) || hasSameState(checkpoint, previous)) {
+        storage.addObsoleteCheckpoints(checkpoint);
+      }
+      previous = checkpoint;
+    }
     inventory.getUnreadable().getCheckpointsList().stream()
         .filter(checkpoint -> isSuperseded(checkpoint) || isFullyReplicated(checkpoint))
         .forEach(storage::addObsoleteCheckpoints);
+  }
+
+  private static boolean hasSameState(CheckpointRef first, CheckpointRef second) {
+    return first.getPartition() == second.getPartition()
+        && first.getBatch() == second.getBatch()
+        && HistoryMarks.getBranchId(first) == HistoryMarks.getBranchId(second);
   }
 
   private boolean isSuperseded(CheckpointRef checkpoint) {

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.replication;
 
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.CheckpointProgress;
@@ -33,7 +35,7 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
 
   @Override
   public List<Command> planCommands() {
-    int copyCount = state.workers.getAchievableCopyCount();
+    int copyCount = state.workers.getCheckpointCopyCount();
     if (copyCount < state.cluster.getDurableDomainCount() || !state.isLedgerCaughtUp(nowMillis)) {
       return List.of();
     }
@@ -56,12 +58,12 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
   public static TakeCheckpoint planCheckpoint(
       ClusterState state, Attempt attempt, List<WorkerView> requiredReplicas) {
     List<WorkerView> replicas = new ArrayList<>(requiredReplicas);
-    if (attempt.worker.isEligible()) {
+    if (attempt.worker.isEligible() && WorkerRegistry.isDiskBelow(attempt.worker, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS)) {
       replicas.add(attempt.worker);
     }
     replicas.addAll(
         state.workers.chooseAdditionalReplicas(
-            replicas, ClusterSpec.TARGET_COPY_COUNT, attempt.partition));
+            replicas, ClusterSpec.TARGET_COPY_COUNT, attempt.partition, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS));
     return new TakeCheckpoint(attempt, replicas);
   }
 

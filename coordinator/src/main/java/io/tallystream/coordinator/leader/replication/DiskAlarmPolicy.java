@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.replication;
 
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.leader.state.Command.ClearAlarm;
 import io.tallystream.coordinator.leader.state.Command.RaiseAlarm;
 import io.tallystream.protocol.proto.StorageInventory;
@@ -15,6 +17,9 @@ public record DiskAlarmPolicy(ClusterState state) implements Policy {
   static final AlarmType DISK_UNREADABLE =
       new AlarmType("disk_unreadable", "See \"A disk is lost, rolled back or corrupt\" in the runbook.");
 
+  static final AlarmType WORKER_DISK_FULL =
+      new AlarmType("worker_disk_full", "See \"A log or disk is full\" in the runbook.");
+
   @Override
   public List<Command> planCommands() {
     List<Command> commands = new ArrayList<>();
@@ -25,6 +30,12 @@ public record DiskAlarmPolicy(ClusterState state) implements Policy {
               ? new RaiseAlarm(DISK_UNREADABLE, worker.name,
                   "Reads fail on %s, which keeps the data: %s.".formatted(worker.name, storage.getUnreadable().getError()))
               : new ClearAlarm(DISK_UNREADABLE, worker.name));
+      commands.add(
+          worker.isLive() && !WorkerRegistry.isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_SPARE_COPIES)
+              ? new RaiseAlarm(WORKER_DISK_FULL, worker.name,
+                  "Too little disk space is free on %s for %s.".formatted(worker.name,
+                      WorkerRegistry.isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS) ? "input and replicas" : "input, replicas and checkpoints"))
+              : new ClearAlarm(WORKER_DISK_FULL, worker.name));
     }
     return commands;
   }

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.replication;
 
+import java.util.stream.Stream;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
@@ -36,6 +38,9 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
 
   /** The rounds after which the source of a copy changes, in case its target cannot reach one. */
   private static final int ROUNDS_PER_SOURCE = 8;
+
+  /** A worker that is to add a copy, which is {@code spare} if the data is durable without it. */
+  private record Target(WorkerView worker, boolean spare) {}
 
   /** The result of one round. */
   private static final class Round {
@@ -87,7 +92,7 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
       end = span.end();
       if (span.start() < settledEnd) {
         Interval settled = new Interval(span.start(), Math.min(span.end(), settledEnd));
-        for (WorkerView target : chooseTargets(round, span.replicas(), segment.id.low())) {
+        for (Target target : chooseTargets(round, span.replicas(), segment.id.low())) {
           round.commands.add(
               planBlockCopy(target, settled.toBlockInterval(segment.id), span.listLiveReplicas()));
         }
@@ -116,14 +121,18 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
             .toList();
     if (spans.stream().mapToLong(span -> span.end() - span.start()).sum()
         == range.getEnd() - range.getStart()) {
-      WorkerView target = spans.get(0).listLiveReplicas().get(0);
+      WorkerView target =
+          Stream.concat(spans.stream().flatMap(span -> span.listLiveReplicas().stream()), state.workers.listEligible().stream())
+              .filter(worker -> WorkerRegistry.isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_REPAIR))
+              .findFirst()
+              .orElse(spans.get(0).listLiveReplicas().get(0));
       spans.stream()
           .filter(span -> !span.replicas().contains(target))
           .forEach(
               span ->
                   round.commands.add(
                       planBlockCopy(
-                          target,
+                          new Target(target, /* spare= */ false),
                           new Interval(span.start(), span.end()).toBlockInterval(segment.id),
                           span.listLiveReplicas())));
     } else if (state.hasAllInventories(nowMillis)) {
@@ -141,7 +150,7 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
     if (batch == 0) {
       return;
     }
-    for (WorkerView target :
+    for (Target target :
         chooseTargets(
             round, state.checkpoints.listReplicas(partition, batch, replica -> true), partition)) {
       WorkerView replica =
@@ -151,7 +160,7 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
               .filter(copy -> copy.getBatch() == batch && copy.replica() == replica)
               .findFirst()
               .orElseThrow();
-      round.commands.add(new CopyCheckpoint(source, target));
+      round.commands.add(new CopyCheckpoint(source, target.worker(), target.spare()));
     }
   }
 
@@ -159,7 +168,7 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
    * Returns the workers that should add a copy. Data that is not durable on live workers is copied
    * at once; a third copy waits for the repair delay, in case its replica returns.
    */
-  private List<WorkerView> chooseTargets(Round round, List<WorkerView> replicas, long key) {
+  private List<Target> chooseTargets(Round round, List<WorkerView> replicas, long key) {
     List<WorkerView> eligible = replicas.stream().filter(WorkerView::isEligible).toList();
     if (WorkerRegistry.countDomains(eligible) >= round.copyCount) {
       return List.of();
@@ -173,11 +182,17 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
       return List.of();
     }
     List<WorkerView> returning = replicas.stream().filter(this::isExpectedBack).toList();
-    int expectedCount =
-        Math.max(
-            state.cluster.getDurableDomainCount(),
-            ClusterSpec.TARGET_COPY_COUNT - returning.size());
-    return state.workers.chooseAdditionalReplicas(eligible, expectedCount, key);
+    int durableCount = state.cluster.getDurableDomainCount();
+    int expectedCount = Math.max(durableCount, ClusterSpec.TARGET_COPY_COUNT - returning.size());
+    List<WorkerView> holders = new ArrayList<>(eligible);
+    holders.addAll(state.workers.chooseAdditionalReplicas(holders, expectedCount, key, DiskLevel.DISK_LEVEL_NO_SPARE_COPIES));
+    holders.addAll(state.workers.chooseAdditionalReplicas(holders, durableCount, key, DiskLevel.DISK_LEVEL_NO_REPAIR));
+    int requiredCount = durableCount - WorkerRegistry.countDomains(eligible);
+    List<Target> targets = new ArrayList<>();
+    for (WorkerView worker : holders.subList(eligible.size(), holders.size())) {
+      targets.add(new Target(worker, targets.size() >= requiredCount));
+    }
+    return targets;
   }
 
   private boolean isExpectedBack(WorkerView replica) {
@@ -189,8 +204,8 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
   }
 
   private CopyBlocks planBlockCopy(
-      WorkerView target, BlockInterval interval, List<WorkerView> sources) {
-    return new CopyBlocks(interval, chooseSource(sources), target);
+      Target target, BlockInterval interval, List<WorkerView> sources) {
+    return new CopyBlocks(interval, chooseSource(sources), target.worker(), target.spare());
   }
 
   private WorkerView chooseSource(List<WorkerView> replicas) {

@@ -84,7 +84,7 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
       }
       plannedBytes.merge(target.get(), byteCount, Long::sum);
       if (source.getBatch() > 0 && source.replica() != target.get()) {
-        commands.add(new CopyCheckpoint(source, target.get()));
+        commands.add(new CopyCheckpoint(source, target.get(), /* spare= */ false));
       }
     }
     return shortage;

@@ -82,12 +82,12 @@ public sealed interface Command {
   /** Logs a release. */
   record ReleaseBatches(Release release) implements Command {}
 
-  /** Has {@code target} fetch blocks. */
-  record CopyBlocks(BlockInterval blocks, WorkerView source, WorkerView target)
+  /** Has {@code target} fetch blocks. A {@code spare} copy is not needed for durability. */
+  record CopyBlocks(BlockInterval blocks, WorkerView source, WorkerView target, boolean spare)
       implements Command {}
 
   /** Has {@code target} fetch a checkpoint. */
-  record CopyCheckpoint(Copy source, WorkerView target) implements Command {}
+  record CopyCheckpoint(Copy source, WorkerView target, boolean spare) implements Command {}
 
   /**
    * Records the result of a round of repair.

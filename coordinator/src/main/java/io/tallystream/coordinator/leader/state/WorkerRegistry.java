@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.state;
 
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.FailureDetector.Liveness;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -281,6 +282,17 @@ public final class WorkerRegistry {
     return Math.min(ClusterSpec.TARGET_COPY_COUNT, countDomains(listEligible()));
   }
 
+  /** Like {@link #getAchievableCopyCount}, without the workers on which no checkpoint fits. */
+  public int getCheckpointCopyCount() {
+    return Math.min(ClusterSpec.TARGET_COPY_COUNT, countDomains(
+        listEligible().stream().filter(worker -> isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS)).toList()));
+  }
+
+  /** Returns whether the worker has space for the copies that are refused from {@code limit} on. */
+  public static boolean isDiskBelow(WorkerView worker, DiskLevel limit) {
+    return worker.report.getStorage().getDiskLevelValue() < limit.getNumber();
+  }
+
   public static int countDomains(Collection<WorkerView> workers) {
     Set<String> domains = new HashSet<>();
     workers.forEach(worker -> domains.add(worker.domain));
@@ -288,11 +300,11 @@ public final class WorkerRegistry {
   }
 
   /**
-   * Returns eligible workers that, added to {@code replicas}, cover {@code copyCount} domains. The
+   * Returns eligible workers below {@code diskLimit} that, added to {@code replicas}, cover {@code copyCount} domains. The
    * choice is a rendezvous hash of {@code key}, so it is stable while the workers are.
    */
   public List<WorkerView> chooseAdditionalReplicas(
-      Collection<WorkerView> replicas, int copyCount, long key) {
+      Collection<WorkerView> replicas, int copyCount, long key, DiskLevel diskLimit) {
     Set<String> domains = new HashSet<>();
     replicas.forEach(replica -> domains.add(replica.domain));
     List<WorkerView> chosen = new ArrayList<>();
@@ -300,6 +312,7 @@ public final class WorkerRegistry {
       WorkerView best = null;
       for (WorkerView worker : getWorkers()) {
         if (worker.isEligible()
+            && isDiskBelow(worker, diskLimit)
             && !domains.contains(worker.domain)
             && (best == null || computeRank(worker, key) > computeRank(best, key))) {
           best = worker;
