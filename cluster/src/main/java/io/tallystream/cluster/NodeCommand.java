@@ -1,5 +1,7 @@
 package io.tallystream.cluster;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.JvmDefaults;
 import io.tallystream.cluster.node.NodeMain;
@@ -17,6 +19,7 @@ import java.util.stream.Collectors;
 
 /** Builds the {@code java} command line of a node. */
 public final class NodeCommand {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeCommand.class);
   private static final String DIRECTIVES_NAME = "compiler-directives.json";
 
   private NodeCommand() {}
@@ -45,10 +48,7 @@ public final class NodeCommand {
     userOptions.addAll(extraOptions);
     command.addAll(sizing.createOptions(node.role(), userOptions));
     if (!sizing.isLean(node.role())) {
-      command.addAll(
-          List.of(
-              "-XX:+UnlockDiagnosticVMOptions",
-              "-XX:CompilerDirectivesFile=" + writeCompilerDirectives(config)));
+      command.addAll(writeCompilerDirectives(config.dataRoot()));
     }
     command.addAll(listClassArchiveOptions());
     command.addAll(userOptions);
@@ -63,14 +63,16 @@ public final class NodeCommand {
     return "-Dtallystream.node=" + nodeName + "@" + config.spec().clusterId();
   }
 
-  private static Path writeCompilerDirectives(ClusterConfig config) {
-    Path file = config.dataRoot().resolve(DIRECTIVES_NAME);
+  /** Returns the options that use the file. They only add speed, so a full disk is no error. */
+  static List<String> writeCompilerDirectives(Path directory) {
+    Path file = directory.resolve(DIRECTIVES_NAME);
     try (InputStream directives = NodeCommand.class.getResourceAsStream(DIRECTIVES_NAME)) {
       OwnerOnlyFiles.writeBytes(file, directives.readAllBytes());
     } catch (IOException failure) {
-      throw new ClusterException("cannot write %s: %s".formatted(file, failure), failure);
+      LOGGER.warn("Starting without compiler directives: cannot write {}: {}", file, failure.toString());
+      return List.of();
     }
-    return file;
+    return List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + file);
   }
 
   /** The launcher script creates its class data archive with the nodes' classpath. */

@@ -1,5 +1,8 @@
 package io.tallystream.cluster;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,6 +20,12 @@ class CompilerDirectivesTest {
   /** A package, a class or its wildcard, and a method or its wildcard. */
   private static final Pattern METHOD_PATTERN =
       Pattern.compile("(io/tallystream/[a-z/]+/)(\\w*)\\*?\\.(\\w*)");
+
+  @Test
+  void omitsDirectivesThatCannotBeWritten(@TempDir Path directory) throws IOException {
+    assertThat(NodeCommand.writeCompilerDirectives(directory)).hasSize(2);
+    assertThat(NodeCommand.writeCompilerDirectives(Files.createFile(directory.resolve("file")))).isEmpty();
+  }
 
   @Test
   void everyPatternNamesExistingCode() throws IOException, ClassNotFoundException {

@@ -1,5 +1,6 @@
 package io.tallystream.ledger;
 
+import io.tallystream.simulation.runtime.SimulatedHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.ledger.read.RowQuery;
@@ -85,6 +86,27 @@ class ScrubTest {
     ledger.checkLedger(1, 60);
     assertThat(ledger.getMetric("ledger-0", "ledger_audit_damage_total")).isPositive();
     assertThat(ledger.getMetric("ledger-0", "ledger_restored_pages_total")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsBadSectorButErasesNothingWhileAllReadsFail(boolean allReadsFail) {
+    LedgerFixture ledger = publishAndScrub();
+    SimulatedHost host = ledger.getHost("ledger-0");
+    String fileName = host.getDisk().listFiles().stream().filter(name -> name.contains("final-rows")).findFirst().orElseThrow();
+    host.killProcess();
+    host.getDisk().setUnreadablePages((name, pageIndex) -> allReadsFail || name.equals(fileName));
+    host.restartProcess();
+    ledger.simulator.runFor(20_000);
+    if (allReadsFail) {
+      host.getDisk().setUnreadablePages((name, pageIndex) -> false);
+    }
+
+    ledger.publishThrough(61);
+    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 61);
+
+    ledger.checkLedger(1, 61);
+    assertThat(ledger.getMetric("ledger-0", "ledger_audit_damage_total") == 0).isEqualTo(allReadsFail);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.tallystream.ledger;
 
+import io.tallystream.runtime.log.ReserveFile;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.simulation.runtime.SimulatedDisk;
@@ -27,6 +30,21 @@ class SmallDiskTest {
   }
 
   /** The totals, final rows and rejects fit these disks, but not beside all manifests. */
+  @Test
+  void opensShardOnFullDiskWithItsReserve() throws IOException {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
+    ledger.publishThrough(10);
+    SimulatedHost host = ledger.getHost("ledger-0");
+    ReserveFile.createIfMissing(host.getEnvironment().getDisk(), 1 << 20);
+    host.killProcess();
+    host.getDisk().setCapacityBytes(host.getDisk().getUsedBytes());
+
+    host.restartProcess();
+
+    ledger.publishThrough(12);
+    ledger.checkLedger(1, 12);
+  }
+
   @Test
   void deletesOldBatchesInsteadOfFillingADisk() {
     LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());

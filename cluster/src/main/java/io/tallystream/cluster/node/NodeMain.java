@@ -1,5 +1,6 @@
 package io.tallystream.cluster.node;
 
+import io.tallystream.runtime.log.ReserveFile;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobFiles;
@@ -89,14 +90,15 @@ public final class NodeMain {
         parsedConfig
             .withJob(JobFiles.copyJarsForNode(parsedConfig.job(), dataDirectory))
             .withJobDefinition();
+    String identity = config.spec().formatIdentity(JobFiles.formatIdentity(config.job()));
     try {
-      MembershipFile.claimDirectory(
-          environment.getDisk(),
-          config.spec().formatIdentity(JobFiles.formatIdentity(config.job())),
-          node.name());
+      MembershipFile.claimDirectory(environment.getDisk(), identity, node.name());
     } catch (DirectoryIdentity.MismatchException mismatch) {
       throw new ConfigurationException(dataDirectory + ": " + mismatch.getMessage(), mismatch);
     }
+    ReserveFile.deleteIfDiskIsFull(environment.getDisk());
+    DirectoryMonitor monitor = new DirectoryMonitor(environment.getDisk(), identity, node);
+    environment.getEventLoop().execute(() -> monitor.startChecks(environment));
     if (credential == null) {
       environment.requireNodeSecret(prepareSecret(config));
     }

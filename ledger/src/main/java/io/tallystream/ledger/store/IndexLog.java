@@ -1,5 +1,6 @@
 package io.tallystream.ledger.store;
 
+import io.tallystream.runtime.log.ReserveFile;
 import io.tallystream.runtime.log.UnreadableDataException;
 import com.google.protobuf.MessageLite;
 import io.tallystream.api.data.ByteReader;
@@ -31,6 +32,7 @@ public final class IndexLog implements Closeable {
 
   /** Recovers the log. The caller must call {@link #writeImage} before it writes a change. */
   public IndexLog(StoreContext context, String prefix) throws IOException {
+    ReserveFile.deleteIfDiskIsFull(context.disk());
     minRewriteBytes = context.fileBytes() / 4;
     RecordLog.Visitor visitor =
         new RecordLog.Visitor() {

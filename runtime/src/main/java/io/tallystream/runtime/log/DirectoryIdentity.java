@@ -48,9 +48,7 @@ public final class DirectoryIdentity {
    */
   public static void claimDirectory(Disk disk, String clusterId, String nodeName)
       throws IOException {
-    String owner =
-        "cluster=%s,node=%s"
-            .formatted(URLEncoder.encode(clusterId, UTF_8), URLEncoder.encode(nodeName, UTF_8));
+    String owner = formatOwner(clusterId, nodeName);
     String currentName = formatName(FORMAT_VERSION, owner);
     String previousName = formatName(PREVIOUS_FORMAT_VERSION, owner);
     List<String> names = disk.listFiles();
@@ -69,6 +67,20 @@ public final class DirectoryIdentity {
               .formatted(names.get(0), owner));
     }
     disk.syncDirectory();
+  }
+
+  /** Marks a directory again whose identity file was deleted while its node ran. */
+  public static void restoreIfMissing(Disk disk, String clusterId, String nodeName) throws IOException {
+    List<String> names = disk.listFiles();
+    if (names.stream().noneMatch(name -> name.startsWith(NAME_PREFIX))) {
+      disk.openFile(formatName(FORMAT_VERSION, formatOwner(clusterId, nodeName))).close();
+      disk.syncDirectory();
+    }
+  }
+
+  private static String formatOwner(String clusterId, String nodeName) {
+    return "cluster=%s,node=%s"
+            .formatted(URLEncoder.encode(clusterId, UTF_8), URLEncoder.encode(nodeName, UTF_8));
   }
 
   private static MismatchException createMismatch(String fileName, String expectedOwner) {

@@ -346,6 +346,13 @@ public final class RecordLog implements Closeable {
       if (sealed && visitor.skipFile(file.id())) {
         continue;
       }
+      if (!sealed && file.handle().getSize() == 0) {
+        // An end marker would need space, so the file becomes the next active one instead.
+        disk.syncDirectory();
+        recycledFileNames.addFirst(file.name());
+        emptyFileIds.add(file.id());
+        continue;
+      }
       LogFileScanner scanner = new LogFileScanner(disk, file, sealed, visitor);
       scanner.scanFile();
       if (scanner.isEmpty()) {

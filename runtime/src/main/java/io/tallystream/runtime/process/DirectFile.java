@@ -37,8 +37,9 @@ final class DirectFile implements DiskFile {
   /** The position of the first byte that is only in {@link #tail}. */
   private volatile long deferredPosition = Long.MAX_VALUE;
 
-  DirectFile(Path path) throws IOException {
-    channel = FileChannel.open(path, CREATE, READ, WRITE, ExtendedOpenOption.DIRECT);
+  /** {@code channel} must have been opened with {@link ExtendedOpenOption#DIRECT}. */
+  DirectFile(FileChannel channel) {
+    this.channel = channel;
   }
 
   @Override

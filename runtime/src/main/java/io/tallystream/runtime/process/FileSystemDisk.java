@@ -1,5 +1,9 @@
 package io.tallystream.runtime.process;
 
+import com.sun.nio.file.ExtendedOpenOption;
+import java.nio.file.OpenOption;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
 import java.io.UncheckedIOException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -30,6 +34,12 @@ public final class FileSystemDisk implements Disk, Closeable {
    * file releases the whole process's POSIX lock, so they stay open for the next attempt.
    */
   private static final Map<Object, FileChannel> RETAINED_CHANNELS = new HashMap<>();
+
+  /** The name and the inode under which a channel was opened. */
+  private record OpenFile(String name, Object fileKey) {}
+
+  /** Omits the files that this instance has deleted or renamed. */
+  private final Map<FileChannel, OpenFile> openFiles = new ConcurrentHashMap<>();
 
   private final Path directory;
   private volatile boolean directIoPossible = true;
@@ -72,17 +82,26 @@ public final class FileSystemDisk implements Disk, Closeable {
 
   @Override
   public boolean isLocked() throws IOException {
-    try {
-      return lockFile.isOpen()
-          && lockFileKey.equals(readFileKey(directory.resolve(LOCK_FILE_NAME)));
-    } catch (NoSuchFileException deleted) {
-      return false;
+    return lockFile.isOpen() && hasFileKey(directory.resolve(LOCK_FILE_NAME), lockFileKey);
+  }
+
+  /** Returns the lock file or an open file if another process has deleted or replaced it. */
+  public Optional<Path> findLostFile() throws IOException {
+    if (!isLocked()) {
+      return Optional.of(directory.resolve(LOCK_FILE_NAME));
     }
+    for (Map.Entry<FileChannel, OpenFile> entry : openFiles.entrySet()) {
+      Path path = resolveName(entry.getValue().name());
+      if (!hasFileKey(path, entry.getValue().fileKey()) && entry.getKey().isOpen() && openFiles.containsKey(entry.getKey())) {
+        return Optional.of(path);
+      }
+    }
+    return Optional.empty();
   }
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    return new FileSystemFile(FileChannel.open(resolveName(name), CREATE, READ, WRITE));
+    return new FileSystemFile(openChannel(name, CREATE, READ, WRITE));
   }
 
   @Override
@@ -90,7 +109,7 @@ public final class FileSystemDisk implements Disk, Closeable {
     if (directIoPossible) {
       try {
         if (DirectFile.PAGE_BYTES % Files.getFileStore(directory).getBlockSize() == 0) {
-          return new DirectFile(resolveName(name));
+          return new DirectFile(openChannel(name, CREATE, READ, WRITE, ExtendedOpenOption.DIRECT));
         }
       } catch (IOException | UnsupportedOperationException noDirectIo) {
         // Some file systems have none. Any other failure recurs below.
@@ -134,11 +153,14 @@ public final class FileSystemDisk implements Disk, Closeable {
 
   @Override
   public void renameFile(String sourceName, String targetName) throws IOException {
+    stopTracking(sourceName);
+    stopTracking(targetName);
     Files.move(resolveName(sourceName), resolveName(targetName), StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
+    stopTracking(name);
     Files.deleteIfExists(resolveName(name));
   }
 
@@ -164,6 +186,30 @@ public final class FileSystemDisk implements Disk, Closeable {
   public void close() throws IOException {
     synchronized (RETAINED_CHANNELS) {
       lockFile.close();
+    }
+  }
+
+  private FileChannel openChannel(String name, OpenOption... options) throws IOException {
+    FileChannel channel = FileChannel.open(resolveName(name), options);
+    try {
+      openFiles.put(channel, new OpenFile(name, readFileKey(resolveName(name))));
+    } catch (IOException failure) {
+      channel.close();
+      throw failure;
+    }
+    openFiles.keySet().removeIf(other -> !other.isOpen());
+    return channel;
+  }
+
+  private void stopTracking(String name) {
+    openFiles.values().removeIf(file -> file.name().equals(name));
+  }
+
+  private static boolean hasFileKey(Path file, Object fileKey) throws IOException {
+    try {
+      return fileKey.equals(readFileKey(file));
+    } catch (NoSuchFileException deleted) {
+      return false;
     }
   }
 

@@ -190,7 +190,7 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
   }
 
   @Override
-  public Disk getDisk() {
+  public FileSystemDisk getDisk() {
     if (disk == null) {
       throw new IllegalStateException("%s has no data directory".formatted(options.name()));
     }

@@ -347,6 +347,22 @@ class BlockStorageTest {
   }
 
   @Test
+  void startsRepeatedlyOnFullDisk() {
+    TestWorkers cluster = new TestWorkers(1, "a", Map.of());
+    TestSite site = cluster.connectSite(0);
+    site.sendAcknowledgedFrames(3, 10);
+    TestWorker worker = cluster.getWorker(0);
+    worker.host.getDisk().setCapacityBytes(0);
+
+    for (int startCount = 0; startCount < 3; startCount++) {
+      worker.host.killProcess();
+      worker.restartProcess();
+    }
+
+    assertThat(worker.readAllRows()).isEqualTo(site.acknowledgedRows);
+  }
+
+  @Test
   void deletesRetainedBlocksWhenTheDiskFills() {
     TestWorkers cluster =
         new TestWorkers(
