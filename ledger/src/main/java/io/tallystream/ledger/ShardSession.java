@@ -1,5 +1,6 @@
 package io.tallystream.ledger;
 
+import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
@@ -254,11 +255,11 @@ final class ShardSession {
 
   private void compactSink() {
     compacting = true;
-    Retention retention =
-        floor.getRetention(
-            eventLoop.getMonotonicMillis(), archive.getArchivedBatch(), historyBytes);
+    long archivedBatch = archive.getArchivedBatch();
+    Retention pinned = floor.getRetention(eventLoop.getMonotonicMillis(), archivedBatch, historyBytes);
+    Retention unpinned = new Retention(pinned.floorBatch(), pinned.floorBatch(), archivedBatch, historyBytes);
     compactionTasks.submitTask(
-        () -> sink.compactStorage(retention),
+        () -> sink.compactStorage(sink instanceof FileSink files && files.isDiskShort() ? unpinned : pinned),
         moreDue -> {
           compacting = false;
           if (moreDue) {

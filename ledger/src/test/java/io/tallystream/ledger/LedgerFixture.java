@@ -1,5 +1,9 @@
 package io.tallystream.ledger;
 
+import io.tallystream.protocol.proto.QueryRequest;
+import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.protocol.transport.Requests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.ledger.read.BatchDetails;
@@ -244,6 +248,15 @@ final class LedgerFixture {
     simulator.runUntil("the read to end", TIMEOUT_MILLIS, () -> !answers.isEmpty());
     assertThat(answers).hasSize(1);
     return answers.get(0);
+  }
+
+  /** Sends {@code query} from the node of {@code senderShard}, and ignores the result. */
+  void sendQuery(int senderShard, ShardQuery.Builder query) {
+    String sender = "ledger-" + senderShard;
+    Envelope.Builder request = Envelope.newBuilder().setLedger(LedgerMessage.newBuilder().setQueryRequest(QueryRequest.newBuilder().setQuery(query)));
+    Requests.Target target = new Requests.Target("ledger-" + query.getShardIndex(), Priority.QUERY, Requests.Deadline.SHORT);
+    getHost(sender).getEnvironment().getEventLoop()
+        .execute(() -> messengers.get(sender).getRequests().sendRequest(target, request, response -> {}, () -> {}));
   }
 
   Answer<LedgerStatus> readStatus(int shard) {

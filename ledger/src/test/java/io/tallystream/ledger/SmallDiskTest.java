@@ -1,5 +1,8 @@
 package io.tallystream.ledger;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.runtime.log.ReserveFile;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.io.IOException;
@@ -43,6 +46,22 @@ class SmallDiskTest {
 
     ledger.publishThrough(12);
     ledger.checkLedger(1, 12);
+  }
+
+  /** A scan renews its pin with a PROGRESS query, and a seed with COPY_HEAD. */
+  @ParameterizedTest
+  @EnumSource(names = {"PROGRESS", "COPY_HEAD", "COPY_COMMITS"})
+  void deletesPinnedHistoryInsteadOfFillingTheDisk(ShardQuery.Kind kind) {
+    LedgerFixture ledger = new LedgerFixture(1, 2, Map.of());
+    ledger.getHost("ledger-0").getDisk().setCapacityBytes(CAPACITY_BYTES);
+
+    for (long batch = 1; batch <= 400; batch++) {
+      ledger.publishThrough(batch);
+      ledger.sendQuery(1, ShardQuery.newBuilder().setKind(kind).setBatch(1));
+      ledger.simulator.runFor(500);
+    }
+
+    assertThat(ledger.getMetric("ledger-0", "ledger_storage_failures_total")).isZero();
   }
 
   @Test

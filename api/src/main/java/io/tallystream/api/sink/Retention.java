@@ -5,7 +5,7 @@ package io.tallystream.api.sink;
  *
  * @param floorBatch totals must stay readable as of this batch and every later one
  * @param pinnedBatch at most {@code floorBatch}: the oldest batch of a running scan, which should
- *     stay readable unless that takes twice the space of {@code historyBytes}
+ *     stay readable unless that takes twice the space of {@code historyBytes} or the disk is short
  * @param archivedBatch the history of later batches must be kept whatever its size
  * @param historyBytes the size above which the oldest history is deleted
  */

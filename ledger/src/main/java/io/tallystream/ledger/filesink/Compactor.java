@@ -67,12 +67,22 @@ final class Compactor {
   /** Returns whether a partition was merged or verified. */
   boolean runStep(Retention retention) throws IOException {
     trimHistory(retention);
+    if (isDiskShort()) {
+      cleaner.deleteUnreferencedFiles();
+      cleaner.deleteRecycledFiles();
+    }
     files.compactIndexIfDue();
     boolean merged = mergeNextPartition(retention);
     if (stepCount++ % STEPS_PER_CLEANUP == 0) {
       cleaner.deleteUnreferencedFiles();
     }
     return files.verifyNextPartition() || merged;
+  }
+
+  /** Returns whether about half of the space is gone that {@link #trimHistory} tries to keep free. */
+  boolean isDiskShort() throws IOException {
+    long fileCount = Math.min(files.commitLog.listFileIds().size(), RESERVED_FILE_COUNT);
+    return context.disk().getUsableBytes() < fileCount * context.fileBytes() / 2;
   }
 
   private void trimHistory(Retention retention) throws IOException {

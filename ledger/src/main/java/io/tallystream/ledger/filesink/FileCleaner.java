@@ -1,5 +1,6 @@
 package io.tallystream.ledger.filesink;
 
+import java.util.List;
 import io.tallystream.ledger.store.DataLog;
 import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.StoredSnapshot;
@@ -91,6 +92,12 @@ final class FileCleaner {
     files.commitLog.deleteFilesBefore(firstCommitFileId);
     sparseSnapshotFileId = snapshots.deleteFiles(files.getImageFileId());
     sparseStateFileId = states.deleteFiles(0);
+  }
+
+  void deleteRecycledFiles() throws IOException {
+    for (DataLog log : List.of(files.commitLog, files.snapshotLog, files.stateLog)) {
+      log.deleteRecycledFiles();
+    }
   }
 
   private static boolean usesFile(StoredSnapshot snapshot, long fileId) {

@@ -368,6 +368,11 @@ public final class FileSink implements StateSink {
     }
   }
 
+  /** Returns whether the disk has no space for history that only a scan or a copy needs. */
+  public boolean isDiskShort() throws IOException {
+    return compactor.isDiskShort();
+  }
+
   @Override
   public boolean compactStorage(Retention retention) throws IOException {
     archivedBatch = retention.archivedBatch();

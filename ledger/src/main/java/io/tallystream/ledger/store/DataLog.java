@@ -100,6 +100,10 @@ public final class DataLog implements Closeable {
     }
   }
 
+  public void deleteRecycledFiles() throws IOException {
+    log.deleteRecycledFiles();
+  }
+
   @Override
   public void close() throws IOException {
     log.close();
