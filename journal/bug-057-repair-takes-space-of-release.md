@@ -9,4 +9,4 @@ A copy command now says whether the copy is spare, that is, whether the data is 
 The leader has a worker delete all but one image of a partition and batch. Images of earlier unreleased batches are left alone: a release that is in flight may name one, and the next release deletes them.
 The cost: on nearly full disks, data keeps two copies until a release has made space.
 
-`FullDiskTest.leavesReserveFreeWhenRepairingThirdCopies` and `keepsOneImageOfRetriedCheckpoint` show it.
+`BlockStorageTest.repairsOnlyRequiredCopiesWithinTheReserve` and `FullDiskTest.keepsOneImageOfRetriedCheckpoint` show it.

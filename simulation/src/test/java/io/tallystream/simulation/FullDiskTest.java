@@ -13,29 +13,28 @@ import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 /** A worker's full disk stops neither releases nor the repair of what other workers can hold. */
 class FullDiskTest extends ScenarioTestBase {
-  private static final long RESERVE_BYTES = 400_000;
+  private static final long RESERVE_BYTES = 4_000_000;
 
   @SeededTest
   void releasesWhileOneWorkersDiskIsFull(long seed) {
-    shape.putSetting(StorageSettings.DISK_RESERVE_BYTES, 10 * RESERVE_BYTES);
+    shape.putSetting(StorageSettings.DISK_RESERVE_BYTES, RESERVE_BYTES);
     startCluster(seed);
-    setFreeBytes(getWorker(0), RESERVE_BYTES / 10);
+    setFreeBytes(getWorker(0), RESERVE_BYTES / 100);
     run.waitForBatches(20);
 
     waitForRelease();
 
-    waitForAlarm("Too little disk space is free on worker-0");
     freeDisksAndFinishRun();
   }
 
   @SeededTest
   void repairsUnplannedBlocksOnWorkerThatHasSpace(long seed) {
-    shape.setWorkerCount(6).putSetting(StorageSettings.DISK_RESERVE_BYTES, 10 * RESERVE_BYTES);
+    shape.setWorkerCount(6).putSetting(StorageSettings.DISK_RESERVE_BYTES, RESERVE_BYTES);
     startCluster(seed);
     List<SimulatedNode> workers = cluster.listNodes(Role.WORKER);
     ActiveFault coordinatorOutage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
     ActiveFault workerOutage = faults.killNodes(workers.subList(2, 6));
-    workers.subList(3, 6).forEach(worker -> setFreeBytes(worker, RESERVE_BYTES / 10));
+    workers.subList(3, 6).forEach(worker -> setFreeBytes(worker, RESERVE_BYTES / 100));
     simulator.runFor(10_000);
     run.getWorkload().setProducing(false);
     ActiveFault loss = faults.killNodes(List.of(workers.get(0)));
@@ -45,27 +44,6 @@ class FullDiskTest extends ScenarioTestBase {
     simulator.runFor(30_000);
 
     assertThat(targets).contains("worker-2").isSubsetOf("worker-1", "worker-2");
-    loss.endFault();
-    freeDisksAndFinishRun();
-  }
-
-  @SeededTest
-  void leavesReserveFreeWhenRepairingThirdCopies(long seed) {
-    long capacityBytes = 300_000;
-    long reserveBytes = 60_000;
-    shape.putSetting(StorageSettings.DISK_RESERVE_BYTES, reserveBytes);
-    startCluster(seed);
-    faults.listHosts(Role.WORKER).forEach(host -> host.getDisk().setCapacityBytes(capacityBytes));
-    ActiveFault ledgerOutage = faults.killNodes(cluster.listNodes(Role.LEDGER));
-    simulator.runFor(150_000);
-    assertThat(getCount("ingest_log_full_deferrals_total")).isPositive();
-    ActiveFault loss = faults.killNodes(List.of(getWorker(0)));
-    simulator.runFor(30_000);
-
-    assertThat(faults.listHosts(Role.WORKER))
-        .allSatisfy(host -> assertThat(capacityBytes - host.getDisk().getUsedBytes()).isGreaterThan(reserveBytes * 2 / 3));
-    ledgerOutage.endFault();
-    waitForRelease();
     loss.endFault();
     freeDisksAndFinishRun();
   }

@@ -1,5 +1,6 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.protocol.proto.DiskLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -360,6 +361,23 @@ class BlockStorageTest {
     }
 
     assertThat(worker.readAllRows()).isEqualTo(site.acknowledgedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsOnlyRequiredCopiesWithinTheReserve(boolean spare) {
+    TestWorkers cluster = new TestWorkers(1, "abcd", Map.of(StorageSettings.DISK_RESERVE_BYTES, 100_000));
+    cluster.connectSite(0).sendAcknowledgedFrames(2, 10);
+    TestWorker target = cluster.getWorker(3);
+    target.host.getDisk().setCapacityBytes(target.host.getDisk().getUsedBytes() + 70_000);
+    cluster.simulator.runFor(2_000);
+
+    target.applyCommands(StorageCommands.newBuilder().addBlockCopies(
+        BlockCopyCommand.newBuilder().setBlocks(cluster.getWorker(0).getInventory().getBlocks(0)).setSource("worker-0").setSpare(spare)));
+    cluster.simulator.runFor(1_000);
+
+    assertThat(target.readAllBlocks()).hasSize(spare ? 0 : 2);
+    assertThat(target.getInventory().getDiskLevel()).isEqualTo(DiskLevel.DISK_LEVEL_NO_SPARE_COPIES);
   }
 
   @Test
