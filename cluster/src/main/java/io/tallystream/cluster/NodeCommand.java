@@ -1,7 +1,5 @@
 package io.tallystream.cluster;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.JvmDefaults;
 import io.tallystream.cluster.node.NodeMain;
@@ -16,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Builds the {@code java} command line of a node. */
 public final class NodeCommand {
@@ -69,7 +69,8 @@ public final class NodeCommand {
     try (InputStream directives = NodeCommand.class.getResourceAsStream(DIRECTIVES_NAME)) {
       OwnerOnlyFiles.writeBytes(file, directives.readAllBytes());
     } catch (IOException failure) {
-      LOGGER.warn("Starting without compiler directives: cannot write {}: {}", file, failure.toString());
+      LOGGER.warn(
+          "Starting without compiler directives: cannot write {}: {}", file, failure.toString());
       return List.of();
     }
     return List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + file);

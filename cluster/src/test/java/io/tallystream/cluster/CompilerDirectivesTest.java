@@ -1,19 +1,19 @@
 package io.tallystream.cluster;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The JVM ignores a directive that matches nothing, so a rename would silently cost CPU. */
 class CompilerDirectivesTest {
@@ -24,7 +24,8 @@ class CompilerDirectivesTest {
   @Test
   void omitsDirectivesThatCannotBeWritten(@TempDir Path directory) throws IOException {
     assertThat(NodeCommand.writeCompilerDirectives(directory)).hasSize(2);
-    assertThat(NodeCommand.writeCompilerDirectives(Files.createFile(directory.resolve("file")))).isEmpty();
+    assertThat(NodeCommand.writeCompilerDirectives(Files.createFile(directory.resolve("file"))))
+        .isEmpty();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tallystream.ledger;
 
-import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
@@ -12,6 +11,7 @@ import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.copy.CopyFollower;
 import io.tallystream.ledger.copy.StateServer;
+import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.read.OldestReadableVersion;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.store.StorageTasks;
@@ -256,10 +256,14 @@ final class ShardSession {
   private void compactSink() {
     compacting = true;
     long archivedBatch = archive.getArchivedBatch();
-    Retention pinned = floor.getRetention(eventLoop.getMonotonicMillis(), archivedBatch, historyBytes);
-    Retention unpinned = new Retention(pinned.floorBatch(), pinned.floorBatch(), archivedBatch, historyBytes);
+    Retention pinned =
+        floor.getRetention(eventLoop.getMonotonicMillis(), archivedBatch, historyBytes);
+    Retention unpinned =
+        new Retention(pinned.floorBatch(), pinned.floorBatch(), archivedBatch, historyBytes);
     compactionTasks.submitTask(
-        () -> sink.compactStorage(sink instanceof FileSink files && files.isDiskShort() ? unpinned : pinned),
+        () ->
+            sink.compactStorage(
+                sink instanceof FileSink files && files.isDiskShort() ? unpinned : pinned),
         moreDue -> {
           compacting = false;
           if (moreDue) {

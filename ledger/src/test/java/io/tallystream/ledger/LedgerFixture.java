@@ -1,9 +1,5 @@
 package io.tallystream.ledger;
 
-import io.tallystream.protocol.proto.QueryRequest;
-import io.tallystream.protocol.proto.LedgerMessage;
-import io.tallystream.protocol.proto.ShardQuery;
-import io.tallystream.protocol.transport.Requests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.ledger.read.BatchDetails;
@@ -22,15 +18,19 @@ import io.tallystream.protocol.proto.Discard;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
+import io.tallystream.protocol.proto.QueryRequest;
 import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
@@ -253,10 +253,23 @@ final class LedgerFixture {
   /** Sends {@code query} from the node of {@code senderShard}, and ignores the result. */
   void sendQuery(int senderShard, ShardQuery.Builder query) {
     String sender = "ledger-" + senderShard;
-    Envelope.Builder request = Envelope.newBuilder().setLedger(LedgerMessage.newBuilder().setQueryRequest(QueryRequest.newBuilder().setQuery(query)));
-    Requests.Target target = new Requests.Target("ledger-" + query.getShardIndex(), Priority.QUERY, Requests.Deadline.SHORT);
-    getHost(sender).getEnvironment().getEventLoop()
-        .execute(() -> messengers.get(sender).getRequests().sendRequest(target, request, response -> {}, () -> {}));
+    Envelope.Builder request =
+        Envelope.newBuilder()
+            .setLedger(
+                LedgerMessage.newBuilder()
+                    .setQueryRequest(QueryRequest.newBuilder().setQuery(query)));
+    Requests.Target target =
+        new Requests.Target(
+            "ledger-" + query.getShardIndex(), Priority.QUERY, Requests.Deadline.SHORT);
+    getHost(sender)
+        .getEnvironment()
+        .getEventLoop()
+        .execute(
+            () ->
+                messengers
+                    .get(sender)
+                    .getRequests()
+                    .sendRequest(target, request, response -> {}, () -> {}));
   }
 
   Answer<LedgerStatus> readStatus(int shard) {

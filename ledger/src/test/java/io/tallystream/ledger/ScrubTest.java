@@ -1,9 +1,9 @@
 package io.tallystream.ledger;
 
-import io.tallystream.simulation.runtime.SimulatedHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.ledger.read.RowQuery;
+import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,11 @@ class ScrubTest {
   void repairsBadSectorButErasesNothingWhileAllReadsFail(boolean allReadsFail) {
     LedgerFixture ledger = publishAndScrub();
     SimulatedHost host = ledger.getHost("ledger-0");
-    String fileName = host.getDisk().listFiles().stream().filter(name -> name.contains("final-rows")).findFirst().orElseThrow();
+    String fileName =
+        host.getDisk().listFiles().stream()
+            .filter(name -> name.contains("final-rows"))
+            .findFirst()
+            .orElseThrow();
     host.killProcess();
     host.getDisk().setUnreadablePages((name, pageIndex) -> allReadsFail || name.equals(fileName));
     host.restartProcess();
@@ -106,7 +110,8 @@ class ScrubTest {
     ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 61);
 
     ledger.checkLedger(1, 61);
-    assertThat(ledger.getMetric("ledger-0", "ledger_audit_damage_total") == 0).isEqualTo(allReadsFail);
+    assertThat(ledger.getMetric("ledger-0", "ledger_audit_damage_total") == 0)
+        .isEqualTo(allReadsFail);
   }
 
   @Test

@@ -1,17 +1,17 @@
 package io.tallystream.ledger;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tallystream.protocol.proto.ShardQuery;
-import io.tallystream.runtime.log.ReserveFile;
-import io.tallystream.simulation.runtime.SimulatedHost;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.runtime.log.ReserveFile;
 import io.tallystream.simulation.runtime.SimulatedDisk;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SmallDiskTest {
   private static final List<String> HOLDERS =

@@ -1,16 +1,18 @@
 package io.tallystream.simulation;
 
-import io.tallystream.simulation.fault.Faults.ActiveFault;
-import io.tallystream.protocol.proto.CheckpointRef;
-import io.tallystream.simulation.runtime.MessageFaults;
-import io.tallystream.worker.context.StorageSettings;
-import io.tallystream.simulation.runtime.SimulatedDisk;
-import io.tallystream.simulation.cluster.SimulatedNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallystream.protocol.config.Role;
-import java.util.stream.Collectors;
+import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.runtime.MessageFaults;
+import io.tallystream.simulation.runtime.SimulatedDisk;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Collectors;
+
 /** A worker's full disk stops neither releases nor the repair of what other workers can hold. */
 class FullDiskTest extends ScenarioTestBase {
   private static final long RESERVE_BYTES = 4_000_000;
@@ -24,6 +26,7 @@ class FullDiskTest extends ScenarioTestBase {
 
     waitForRelease();
 
+    waitForAlarm("Too little disk space is free on worker-0");
     freeDisksAndFinishRun();
   }
 
@@ -53,18 +56,31 @@ class FullDiskTest extends ScenarioTestBase {
     shape.setWorkerCount(3);
     startCluster(seed);
     MessageFaults.Interceptor dropOffers =
-        message -> message.envelope().getStorage().hasCheckpointOffer() && message.recipient().equals("worker-2");
+        message ->
+            message.envelope().getStorage().hasCheckpointOffer()
+                && message.recipient().equals("worker-2");
     cluster.getMessageFaults().addInterceptor(dropOffers);
     run.waitForBatches(2);
     run.getWorkload().setProducing(false);
     simulator.runFor(15_000);
 
     List<CheckpointRef> checkpoints =
-        waitForMessage(message -> message.sender().equals("worker-0") && message.envelope().getWorkerReport().hasStorage())
-            .envelope().getWorkerReport().getStorage().getCheckpointsList();
+        waitForMessage(
+                message ->
+                    message.sender().equals("worker-0")
+                        && message.envelope().getWorkerReport().hasStorage())
+            .envelope()
+            .getWorkerReport()
+            .getStorage()
+            .getCheckpointsList();
 
     // A second image is listed until the next poll deletes it.
-    assertThat(checkpoints.stream().collect(Collectors.groupingBy(checkpoint -> List.of(checkpoint.getPartition(), checkpoint.getBatch()))).values())
+    assertThat(
+            checkpoints.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        checkpoint -> List.of(checkpoint.getPartition(), checkpoint.getBatch())))
+                .values())
         .isNotEmpty()
         .allSatisfy(images -> assertThat(images).hasSizeLessThanOrEqualTo(2));
     cluster.getMessageFaults().removeInterceptor(dropOffers);
@@ -73,12 +89,14 @@ class FullDiskTest extends ScenarioTestBase {
 
   private List<String> recordCopyTargets() {
     List<String> targets = new ArrayList<>();
-    cluster.getMessageFaults().addSendListener(
-        message -> {
-          if (message.envelope().getWorkerPoll().getStorage().getBlockCopiesCount() > 0) {
-            targets.add(message.recipient());
-          }
-        });
+    cluster
+        .getMessageFaults()
+        .addSendListener(
+            message -> {
+              if (message.envelope().getWorkerPoll().getStorage().getBlockCopiesCount() > 0) {
+                targets.add(message.recipient());
+              }
+            });
     return targets;
   }
 
@@ -93,7 +111,9 @@ class FullDiskTest extends ScenarioTestBase {
   }
 
   private void freeDisksAndFinishRun() {
-    faults.listHosts(Role.WORKER).forEach(host -> host.getDisk().setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
+    faults
+        .listHosts(Role.WORKER)
+        .forEach(host -> host.getDisk().setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
     run.finishRun();
   }
 }

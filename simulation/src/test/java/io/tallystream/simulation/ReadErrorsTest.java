@@ -1,14 +1,16 @@
 package io.tallystream.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.model.WindowedUsageModel;
-import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.simulation.runtime.SimulatedDisk;
-import io.tallystream.simulation.cluster.SimulatedNode;
-import io.tallystream.protocol.config.Role;
-import java.util.function.BiPredicate;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.BiPredicate;
+
 /** Reads that fail with an I/O error, for a while or on a bad sector, lose nothing. */
 class ReadErrorsTest extends ScenarioTestBase {
   @SeededTest

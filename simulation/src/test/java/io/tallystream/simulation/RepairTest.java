@@ -250,7 +250,10 @@ class RepairTest extends ScenarioTestBase {
     for (String prefix : List.of("metadata-log", "metadata-snapshot")) {
       for (SimulatedNode coordinator : coordinators) {
         for (int partIndex = 0; partIndex < 4; partIndex++) {
-          coordinator.getHost().getDisk().flipRandomBit(name -> name.startsWith(prefix), partIndex, 8);
+          coordinator
+              .getHost()
+              .getDisk()
+              .flipRandomBit(name -> name.startsWith(prefix), partIndex, 8);
         }
       }
       simulator.runFor(125_000);

@@ -1,17 +1,18 @@
 package io.tallystream.cluster.node;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.log.DirectoryIdentity;
 import io.tallystream.runtime.log.ReserveFile;
-import io.tallystream.runtime.TaskExecutor;
-import io.tallystream.runtime.NodeEnvironment;
-import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.process.FileSystemDisk;
-import java.util.Optional;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Watches the data directory of a running node, which would otherwise go on writing, reading and
  * counting deleted files through its open descriptors. It also keeps the {@link ReserveFile}.
@@ -45,13 +46,18 @@ final class DirectoryMonitor {
 
   private void scheduleCheck(NodeEnvironment environment, TaskExecutor executor) {
     Runnable scheduleNext = () -> scheduleCheck(environment, executor);
-    environment.getEventLoop().schedule(INTERVAL_MILLIS,
-        () -> executor.submitTask(this::checkDirectory,
-            loss -> loss.ifPresentOrElse(environment::haltNode, scheduleNext),
-            failure -> {
-              LOGGER.warn("Cannot check the data directory: {}", failure.toString());
-              scheduleNext.run();
-            }));
+    environment
+        .getEventLoop()
+        .schedule(
+            INTERVAL_MILLIS,
+            () ->
+                executor.submitTask(
+                    this::checkDirectory,
+                    loss -> loss.ifPresentOrElse(environment::haltNode, scheduleNext),
+                    failure -> {
+                      LOGGER.warn("Cannot check the data directory: {}", failure.toString());
+                      scheduleNext.run();
+                    }));
   }
 
   /** Returns the reason to halt, if there is one. */
@@ -59,10 +65,14 @@ final class DirectoryMonitor {
     Optional<Path> lostFile = disk.findLostFile();
     if (lostFile.isEmpty()) {
       long reserveBytes = node.role() == Role.WORKER ? WORKER_RESERVE_BYTES : INDEX_RESERVE_BYTES;
-      ReserveFile.createIfMissing(disk, Math.min(reserveBytes, disk.getCapacityBytes() / CAPACITY_DIVISOR));
+      ReserveFile.createIfMissing(
+          disk, Math.min(reserveBytes, disk.getCapacityBytes() / CAPACITY_DIVISOR));
       return Optional.empty();
     }
-    IOException loss = new IOException("%s was deleted or replaced while the node ran; start the node again, and it fetches what it lacks".formatted(lostFile.get()));
+    IOException loss =
+        new IOException(
+            "%s was deleted or replaced while the node ran; start the node again, and it fetches what it lacks"
+                .formatted(lostFile.get()));
     try {
       DirectoryIdentity.restoreIfMissing(disk, identity, node.name());
     } catch (IOException failure) {

@@ -1,6 +1,5 @@
 package io.tallystream.cluster.node;
 
-import io.tallystream.runtime.log.ReserveFile;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobFiles;
@@ -16,6 +15,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.NodeRefusedException;
 import io.tallystream.runtime.log.DirectoryIdentity;
+import io.tallystream.runtime.log.ReserveFile;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import io.tallystream.runtime.security.AdminSecret;
 import io.tallystream.runtime.security.Credential;

@@ -194,7 +194,10 @@ final class CommandExecutor {
         .outbox
         .getStorageCommands(copy.target().name)
         .addBlockCopies(
-            BlockCopyCommand.newBuilder().setBlocks(copy.blocks()).setSource(copy.source().name).setSpare(copy.spare()));
+            BlockCopyCommand.newBuilder()
+                .setBlocks(copy.blocks())
+                .setSource(copy.source().name)
+                .setSpare(copy.spare()));
     countEvent("block_copy_orders_total", "Commands to copy blocks that lack a copy.");
   }
 
@@ -205,7 +208,8 @@ final class CommandExecutor {
         .addCheckpointCopies(
             CheckpointCopyCommand.newBuilder()
                 .setCheckpoint(copy.source().checkpoint())
-                .setSource(copy.source().replica().name).setSpare(copy.spare()));
+                .setSource(copy.source().replica().name)
+                .setSpare(copy.spare()));
     countEvent("checkpoint_copy_orders_total", "Commands to copy a checkpoint to another worker.");
   }
 

@@ -28,6 +28,7 @@ import io.tallystream.coordinator.leader.polling.WorkerPoller;
 import io.tallystream.coordinator.leader.replan.PoisonSearch;
 import io.tallystream.coordinator.leader.replan.ReplanProposer;
 import io.tallystream.coordinator.leader.replication.CheckpointPolicy;
+import io.tallystream.coordinator.leader.replication.DiskAlarmPolicy;
 import io.tallystream.coordinator.leader.replication.ReleasePolicy;
 import io.tallystream.coordinator.leader.replication.RepairPolicy;
 import io.tallystream.coordinator.leader.resends.ResendVerifier;
@@ -343,6 +344,7 @@ public final class Leader {
     if (poller.getLastFullRoundMillis() >= state.repair.getRoundMillis()) {
       executor.applyPolicy(RepairPolicy::new);
     }
+    new DiskAlarmPolicy(state).planCommands().forEach(executor::executeCommand);
     executor.applyPolicy(CheckpointPolicy::new);
     state.checkpointProgress.finishRound(
         context.metadata.getReleasedBatch(), state.publication.getPublishedBatch(), nowMillis);

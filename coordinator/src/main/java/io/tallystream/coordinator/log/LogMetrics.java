@@ -45,7 +45,10 @@ final class LogMetrics {
     damagedRecoveries =
         metrics.getMetric(
             "metadata_damaged_recoveries_total", "Starts that lost entries to damaged files");
-    damagedSnapshots = metrics.getMetric("metadata_snapshot_damage_total", "Damaged snapshots that were written again from memory");
+    damagedSnapshots =
+        metrics.getMetric(
+            "metadata_snapshot_damage_total",
+            "Damaged snapshots that were written again from memory");
     suppressedPings =
         metrics.getMetric(
             "metadata_suppressed_pings_total", "Heartbeats omitted because the disk was stalled");

@@ -1,7 +1,5 @@
 package io.tallystream.coordinator.log;
 
-import org.jspecify.annotations.Nullable;
-import io.tallystream.runtime.log.UnreadableDataException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.RaftEntry;
@@ -10,11 +8,13 @@ import io.tallystream.protocol.proto.RaftPosition;
 import io.tallystream.protocol.proto.RaftTermState;
 import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
+import io.tallystream.runtime.log.UnreadableDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the log files. A lost record may have replaced earlier entries, so only the entries after

@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.log;
 
-import io.tallystream.runtime.log.UnreadableDataException;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -17,6 +16,7 @@ import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
+import io.tallystream.runtime.log.UnreadableDataException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ final class LogStore implements RaftStore {
       Snapshot snapshot,
       List<RaftEntry> entries,
       boolean damaged,
- Optional<UnreadableDataException> readFailure) {
+      Optional<UnreadableDataException> readFailure) {
     RaftPosition getLastEntry() {
       return entries.isEmpty()
           ? snapshot.position()
@@ -103,7 +103,8 @@ final class LogStore implements RaftStore {
         store.syncChanges();
       }
     }
-    return new Recovered(store, store.termState, snapshot, entries.orElse(List.of()), damaged, readFailure);
+    return new Recovered(
+        store, store.termState, snapshot, entries.orElse(List.of()), damaged, readFailure);
   }
 
   SnapshotStore getSnapshotStore() {

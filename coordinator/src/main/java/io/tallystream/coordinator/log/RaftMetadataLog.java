@@ -88,7 +88,10 @@ public final class RaftMetadataLog implements MetadataLog {
       LOGGER.warn("The metadata log is damaged; the leader will send the lost entries");
     }
     recovered = stored;
-    stored.readFailure().ifPresent(failure -> loop.schedule(UNREADABLE_LOG_TIMEOUT_MILLIS, () -> haltUnlessOpen(failure)));
+    stored
+        .readFailure()
+        .ifPresent(
+            failure -> loop.schedule(UNREADABLE_LOG_TIMEOUT_MILLIS, () -> haltUnlessOpen(failure)));
     int term = gate.raiseTermState(stored.termState(), stored.getLastEntry()).getTerm();
     view = new ReplicaView(term, Optional.empty(), stored.getLastEntry(), 0, 0);
     messenger.setHandler(
@@ -179,7 +182,10 @@ public final class RaftMetadataLog implements MetadataLog {
   /** The next start reads the log again, which may succeed. */
   private void haltUnlessOpen(IOException failure) {
     if (!gate.isOpen()) {
-      environment.haltNode(new IOException("No leader can replace the unreadable metadata log: " + failure.getMessage(), failure));
+      environment.haltNode(
+          new IOException(
+              "No leader can replace the unreadable metadata log: " + failure.getMessage(),
+              failure));
     }
   }
 
@@ -287,7 +293,9 @@ public final class RaftMetadataLog implements MetadataLog {
 
   private void handleProbeResponse(String sender, RaftMessage message) {
     // Unreadable entries are given up only once a quorum of the other members has replaced them.
-    if (recovered != null && recovered.readFailure().isPresent() && !message.getProbeResponse().getBarrier()) {
+    if (recovered != null
+        && recovered.readFailure().isPresent()
+        && !message.getProbeResponse().getBarrier()) {
       return;
     }
     boolean wasOpen = gate.isOpen();

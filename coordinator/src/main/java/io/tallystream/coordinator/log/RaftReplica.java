@@ -271,8 +271,11 @@ final class RaftReplica {
 
   private void scrubStore() {
     scrubber.startPass();
-    submitStep(() -> compactor.startSnapshotIfBehind(state.log(), state.lastApplied())
-         .ifPresent(position -> effects.add(() -> takeSnapshot(position))));
+    submitStep(
+        () ->
+            compactor
+                .startSnapshotIfBehind(state.log(), state.lastApplied())
+                .ifPresent(position -> effects.add(() -> takeSnapshot(position))));
   }
 
   /** Runs on the main loop, directly after the entry at {@code position} was applied. */

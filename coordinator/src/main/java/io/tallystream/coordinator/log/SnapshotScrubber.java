@@ -1,11 +1,12 @@
 package io.tallystream.coordinator.log;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.EventLoop;
-import java.util.Optional;
+import io.tallystream.runtime.TaskExecutor;
 import java.io.IOException;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Verifies the stored snapshot in the background, since later snapshots refer to its chunks and
  * only a start reads them otherwise. Used on the main loop.
@@ -28,7 +29,9 @@ final class SnapshotScrubber {
   }
 
   void scheduleStep() {
-    loop.schedule(STEP_MILLIS, () -> executor.submitTask(() -> store.scrubRecords(STEP_BYTES), this::finishStep));
+    loop.schedule(
+        STEP_MILLIS,
+        () -> executor.submitTask(() -> store.scrubRecords(STEP_BYTES), this::finishStep));
   }
 
   void startPass() {

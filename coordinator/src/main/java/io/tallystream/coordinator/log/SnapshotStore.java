@@ -1,9 +1,5 @@
 package io.tallystream.coordinator.log;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Optional;
-import io.tallystream.runtime.log.UnreadableDataException;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
@@ -12,12 +8,16 @@ import io.tallystream.protocol.proto.RaftSnapshotChunk;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
+import io.tallystream.runtime.log.UnreadableDataException;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,8 @@ final class SnapshotStore {
   private static final int MAX_FILE_BYTES_PER_USED_BYTE = 4;
 
   /** A store and its newest complete snapshot, or {@link Snapshot#NONE}. */
-  record Recovered(SnapshotStore store, Snapshot snapshot, Optional<UnreadableDataException> readFailure) {}
+  record Recovered(
+      SnapshotStore store, Snapshot snapshot, Optional<UnreadableDataException> readFailure) {}
 
   private record Position(long fileId, long offset) {}
 

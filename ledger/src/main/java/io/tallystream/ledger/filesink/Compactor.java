@@ -79,7 +79,9 @@ final class Compactor {
     return files.verifyNextPartition() || merged;
   }
 
-  /** Returns whether about half of the space is gone that {@link #trimHistory} tries to keep free. */
+  /**
+   * Returns whether about half of the space is gone that {@link #trimHistory} tries to keep free.
+   */
   boolean isDiskShort() throws IOException {
     long fileCount = Math.min(files.commitLog.listFileIds().size(), RESERVED_FILE_COUNT);
     return context.disk().getUsableBytes() < fileCount * context.fileBytes() / 2;

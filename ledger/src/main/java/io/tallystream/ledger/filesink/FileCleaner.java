@@ -1,11 +1,11 @@
 package io.tallystream.ledger.filesink;
 
-import java.util.List;
 import io.tallystream.ledger.store.DataLog;
 import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.StoredSnapshot;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Deletes the files that the index does not refer to. Used by the compaction thread only. */

@@ -1,12 +1,12 @@
 package io.tallystream.ledger.store;
 
-import io.tallystream.runtime.log.DiskReads;
-import io.tallystream.runtime.Disk;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.proto.RecordReference;
+import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.runtime.log.DeletedRecordException;
+import io.tallystream.runtime.log.DiskReads;
 import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
 import java.io.Closeable;
@@ -56,7 +56,7 @@ public final class DataLog implements Closeable {
       return ByteSlice.EMPTY;
     }
     RecordLocation location =
-          new RecordLocation(reference.getFileId(), reference.getOffset(), reference.getLength());
+        new RecordLocation(reference.getFileId(), reference.getOffset(), reference.getLength());
     try {
       return DiskReads.readOrReportBadSector(disk, () -> log.readRecord(location));
     } catch (DeletedRecordException exception) {

@@ -1,7 +1,5 @@
 package io.tallystream.ledger.store;
 
-import io.tallystream.runtime.log.ReserveFile;
-import io.tallystream.runtime.log.UnreadableDataException;
 import com.google.protobuf.MessageLite;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -9,6 +7,8 @@ import io.tallystream.api.data.ByteWriter;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
+import io.tallystream.runtime.log.ReserveFile;
+import io.tallystream.runtime.log.UnreadableDataException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

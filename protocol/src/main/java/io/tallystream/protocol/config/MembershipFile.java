@@ -1,6 +1,5 @@
 package io.tallystream.protocol.config;
 
-import io.tallystream.runtime.log.DiskReads;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.Membership;
@@ -8,6 +7,7 @@ import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.log.AtomicFiles;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.runtime.log.DirectoryIdentity;
+import io.tallystream.runtime.log.DiskReads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

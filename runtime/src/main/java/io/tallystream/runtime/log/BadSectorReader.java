@@ -1,13 +1,14 @@
 package io.tallystream.runtime.log;
 
-import org.jspecify.annotations.Nullable;
-import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
 import io.tallystream.runtime.Disk;
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Reads a file during recovery, with zeros in the place of the pages that have a bad sector. */
 final class BadSectorReader {
   /** Each takes several slow reads, so a file with more ends the recovery. */
@@ -44,7 +45,8 @@ final class BadSectorReader {
       ByteWriter bytes = new ByteWriter(length);
       while (bytes.getLength() < length) {
         long position = offset + bytes.getLength();
-        bytes.writeBytes(readWithinPage(position, countPageBytes(position, offset + length), failure));
+        bytes.writeBytes(
+            readWithinPage(position, countPageBytes(position, offset + length), failure));
       }
       return bytes.asSlice();
     }
@@ -54,7 +56,8 @@ final class BadSectorReader {
   void rewriteBytes(long offset, int length) throws IOException {
     ByteSlice bytes = readBytes(offset, length);
     for (int index = 0; index < length; ) {
-      int count = badPageIndexes.isEmpty() ? length : countPageBytes(offset + index, offset + length);
+      int count =
+          badPageIndexes.isEmpty() ? length : countPageBytes(offset + index, offset + length);
       if (!isOnBadPage(offset + index)) {
         file.handle().writeBytes(offset + index, bytes.slice(index, count));
       }

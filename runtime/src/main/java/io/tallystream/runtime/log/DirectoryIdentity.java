@@ -70,7 +70,8 @@ public final class DirectoryIdentity {
   }
 
   /** Marks a directory again whose identity file was deleted while its node ran. */
-  public static void restoreIfMissing(Disk disk, String clusterId, String nodeName) throws IOException {
+  public static void restoreIfMissing(Disk disk, String clusterId, String nodeName)
+      throws IOException {
     List<String> names = disk.listFiles();
     if (names.stream().noneMatch(name -> name.startsWith(NAME_PREFIX))) {
       disk.openFile(formatName(FORMAT_VERSION, formatOwner(clusterId, nodeName))).close();
@@ -80,7 +81,7 @@ public final class DirectoryIdentity {
 
   private static String formatOwner(String clusterId, String nodeName) {
     return "cluster=%s,node=%s"
-            .formatted(URLEncoder.encode(clusterId, UTF_8), URLEncoder.encode(nodeName, UTF_8));
+        .formatted(URLEncoder.encode(clusterId, UTF_8), URLEncoder.encode(nodeName, UTF_8));
   }
 
   private static MismatchException createMismatch(String fileName, String expectedOwner) {

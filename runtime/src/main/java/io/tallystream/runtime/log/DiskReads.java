@@ -1,11 +1,12 @@
 package io.tallystream.runtime.log;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.runtime.DiskFile;
 import io.tallystream.runtime.Disk;
-import java.nio.channels.ClosedChannelException;
+import io.tallystream.runtime.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+
 /** Classifies failed reads: a bad sector is permanent, while a failing device may recover. */
 public final class DiskReads {
   static final int PAGE_BYTES = 4096;

@@ -1,7 +1,7 @@
 package io.tallystream.runtime.log;
 
-import io.tallystream.runtime.Disk;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,8 @@ final class LogFileScanner {
   /**
    * @param sealed whether a later file exists, which implies that this one was completely synced
    */
-  LogFileScanner(Disk disk, LogFile file, boolean sealed, RecordLog.Visitor visitor) throws IOException {
+  LogFileScanner(Disk disk, LogFile file, boolean sealed, RecordLog.Visitor visitor)
+      throws IOException {
     this.file = file;
     this.reader = new BadSectorReader(disk, file);
     this.fileSize = file.handle().getSize();
@@ -93,7 +94,9 @@ final class LogFileScanner {
 
   private boolean visitRecord(long offset, int length) throws IOException {
     ByteSlice payload =
-        offset + RecordHeader.BYTES + length <= fileSize ? file.verifyPayload(offset, reader.readBytes(offset, RecordHeader.BYTES + length)) : null;
+        offset + RecordHeader.BYTES + length <= fileSize
+            ? file.verifyPayload(offset, reader.readBytes(offset, RecordHeader.BYTES + length))
+            : null;
     if (payload == null) {
       return false;
     }
@@ -108,7 +111,12 @@ final class LogFileScanner {
     while (current != null && syncedOffset <= offset) {
       syncedOffset = Math.max(syncedOffset, current.header().syncedOffset());
       int payloadLength = Math.max(0, current.header().length());
-      current = findHeader(file, reader::readBytes, fileSize, current.offset() + RecordHeader.BYTES + payloadLength);
+      current =
+          findHeader(
+              file,
+              reader::readBytes,
+              fileSize,
+              current.offset() + RecordHeader.BYTES + payloadLength);
     }
     return syncedOffset > offset;
   }
@@ -136,8 +144,8 @@ final class LogFileScanner {
   }
 
   /** Returns the first valid header at or after {@code startOffset}. */
-  private static @Nullable LocatedHeader findHeader(LogFile file, ByteSource source, long fileSize, long startOffset)
-      throws IOException {
+  private static @Nullable LocatedHeader findHeader(
+      LogFile file, ByteSource source, long fileSize, long startOffset) throws IOException {
     // Most searches end within a few bytes, so the window starts small.
     int stride = RecordHeader.BYTES;
     for (long base = startOffset; base + RecordHeader.BYTES <= fileSize; base += stride) {

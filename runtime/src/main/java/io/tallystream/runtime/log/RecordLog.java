@@ -1,9 +1,9 @@
 package io.tallystream.runtime.log;
 
-import io.tallystream.runtime.DiskFile;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Checksums;
 import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.DiskFile;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;

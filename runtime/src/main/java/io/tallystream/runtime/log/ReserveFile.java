@@ -1,9 +1,10 @@
 package io.tallystream.runtime.log;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.runtime.DiskFile;
 import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.DiskFile;
 import java.io.IOException;
+
 /**
  * Disk space that a node sets aside for opening its stores. They must write before they can delete
  * anything, which a full disk would otherwise prevent for good.

@@ -48,7 +48,9 @@ public final class TwoSlotFile {
         long offset = (long) slot * SLOT_BYTES;
         ByteSlice page;
         try {
-          page = DiskReads.readOrReportBadSector(disk, () -> DiskReads.readBytes(file, name, offset, SLOT_BYTES));
+          page =
+              DiskReads.readOrReportBadSector(
+                  disk, () -> DiskReads.readBytes(file, name, offset, SLOT_BYTES));
         } catch (CorruptDataException badSector) {
           continue;
         }

@@ -1,6 +1,7 @@
 package io.tallystream.runtime.log;
 
 import java.io.IOException;
+
 /**
  * A read has failed with an I/O error. Unlike after a {@link CorruptDataException}, the stored
  * bytes may be intact, so the caller must not delete them.

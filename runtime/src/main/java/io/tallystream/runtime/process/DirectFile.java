@@ -1,9 +1,5 @@
 package io.tallystream.runtime.process;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.sun.nio.file.ExtendedOpenOption;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.DiskFile;
@@ -11,7 +7,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,28 +1,28 @@
 package io.tallystream.runtime.process;
 
-import com.sun.nio.file.ExtendedOpenOption;
-import java.nio.file.OpenOption;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.io.UncheckedIOException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** A directory of the file system, locked against use by a second process. */
@@ -92,7 +92,9 @@ public final class FileSystemDisk implements Disk, Closeable {
     }
     for (Map.Entry<FileChannel, OpenFile> entry : openFiles.entrySet()) {
       Path path = resolveName(entry.getValue().name());
-      if (!hasFileKey(path, entry.getValue().fileKey()) && entry.getKey().isOpen() && openFiles.containsKey(entry.getKey())) {
+      if (!hasFileKey(path, entry.getValue().fileKey())
+          && entry.getKey().isOpen()
+          && openFiles.containsKey(entry.getKey())) {
         return Optional.of(path);
       }
     }
@@ -136,7 +138,8 @@ public final class FileSystemDisk implements Disk, Closeable {
           .sorted()
           .toList();
     } catch (UncheckedIOException failure) {
-      throw new IOException("cannot list %s: %s".formatted(directory, failure.getMessage()), failure);
+      throw new IOException(
+          "cannot list %s: %s".formatted(directory, failure.getMessage()), failure);
     }
   }
 

@@ -3,7 +3,6 @@ package io.tallystream.runtime.process;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tallystream.runtime.AbstractNodeEnvironment;
-import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.runtime.Network;

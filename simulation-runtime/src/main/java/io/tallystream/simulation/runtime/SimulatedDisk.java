@@ -1,6 +1,5 @@
 package io.tallystream.simulation.runtime;
 
-import java.util.function.BiPredicate;
 import io.tallystream.api.data.ByteSlice;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;

@@ -1,7 +1,5 @@
 package io.tallystream.worker.blob;
 
-import java.util.Optional;
-import java.util.LinkedHashMap;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.EventLoop;
@@ -16,8 +14,10 @@ import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +116,9 @@ public final class BlobStore {
     this.owner = owner;
     damageCount =
         context.getMetric(name + "_log_damage_total", "Damaged records or ranges found on disk.");
-    readErrorCount = context.getMetric(name + "_log_read_errors_total", "Records that an I/O error made unreadable.");
+    readErrorCount =
+        context.getMetric(
+            name + "_log_read_errors_total", "Records that an I/O error made unreadable.");
     syncCount = context.getMetric(name + "_log_syncs_total", "Group commits of the log.");
     writtenBytes = context.getMetric(name + "_log_written_bytes_total", "Bytes appended.");
     deletedFileCount = context.getMetric(name + "_log_deleted_files_total", "Log files deleted.");

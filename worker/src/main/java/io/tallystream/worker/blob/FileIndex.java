@@ -75,7 +75,9 @@ public final class FileIndex {
     double leastShare = 0.75;
     for (FileUsage file : getSealedFiles().values()) {
       double liveShare = (double) file.liveBytes / file.writtenBytes;
-      if (!file.liveRecords.isEmpty() && liveShare <= leastShare && file.liveRecords.stream().noneMatch(record -> record.readFailed)) {
+      if (!file.liveRecords.isEmpty()
+          && liveShare <= leastShare
+          && file.liveRecords.stream().noneMatch(record -> record.readFailed)) {
         leastShare = liveShare;
         sparsest = file.liveRecords;
       }

@@ -1,7 +1,5 @@
 package io.tallystream.worker.blob;
 
-import org.jspecify.annotations.Nullable;
-import io.tallystream.runtime.log.UnreadableDataException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics.Metric;
@@ -9,11 +7,13 @@ import io.tallystream.runtime.log.AtomicFiles;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
+import io.tallystream.runtime.log.UnreadableDataException;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

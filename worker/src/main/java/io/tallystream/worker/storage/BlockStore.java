@@ -1,7 +1,5 @@
 package io.tallystream.worker.storage;
 
-import java.util.function.Function;
-import java.util.Objects;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.Block;
@@ -22,7 +20,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -187,7 +187,8 @@ final class BlockStore implements BlobStore.Owner {
     List<BlockInterval> intervals = new ArrayList<>();
     segments.forEach(
         (segment, blocks) ->
-            selectIndexes.apply(blocks)
+            selectIndexes
+                .apply(blocks)
                 .listIntervals()
                 .forEach(interval -> intervals.add(interval.toBlockInterval(segment))));
     return intervals;
@@ -277,6 +278,7 @@ final class BlockStore implements BlobStore.Owner {
       removeBlocks(key.segment(), key.index(), key.index() + 1)
           .values()
           .forEach(store::deleteRecord);
+      context.inputReporter().recordLostBlock();
     }
   }
 
@@ -291,5 +293,8 @@ final class BlockStore implements BlobStore.Owner {
     IntervalSet target = record.readFailed ? blocks.unreadableIndexes : blocks.syncedIndexes;
     source.removeInterval(key.index(), key.index() + 1);
     target.addInterval(key.index(), key.index() + 1);
+    if (record.readFailed) {
+      context.inputReporter().recordLostBlock();
+    }
   }
 }

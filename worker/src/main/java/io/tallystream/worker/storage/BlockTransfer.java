@@ -51,7 +51,8 @@ final class BlockTransfer implements Transfer {
   public boolean storePage(
       FetchRequest request, FetchResponse response, List<ByteSlice> items, Runnable onSynced) {
 
-    if (!diskSpace.admitCopy(DiskSpace.getRepairLimit(command.getSpare()), Transfer.sumLengths(items))) {
+    if (!diskSpace.admitCopy(
+        DiskSpace.getRepairLimit(command.getSpare()), Transfer.sumLengths(items))) {
       return false;
     }
     nextIndex = request.getBlocks().getStart();

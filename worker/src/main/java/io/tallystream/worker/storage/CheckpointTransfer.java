@@ -1,11 +1,11 @@
 package io.tallystream.worker.storage;
 
-import java.util.function.LongPredicate;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,18 +1,19 @@
 package io.tallystream.worker.storage;
 
-import java.util.stream.Stream;
-import java.util.EnumMap;
-import java.util.Map;
 import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.blob.BlobStore;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * Decides which writes fit. As the disk fills, input is refused first, then replicas and spare copies, then the repair that makes data durable,
- * and checkpoints last, because only a checkpoint lets the leader release the log.
+ * Decides which writes fit. As the disk fills, input is refused first, then replicas and spare
+ * copies, then the repair that makes data durable, and checkpoints last, because only a checkpoint
+ * lets the leader release the log.
  */
 final class DiskSpace {
   /** The reserve on a file system too small for the configured one. */
@@ -109,8 +110,13 @@ final class DiskSpace {
   }
 
   DiskLevel getLevel() {
-    refusalExpiryMillis.values().removeIf(expiryMillis -> expiryMillis <= context.getMonotonicMillis());
-    return Stream.of(DiskLevel.DISK_LEVEL_NO_CHECKPOINTS, DiskLevel.DISK_LEVEL_NO_REPAIR, DiskLevel.DISK_LEVEL_NO_SPARE_COPIES)
+    refusalExpiryMillis
+        .values()
+        .removeIf(expiryMillis -> expiryMillis <= context.getMonotonicMillis());
+    return Stream.of(
+            DiskLevel.DISK_LEVEL_NO_CHECKPOINTS,
+            DiskLevel.DISK_LEVEL_NO_REPAIR,
+            DiskLevel.DISK_LEVEL_NO_SPARE_COPIES)
         .filter(level -> refusalExpiryMillis.containsKey(level) || !hasSpace(level, 0))
         .findFirst()
         .orElse(DiskLevel.DISK_LEVEL_NORMAL);

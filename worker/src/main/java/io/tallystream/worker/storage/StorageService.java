@@ -1,23 +1,23 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.protocol.proto.DiskLevel;
-import io.tallystream.protocol.proto.UnreadableData;
-import java.util.Optional;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.protocol.proto.UnreadableData;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -145,7 +145,9 @@ public final class StorageService implements WorkerStorage {
                         command.getCheckpoint(),
                         command.getSource(),
                         checkpoints,
-                        byteCount -> diskSpace.admitCopy(DiskSpace.getRepairLimit(command.getSpare()), byteCount),
+                        byteCount ->
+                            diskSpace.admitCopy(
+                                DiskSpace.getRepairLimit(command.getSpare()), byteCount),
                         () -> {}))
             .toList());
     StorageInventory.Builder inventory = StorageInventory.newBuilder();
@@ -162,13 +164,18 @@ public final class StorageService implements WorkerStorage {
   }
 
   private Optional<UnreadableData> findUnreadableData() {
-    return blocks.getStore().findReadError().or(checkpoints.getStore()::findReadError)
-        .map(error -> UnreadableData.newBuilder()
-            .addAllBlocks(blocks.listUnreadableBlocks())
-            .addAllCheckpoints(checkpoints.listUnreadableCheckpoints())
-            .setIncompleteScan(blocks.getStore().findScanError().isPresent())
-            .setError(error)
-            .build());
+    return blocks
+        .getStore()
+        .findReadError()
+        .or(checkpoints.getStore()::findReadError)
+        .map(
+            error ->
+                UnreadableData.newBuilder()
+                    .addAllBlocks(blocks.listUnreadableBlocks())
+                    .addAllCheckpoints(checkpoints.listUnreadableCheckpoints())
+                    .setIncompleteScan(blocks.getStore().findScanError().isPresent())
+                    .setError(error)
+                    .build());
   }
 
   private void handleMessage(String sender, Envelope envelope) {
@@ -205,7 +212,12 @@ public final class StorageService implements WorkerStorage {
           responder.sendResponse(Envelope.newBuilder().setStorage(response));
         };
     checkpointTransfers.addOffer(
-        new CheckpointTransfer(checkpoint, source, checkpoints, byteCount -> diskSpace.admitCopy(DiskLevel.DISK_LEVEL_NO_CHECKPOINTS, byteCount), onFinished));
+        new CheckpointTransfer(
+            checkpoint,
+            source,
+            checkpoints,
+            byteCount -> diskSpace.admitCopy(DiskLevel.DISK_LEVEL_NO_CHECKPOINTS, byteCount),
+            onFinished));
   }
 
   private void runMaintenance() {

@@ -1,6 +1,5 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.protocol.proto.DiskLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BlockCopyCommand;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.RunPage;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageMessage;
@@ -285,7 +285,15 @@ class BlockStorageTest {
 
   @Test
   void keepsBlocksThroughReadErrors() {
-    TestWorkers cluster = new TestWorkers(1, "a", Map.of(StorageSettings.SCRUB_INTERVAL_MILLIS, 1_000, StorageSettings.LOG_FILE_BYTES, 40_000));
+    TestWorkers cluster =
+        new TestWorkers(
+            1,
+            "a",
+            Map.of(
+                StorageSettings.SCRUB_INTERVAL_MILLIS,
+                1_000,
+                StorageSettings.LOG_FILE_BYTES,
+                40_000));
     TestSite site = cluster.connectSite(0);
     site.sendAcknowledgedFrames(10, 2_000);
     TestWorker worker = cluster.getWorker(0);
@@ -303,13 +311,20 @@ class BlockStorageTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repairsBlockOnBadSector(boolean restarted) {
-    TestWorkers cluster = new TestWorkers(1, "ab", Map.of(StorageSettings.SCRUB_INTERVAL_MILLIS, 1_000));
+    TestWorkers cluster =
+        new TestWorkers(1, "ab", Map.of(StorageSettings.SCRUB_INTERVAL_MILLIS, 1_000));
     TestSite site = cluster.connectSite(0);
     site.sendAcknowledgedFrames(10, 2_000);
     TestWorker worker = cluster.getWorker(1);
     BlockInterval blocks = worker.getInventory().getBlocks(0);
-    List<String> names = worker.host.getDisk().listFiles().stream().filter(name -> name.startsWith("block-")).toList();
-    worker.host.getDisk().setUnreadablePages((name, pageIndex) -> names.contains(name) && pageIndex == 0);
+    List<String> names =
+        worker.host.getDisk().listFiles().stream()
+            .filter(name -> name.startsWith("block-"))
+            .toList();
+    worker
+        .host
+        .getDisk()
+        .setUnreadablePages((name, pageIndex) -> names.contains(name) && pageIndex == 0);
     if (restarted) {
       worker.host.killProcess();
       worker.restartProcess();
@@ -318,7 +333,8 @@ class BlockStorageTest {
     assertThat(worker.readAllBlocks()).hasSize(9);
     assertThat(worker.getInventory().getUnreadable().getError()).contains(names.get(0));
 
-    worker.applyCommands(StorageCommands.newBuilder()
+    worker.applyCommands(
+        StorageCommands.newBuilder()
             .addBlockCopies(BlockCopyCommand.newBuilder().setBlocks(blocks).setSource("worker-0")));
     cluster.simulator.runFor(1_000);
 
@@ -335,7 +351,11 @@ class BlockStorageTest {
     site.sendAcknowledgedFrames(10, 2_000);
     TestWorker worker = cluster.getWorker(0);
     worker.host.killProcess();
-    worker.host.getDisk().setUnreadablePages((name, pageIndex) -> name.startsWith("block-") && pageIndex >= firstUnreadablePage);
+    worker
+        .host
+        .getDisk()
+        .setUnreadablePages(
+            (name, pageIndex) -> name.startsWith("block-") && pageIndex >= firstUnreadablePage);
     worker.restartProcess();
     cluster.simulator.runFor(5_000);
     assertThat(worker.readAllBlocks()).hasSizeLessThan(10);
@@ -366,18 +386,25 @@ class BlockStorageTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repairsOnlyRequiredCopiesWithinTheReserve(boolean spare) {
-    TestWorkers cluster = new TestWorkers(1, "abcd", Map.of(StorageSettings.DISK_RESERVE_BYTES, 100_000));
+    TestWorkers cluster =
+        new TestWorkers(1, "abcd", Map.of(StorageSettings.DISK_RESERVE_BYTES, 100_000));
     cluster.connectSite(0).sendAcknowledgedFrames(2, 10);
     TestWorker target = cluster.getWorker(3);
     target.host.getDisk().setCapacityBytes(target.host.getDisk().getUsedBytes() + 70_000);
     cluster.simulator.runFor(2_000);
 
-    target.applyCommands(StorageCommands.newBuilder().addBlockCopies(
-        BlockCopyCommand.newBuilder().setBlocks(cluster.getWorker(0).getInventory().getBlocks(0)).setSource("worker-0").setSpare(spare)));
+    target.applyCommands(
+        StorageCommands.newBuilder()
+            .addBlockCopies(
+                BlockCopyCommand.newBuilder()
+                    .setBlocks(cluster.getWorker(0).getInventory().getBlocks(0))
+                    .setSource("worker-0")
+                    .setSpare(spare)));
     cluster.simulator.runFor(1_000);
 
     assertThat(target.readAllBlocks()).hasSize(spare ? 0 : 2);
-    assertThat(target.getInventory().getDiskLevel()).isEqualTo(DiskLevel.DISK_LEVEL_NO_SPARE_COPIES);
+    assertThat(target.getInventory().getDiskLevel())
+        .isEqualTo(DiskLevel.DISK_LEVEL_NO_SPARE_COPIES);
   }
 
   @Test

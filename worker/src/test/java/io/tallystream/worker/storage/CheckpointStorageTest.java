@@ -1,7 +1,5 @@
 package io.tallystream.worker.storage;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
@@ -17,6 +15,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointStorageTest {
   private static final int FILE_BYTES = 16_384;
@@ -56,6 +56,8 @@ class CheckpointStorageTest {
       List<CheckpointRef> listed = holder.getInventory().getCheckpointsList();
       listed.forEach(stored -> assertIntact(holder, stored));
       checkpointCounts.add(listed.contains(checkpoint) ? 1 : 0);
+      // An interrupted offer is repeated, and would use up the next round's disk calls.
+      cluster.simulator.runFor(15_000);
     }
     assertThat(checkpointCounts).contains(0, 1);
   }
@@ -151,14 +153,21 @@ class CheckpointStorageTest {
     storeChain("worker-1");
     TestWorker holder = cluster.getWorker(0);
     List<String> names = holder.host.getDisk().listFiles();
-    holder.host.getDisk().setUnreadablePages((name, pageIndex) -> names.contains(name) && pageIndex == 0);
+    holder
+        .host
+        .getDisk()
+        .setUnreadablePages((name, pageIndex) -> names.contains(name) && pageIndex == 0);
     cluster.simulator.runFor(3_000);
     assertThat(holder.getInventory().getCheckpointsList()).isEmpty();
     assertThat(holder.getInventory().getUnreadable().getCheckpointsList()).isEqualTo(chain);
 
     if (permanent) {
-      holder.applyCommands(StorageCommands.newBuilder().addCheckpointCopies(
-                CheckpointCopyCommand.newBuilder().setCheckpoint(chain.get(2)).setSource("worker-1")));
+      holder.applyCommands(
+          StorageCommands.newBuilder()
+              .addCheckpointCopies(
+                  CheckpointCopyCommand.newBuilder()
+                      .setCheckpoint(chain.get(2))
+                      .setSource("worker-1")));
     } else {
       holder.host.getDisk().setUnreadablePages((name, pageIndex) -> false);
     }

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.planning;
 
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import java.util.Collection;
 import java.util.HashMap;
@@ -42,11 +43,14 @@ final class ReportTimes {
     Map<String, Long> timesByDomain = new HashMap<>();
     for (WorkerView worker : workers) {
       long reportedMillis = updateProgress(worker).reportedMillis;
-      timesByDomain.merge(worker.domain, worker.isLive() ? reportedMillis : NEVER, Math::min);
+      timesByDomain.merge(
+          worker.domain,
+          worker.isLive() && !worker.hasUnreadableBlocks() ? reportedMillis : NEVER,
+          Math::min);
     }
     List<Map.Entry<String, Long>> times =
         timesByDomain.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList();
-    if (times.isEmpty()) {
+    if (times.isEmpty() || WorkerRegistry.countUnreadableDomains(workers) >= durableDomainCount) {
       return OptionalLong.empty();
     }
     String slowestDomain = times.get(0).getKey();

@@ -1,21 +1,21 @@
 package io.tallystream.coordinator.leader.polling;
 
-import io.tallystream.protocol.HistoryMarks;
-import io.tallystream.protocol.proto.StorageInventory;
-import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.scheduling.WarmStatePlanner;
 import io.tallystream.coordinator.leader.shards.RefusedSiteUnion;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageCommands;
+import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.WorkerPoll;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -246,11 +246,14 @@ public final class WorkerPoller {
   }
 
   private boolean isSuperseded(CheckpointRef checkpoint) {
-    return checkpoint.getBatch() < context.metadata.getReleasedCheckpointBatch(checkpoint.getPartition());
+    return checkpoint.getBatch()
+        < context.metadata.getReleasedCheckpointBatch(checkpoint.getPartition());
   }
 
   private boolean isFullyReplicated(CheckpointRef checkpoint) {
-    return checkpoint.getBatch() == state.checkpoints.findReplicatedBatch(checkpoint.getPartition(), checkpoint.getBatch(), ClusterSpec.TARGET_COPY_COUNT);
+    return checkpoint.getBatch()
+        == state.checkpoints.findReplicatedBatch(
+            checkpoint.getPartition(), checkpoint.getBatch(), ClusterSpec.TARGET_COPY_COUNT);
   }
 
   private void addReleasedBlocks(List<BlockInterval> heldBlocks, StorageCommands.Builder storage) {

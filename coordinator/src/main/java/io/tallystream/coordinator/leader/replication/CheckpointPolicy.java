@@ -1,7 +1,5 @@
 package io.tallystream.coordinator.leader.replication;
 
-import io.tallystream.coordinator.leader.state.WorkerRegistry;
-import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.CheckpointProgress;
@@ -10,10 +8,12 @@ import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.SetCheckpointCredit;
 import io.tallystream.coordinator.leader.state.Command.TakeCheckpoint;
 import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.DiskLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -58,12 +58,16 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
   public static TakeCheckpoint planCheckpoint(
       ClusterState state, Attempt attempt, List<WorkerView> requiredReplicas) {
     List<WorkerView> replicas = new ArrayList<>(requiredReplicas);
-    if (attempt.worker.isEligible() && WorkerRegistry.isDiskBelow(attempt.worker, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS)) {
+    if (attempt.worker.isEligible()
+        && WorkerRegistry.isDiskBelow(attempt.worker, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS)) {
       replicas.add(attempt.worker);
     }
     replicas.addAll(
         state.workers.chooseAdditionalReplicas(
-            replicas, ClusterSpec.TARGET_COPY_COUNT, attempt.partition, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS));
+            replicas,
+            ClusterSpec.TARGET_COPY_COUNT,
+            attempt.partition,
+            DiskLevel.DISK_LEVEL_NO_CHECKPOINTS));
     return new TakeCheckpoint(attempt, replicas);
   }
 

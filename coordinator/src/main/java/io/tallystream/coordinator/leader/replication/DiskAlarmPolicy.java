@@ -1,21 +1,23 @@
 package io.tallystream.coordinator.leader.replication;
 
-import io.tallystream.coordinator.leader.state.WorkerRegistry;
-import io.tallystream.protocol.proto.DiskLevel;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.ClearAlarm;
 import io.tallystream.coordinator.leader.state.Command.RaiseAlarm;
-import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.AlarmType;
-import io.tallystream.coordinator.leader.state.Command;
-import io.tallystream.coordinator.leader.state.Policy;
-import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.protocol.proto.DiskLevel;
+import io.tallystream.protocol.proto.StorageInventory;
 import java.util.ArrayList;
 import java.util.List;
+
 /** Raises an alarm for each worker whose report shows a problem of its disk. */
 public record DiskAlarmPolicy(ClusterState state) implements Policy {
   static final AlarmType DISK_UNREADABLE =
-      new AlarmType("disk_unreadable", "See \"A disk is lost, rolled back or corrupt\" in the runbook.");
+      new AlarmType(
+          "disk_unreadable", "See \"A disk is lost, rolled back or corrupt\" in the runbook.");
 
   static final AlarmType WORKER_DISK_FULL =
       new AlarmType("worker_disk_full", "See \"A log or disk is full\" in the runbook.");
@@ -26,15 +28,25 @@ public record DiskAlarmPolicy(ClusterState state) implements Policy {
     for (WorkerView worker : state.workers.getWorkers()) {
       StorageInventory storage = worker.getReport().getStorage();
       commands.add(
-          storage.hasUnreadable()
-              ? new RaiseAlarm(DISK_UNREADABLE, worker.name,
-                  "Reads fail on %s, which keeps the data: %s.".formatted(worker.name, storage.getUnreadable().getError()))
+          worker.isLive() && storage.hasUnreadable()
+              ? new RaiseAlarm(
+                  DISK_UNREADABLE,
+                  worker.name,
+                  "Reads fail on %s, which keeps the data: %s."
+                      .formatted(worker.name, storage.getUnreadable().getError()))
               : new ClearAlarm(DISK_UNREADABLE, worker.name));
       commands.add(
-          worker.isLive() && !WorkerRegistry.isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_SPARE_COPIES)
-              ? new RaiseAlarm(WORKER_DISK_FULL, worker.name,
-                  "Too little disk space is free on %s for %s.".formatted(worker.name,
-                      WorkerRegistry.isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS) ? "input and replicas" : "input, replicas and checkpoints"))
+          worker.isLive()
+                  && !WorkerRegistry.isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_SPARE_COPIES)
+              ? new RaiseAlarm(
+                  WORKER_DISK_FULL,
+                  worker.name,
+                  "Too little disk space is free on %s for %s."
+                      .formatted(
+                          worker.name,
+                          WorkerRegistry.isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS)
+                              ? "input and replicas"
+                              : "input, replicas and checkpoints"))
               : new ClearAlarm(WORKER_DISK_FULL, worker.name));
     }
     return commands;

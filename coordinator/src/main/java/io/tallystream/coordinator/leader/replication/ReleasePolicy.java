@@ -25,8 +25,11 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
   @Override
   public List<Command> planCommands() {
     // A release is what frees a full disk, so it does not wait for a spare copy on one.
-    int copyCount = Math.min(state.workers.getAchievableCopyCount(),
-        Math.max(state.workers.getCheckpointCopyCount(), state.cluster.getDurableDomainCount()));
+    int copyCount =
+        Math.min(
+            state.workers.getAchievableCopyCount(),
+            Math.max(
+                state.workers.getCheckpointCopyCount(), state.cluster.getDurableDomainCount()));
     List<Command> commands = new ArrayList<>();
     commands.add(
         isReleaseOverdue()

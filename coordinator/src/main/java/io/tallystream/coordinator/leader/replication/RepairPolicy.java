@@ -1,7 +1,5 @@
 package io.tallystream.coordinator.leader.replication;
 
-import java.util.stream.Stream;
-import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
@@ -23,11 +21,13 @@ import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.PlanRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Restores the copies of retained blocks and of the checkpoints that the release names. */
 public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis)
@@ -46,8 +46,8 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
   private static final class Round {
     final int copyCount;
     final List<Command> commands = new ArrayList<>();
-    boolean complete = true;
-    boolean drained = true;
+    boolean complete;
+    boolean drained;
 
     Round(int copyCount) {
       this.copyCount = copyCount;
@@ -65,6 +65,10 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
       return List.of();
     }
     Round round = new Round(state.workers.getAchievableCopyCount());
+    round.complete =
+        WorkerRegistry.countUnreadableDomains(state.workers.getWorkers())
+            < state.cluster.getDurableDomainCount();
+    round.drained = !state.workers.mayHideData();
     Map<SegmentId, Long> ends = new HashMap<>();
     for (SegmentView segment : state.blocks.getSegments()) {
       ends.put(segment.id, repairSegment(round, segment));
@@ -122,7 +126,9 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
     if (spans.stream().mapToLong(span -> span.end() - span.start()).sum()
         == range.getEnd() - range.getStart()) {
       WorkerView target =
-          Stream.concat(spans.stream().flatMap(span -> span.listLiveReplicas().stream()), state.workers.listEligible().stream())
+          Stream.concat(
+                  spans.stream().flatMap(span -> span.listLiveReplicas().stream()),
+                  state.workers.listEligible().stream())
               .filter(worker -> WorkerRegistry.isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_REPAIR))
               .findFirst()
               .orElse(spans.get(0).listLiveReplicas().get(0));
@@ -185,8 +191,12 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
     int durableCount = state.cluster.getDurableDomainCount();
     int expectedCount = Math.max(durableCount, ClusterSpec.TARGET_COPY_COUNT - returning.size());
     List<WorkerView> holders = new ArrayList<>(eligible);
-    holders.addAll(state.workers.chooseAdditionalReplicas(holders, expectedCount, key, DiskLevel.DISK_LEVEL_NO_SPARE_COPIES));
-    holders.addAll(state.workers.chooseAdditionalReplicas(holders, durableCount, key, DiskLevel.DISK_LEVEL_NO_REPAIR));
+    holders.addAll(
+        state.workers.chooseAdditionalReplicas(
+            holders, expectedCount, key, DiskLevel.DISK_LEVEL_NO_SPARE_COPIES));
+    holders.addAll(
+        state.workers.chooseAdditionalReplicas(
+            holders, durableCount, key, DiskLevel.DISK_LEVEL_NO_REPAIR));
     int requiredCount = durableCount - WorkerRegistry.countDomains(eligible);
     List<Target> targets = new ArrayList<>();
     for (WorkerView worker : holders.subList(eligible.size(), holders.size())) {

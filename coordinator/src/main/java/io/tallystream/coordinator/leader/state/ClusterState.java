@@ -144,7 +144,7 @@ public final class ClusterState {
 
   /** Returns whether data that no inventory lists is missing, and not merely unreported. */
   public boolean hasAllInventories(long nowMillis) {
-    return workers.countUnreachable() == 0 && budget.isSettled(nowMillis);
+    return workers.countUnreachable() == 0 && budget.isSettled(nowMillis) && !workers.mayHideData();
   }
 
   /** Returns whether every shard is reachable and has the published batch. */

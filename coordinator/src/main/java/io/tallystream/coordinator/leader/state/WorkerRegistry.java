@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader.state;
 
-import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.FailureDetector.Liveness;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -8,6 +7,7 @@ import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Degradation;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -284,13 +284,41 @@ public final class WorkerRegistry {
 
   /** Like {@link #getAchievableCopyCount}, without the workers on which no checkpoint fits. */
   public int getCheckpointCopyCount() {
-    return Math.min(ClusterSpec.TARGET_COPY_COUNT, countDomains(
-        listEligible().stream().filter(worker -> isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS)).toList()));
+    return Math.min(
+        ClusterSpec.TARGET_COPY_COUNT,
+        countDomains(
+            listEligible().stream()
+                .filter(worker -> isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS))
+                .toList()));
   }
 
   /** Returns whether the worker has space for the copies that are refused from {@code limit} on. */
   public static boolean isDiskBelow(WorkerView worker, DiskLevel limit) {
     return worker.report.getStorage().getDiskLevelValue() < limit.getNumber();
+  }
+
+  /** Returns the number of domains in which read errors may hide a live worker's blocks. */
+  public static int countUnreadableDomains(Collection<WorkerView> workers) {
+    return countDomains(
+        workers.stream()
+            .filter(
+                worker ->
+                    worker.hasUnreadableBlocks()
+                        || (worker.live
+                            && worker.report.getStorage().getUnreadable().getIncompleteScan()))
+            .toList());
+  }
+
+  /** Returns whether data that no inventory lists may exist behind a read error. */
+  public boolean mayHideData() {
+    return countUnreadableDomains(getWorkers()) >= cluster.getDurableDomainCount()
+        || getWorkers().stream()
+            .anyMatch(
+                worker ->
+                    worker.hasUnreadableBlocks()
+                        || (worker.live
+                            && worker.report.getStorage().getUnreadable().getCheckpointsCount()
+                                > 0));
   }
 
   public static int countDomains(Collection<WorkerView> workers) {
@@ -300,8 +328,9 @@ public final class WorkerRegistry {
   }
 
   /**
-   * Returns eligible workers below {@code diskLimit} that, added to {@code replicas}, cover {@code copyCount} domains. The
-   * choice is a rendezvous hash of {@code key}, so it is stable while the workers are.
+   * Returns eligible workers below {@code diskLimit} that, added to {@code replicas}, cover {@code
+   * copyCount} domains. The choice is a rendezvous hash of {@code key}, so it is stable while the
+   * workers are.
    */
   public List<WorkerView> chooseAdditionalReplicas(
       Collection<WorkerView> replicas, int copyCount, long key, DiskLevel diskLimit) {

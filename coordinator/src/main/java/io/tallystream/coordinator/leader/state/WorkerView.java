@@ -104,6 +104,11 @@ public final class WorkerView implements Comparable<WorkerView> {
     return live && report.getUnreconciledInventoryId() == 0;
   }
 
+  /** Returns whether a live worker keeps blocks out of its inventory because their reads fail. */
+  public boolean hasUnreadableBlocks() {
+    return live && report.getStorage().getUnreadable().getBlocksCount() > 0;
+  }
+
   public long getSentPollNumber() {
     return sentPollNumber;
   }
