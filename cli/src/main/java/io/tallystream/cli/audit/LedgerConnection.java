@@ -1,5 +1,9 @@
 package io.tallystream.cli.audit;
 
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
@@ -95,6 +99,24 @@ final class LedgerConnection {
             Columns rows = new Columns(source.schema(), 0);
             while (source.readPage(rows)) {}
             return new Table(source.batch(), rows);
+          }
+        });
+  }
+
+  /** As {@link #readTable}, into an unlinked temporary file instead of the heap. */
+  RowSource downloadRows(String path) throws InterruptedException {
+    return sendRequest(
+        Role.LEDGER,
+        selectBinaryFormat(path),
+        response -> {
+          FileChannel file = FileChannel.open(Files.createTempFile("tally-rows", null),
+              StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+          try (RowSource source = createSource(response)) {
+            source.body().transferTo(Channels.newOutputStream(file));
+            return new RowSource(source.batch(), source.schema(), Channels.newInputStream(file.position(0)));
+          } catch (IOException | RuntimeException failure) {
+            file.close();
+            throw failure;
           }
         });
   }

@@ -37,6 +37,14 @@ final class LedgerFollowCommand extends ReadCommand {
   private static final int REGULAR_FILE_TYPE = 0x8000;
   private static final int SOCKET_TYPE = 0xC000;
 
+  private static final String BATCH_FIELD = "ledger_batch";
+  private static final int PAGE_ROW_COUNT = 10_000;
+  private static final int PAGE_STRING_BYTES = 4 << 20;
+
+  private interface PageWriter {
+    void writePage(byte[] page, boolean firstOfBatch) throws IOException, InterruptedException;
+  }
+
   record Cursor(String clusterId, long nextBatch) {}
 
   @Option(
@@ -55,6 +63,7 @@ final class LedgerFollowCommand extends ReadCommand {
           "Save the first batch that the reader may not be done with. If the file exists, it replaces --from-batch.")
   private @Nullable Path cursorFile;
 
+  private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
   private @Nullable RowPrinter printer;
 
   LedgerFollowCommand() {
@@ -86,22 +95,29 @@ final class LedgerFollowCommand extends ReadCommand {
             ? new FeedOutput(
                 output, new FileInputStream(FileDescriptor.out)::available, getTimeout())
             : null;
-    ByteArrayOutputStream lines = new ByteArrayOutputStream();
     // Only by taking later rows does the reader of a pipe show that it is done with a batch.
     boolean unconfirmed = false;
     for (; batch <= toBatch; batch++) {
       while (visibleBatch < batch) {
         visibleBatch = ledger.waitForBatch(batch);
       }
-      lines.reset();
-      printBatch(ledger, batch, pipe == null ? output : lines);
-      if (pipe != null && lines.size() > 0) {
-        if (pipe.startLines(lines.toByteArray())) {
-          saveCursor(clusterId, batch);
-        }
-        unconfirmed = true;
-        pipe.writeRest();
-      } else if (outputType == REGULAR_FILE_TYPE) {
+      long currentBatch = batch;
+      boolean printed =
+          printBatch(
+              ledger,
+              batch,
+              (page, first) -> {
+                if (pipe == null || !first) {
+                  output.write(page);
+                  return;
+                }
+                if (pipe.startLines(page)) {
+                  saveCursor(clusterId, currentBatch);
+                }
+                pipe.writeRest();
+              });
+      unconfirmed |= printed && pipe != null;
+      if (outputType == REGULAR_FILE_TYPE) {
         FileDescriptor.out.sync();
       }
       if (!unconfirmed) {
@@ -112,19 +128,36 @@ final class LedgerFollowCommand extends ReadCommand {
     return ExitCode.SUCCESS;
   }
 
-  private void printBatch(LedgerConnection ledger, long batch, OutputStream output)
+  /** Returns whether the batch has any output. */
+  private boolean printBatch(LedgerConnection ledger, long batch, PageWriter writer)
       throws IOException, InterruptedException {
-    Columns rows =
-        appendFields(ledger.readTable("/v1/batches/" + batch + "/rows").rows(), "ledger_batch");
-    Arrays.fill(rows.getColumn(rows.getSchema().getFieldCount() - 1), batch);
     boolean objectPerBatch = getFormat() == RowPrinter.Format.JSON;
-    if (printer == null || objectPerBatch) {
-      printer = new RowPrinter(getFormat(), rows.getSchema(), batch, output);
+    boolean printed = false;
+    try (LedgerConnection.RowSource source = ledger.downloadRows("/v1/batches/" + batch + "/rows")) {
+      Columns page = new Columns(source.schema(), 0);
+      if (printer == null || objectPerBatch) {
+        printer = new RowPrinter(getFormat(), appendFields(page, BATCH_FIELD).getSchema(), batch, lines);
+      }
+      boolean hasMorePages = true;
+      while (hasMorePages) {
+        page.clear();
+        while (hasMorePages && page.getRowCount() < PAGE_ROW_COUNT && page.getStringByteCount() < PAGE_STRING_BYTES) {
+          hasMorePages = source.readPage(page);
+        }
+        Columns rows = appendFields(page, BATCH_FIELD);
+        Arrays.fill(rows.getColumn(rows.getSchema().getFieldCount() - 1), batch);
+        printer.printRows(rows);
+        if (objectPerBatch && !hasMorePages) {
+          printer.finishOutput();
+        }
+        if (lines.size() > 0) {
+          writer.writePage(lines.toByteArray(), !printed);
+          lines.reset();
+          printed = true;
+        }
+      }
     }
-    printer.printRows(rows);
-    if (objectPerBatch) {
-      printer.finishOutput();
-    }
+    return printed;
   }
 
   /** Returns the file type of the standard output, or 0 if the platform does not tell. */
