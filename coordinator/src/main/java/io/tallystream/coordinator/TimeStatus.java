@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockMillis the time on which a majority of the coordinators' clocks agree, if any
  * @param workerClockMillis the time of most workers' clocks, if it contradicts both of these
  * @param watermarkMillis the latest batch's watermark, if it has one
+ * @param planningDelayMillis all input that was acknowledged longer ago is planned; null if unknown
  * @param watermarkHeldBy the stream or backlog that keeps the watermark back; empty if none does
  */
 public record TimeStatus(
@@ -16,6 +17,7 @@ public record TimeStatus(
     @Nullable Long clockMillis,
     @Nullable Long workerClockMillis,
     @Nullable Long watermarkMillis,
+    @Nullable Long planningDelayMillis,
     String watermarkHeldBy) {
   /**
    * Returns the latest time that plan time, the agreed clocks and the workers' clocks have reached.

@@ -1,9 +1,5 @@
 package io.tallystream.cli.audit;
 
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
@@ -21,7 +17,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -109,11 +109,16 @@ final class LedgerConnection {
         Role.LEDGER,
         selectBinaryFormat(path),
         response -> {
-          FileChannel file = FileChannel.open(Files.createTempFile("tally-rows", null),
-              StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+          FileChannel file =
+              FileChannel.open(
+                  Files.createTempFile("tally-rows", null),
+                  StandardOpenOption.READ,
+                  StandardOpenOption.WRITE,
+                  StandardOpenOption.DELETE_ON_CLOSE);
           try (RowSource source = createSource(response)) {
             source.body().transferTo(Channels.newOutputStream(file));
-            return new RowSource(source.batch(), source.schema(), Channels.newInputStream(file.position(0)));
+            return new RowSource(
+                source.batch(), source.schema(), Channels.newInputStream(file.position(0)));
           } catch (IOException | RuntimeException failure) {
             file.close();
             throw failure;

@@ -133,15 +133,19 @@ final class LedgerFollowCommand extends ReadCommand {
       throws IOException, InterruptedException {
     boolean objectPerBatch = getFormat() == RowPrinter.Format.JSON;
     boolean printed = false;
-    try (LedgerConnection.RowSource source = ledger.downloadRows("/v1/batches/" + batch + "/rows")) {
+    try (LedgerConnection.RowSource source =
+        ledger.downloadRows("/v1/batches/" + batch + "/rows")) {
       Columns page = new Columns(source.schema(), 0);
       if (printer == null || objectPerBatch) {
-        printer = new RowPrinter(getFormat(), appendFields(page, BATCH_FIELD).getSchema(), batch, lines);
+        printer =
+            new RowPrinter(getFormat(), appendFields(page, BATCH_FIELD).getSchema(), batch, lines);
       }
       boolean hasMorePages = true;
       while (hasMorePages) {
         page.clear();
-        while (hasMorePages && page.getRowCount() < PAGE_ROW_COUNT && page.getStringByteCount() < PAGE_STRING_BYTES) {
+        while (hasMorePages
+            && page.getRowCount() < PAGE_ROW_COUNT
+            && page.getStringByteCount() < PAGE_STRING_BYTES) {
           hasMorePages = source.readPage(page);
         }
         Columns rows = appendFields(page, BATCH_FIELD);

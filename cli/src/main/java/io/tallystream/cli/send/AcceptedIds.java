@@ -78,6 +78,19 @@ final class AcceptedIds {
     return OptionalLong.of(duplicateCount);
   }
 
+  /** Returns whether all input that was acknowledged before the call is planned in time. */
+  boolean waitForEarlierInput(Duration timeout) {
+    long startNanos = System.nanoTime();
+    return Polling.waitUntil(
+        timeout,
+        () -> {
+          long elapsedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+          return askCoordinators(AcceptedIdsRoute.PLANNING_DELAY_PATH, null)
+              .filter(delayMillis -> delayMillis.isNumber() && delayMillis.asLong() < elapsedMillis)
+              .isPresent();
+        });
+  }
+
   /** Waits until the last of {@code runs} is in a plan, while a leader answers. */
   void waitUntilAccepted(List<Run> runs, Duration timeout) {
     List<Run> lastRun = runs.subList(Math.max(0, runs.size() - 1), runs.size());

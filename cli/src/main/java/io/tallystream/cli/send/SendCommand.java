@@ -164,6 +164,12 @@ public final class SendCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
+    Duration planningTimeout = timeout.plusMillis(3 * config.spec().batchIntervalMillis());
+    if (assignIds && !acceptedIds.waitForEarlierInput(planningTimeout)) {
+      throw new ClusterException(
+          "no leader planned the earlier input within %d s, so it is unknown whether the cluster has this file; see 'tally cluster status' (nothing was sent)"
+              .formatted(planningTimeout.toSeconds()));
+    }
     LongSet hashedSiteIds =
         assignIds
             ? acceptedIds.readHashedSiteIds(timeout).orElseThrow(this::createLeaderError)

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
@@ -23,8 +24,14 @@ public final class AcceptedIdsRoute {
   /** Answers with the ids of the {@link HashedSites}, as a JSON array. */
   public static final String HASHED_SITES_PATH = PATH + "/hashed-sites";
 
+  /** Answers with {@link TimeStatus#planningDelayMillis}, as a JSON number or null. */
+  public static final String PLANNING_DELAY_PATH = PATH + "/planning-delay";
+
   /** Bounds the time that one request takes from the leader. */
   public static final int MAX_RUN_COUNT = 10_000;
+
+  private static final HttpResponse NOT_LEADING =
+      HttpResponse.createUnavailable("this coordinator is not the leader");
 
   /** The response. */
   public record Body(long acceptedCount) {}
@@ -46,6 +53,23 @@ public final class AcceptedIdsRoute {
             HASHED_SITES_PATH,
             Access.INGEST,
             createHandler(context, coordinator, AcceptedIdsRoute::listHashedSites));
+    context
+        .routes()
+        .addRoute(
+            "GET",
+            PLANNING_DELAY_PATH,
+            Access.INGEST,
+            HttpHandler.runOnLoop(
+                context.environment().getEventLoop(),
+                (request, responder) ->
+                    responder.sendResponse(describePlanningDelay(coordinator))));
+  }
+
+  private static HttpResponse describePlanningDelay(Coordinator coordinator) {
+    return coordinator
+        .findTimeStatus()
+        .map(status -> HttpResponse.createJson(200, String.valueOf(status.planningDelayMillis())))
+        .orElse(NOT_LEADING);
   }
 
   private static HttpHandler createHandler(
@@ -71,7 +95,7 @@ public final class AcceptedIdsRoute {
       Function<Metadata, HttpResponse> query,
       HttpResponder responder) {
     if (!coordinator.isLeading()) {
-      responder.sendResponse(HttpResponse.createUnavailable("this coordinator is not the leader"));
+      responder.sendResponse(NOT_LEADING);
       return;
     }
     Metadata metadata = coordinator.getMetadata();

@@ -187,11 +187,13 @@ public final class TimePlanner {
     PlanClock.Reading reading = readClock();
     BatchHeader header = context.metadata.getLastHeader();
     OptionalLong workerMillis = workerClocks.findDifferingMillis();
+    OptionalLong waitMillis = progress.findWaitMillis(context.getMonotonicMillis());
     return new TimeStatus(
         reading.planTimeMillis(),
         reading.agreedMillis().isPresent() ? reading.agreedMillis().getAsLong() : null,
         workerMillis.isPresent() ? workerMillis.getAsLong() : null,
         header.hasWatermarkMillis() ? header.getWatermarkMillis() : null,
+        waitMillis.isPresent() ? waitMillis.getAsLong() : null,
         header.hasWatermarkMillis() ? describeWatermarkDelay() : "");
   }
 

@@ -1,0 +1,31 @@
+package io.tallystream.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AssignedIdsIT {
+  /** The ids are those that release 0.1 derived. The long interval keeps them unplanned. */
+  @Test
+  void recognizesAFileThatIsAcknowledgedAndNotYetPlanned(@TempDir Path directory) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("old.csv"),
+            "subscriber_id,event_time,uplink_bytes,downlink_bytes\n06,1767225600000,1,2\n06,1767225600000,3,4\n");
+    String id = "7986859063363650587,757758656773403968";
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createClusterWithDefaults(
+          "--partitions=8", "--coordinators=1", "--workers=2", "--batch-interval=6s");
+      cluster.postCsvRows("worker-0", "1,1,0,01,1767225600000,1,1\n");
+      cluster.waitForTotals("01", 1, 1, 1);
+      cluster.postCsvRows(
+          "worker-0", id + ",0,06,1767225600000,1,2\n" + id + ",1,06,1767225600000,3,4\n");
+
+      assertThat(cluster.sendFile(file, "--assign-ids").requireSuccess())
+          .contains("0 new, 2 with a duplicate id");
+    }
+  }
+}
