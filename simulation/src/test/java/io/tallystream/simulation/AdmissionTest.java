@@ -45,6 +45,19 @@ class AdmissionTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void stopsExpiryTimeWhileInputWaitsAtTheSites(long seed) {
+    startOverloadedCluster(seed);
+    long expiryTimeMillis = getLastHeader().getTimes().getExpiryTimeMillis();
+
+    simulator.runFor(30_000);
+
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis() - expiryTimeMillis)
+        .isLessThan(3_000);
+    finishWithFreeCpu();
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis()).isGreaterThan(expiryTimeMillis);
+  }
+
+  @SeededTest
   void setsNoLimitWhileLostPartitionsAreRebuilt(long seed) {
     shape.setBatchIntervalMillis(1_000).setPartitionCount(16);
     startCluster(seed);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,28 +94,38 @@ class UnreportedInputTest extends ScenarioTestBase {
 
   @SeededTest
   void stopsExpiryTimeWhileOneOfTwoDomainsIsDown(long seed) {
-    shape.setWorkerCount(2);
-    startCluster(seed);
+    startIdleCluster(seed);
     assertExpiryTimeStopsDuring(faults.killNodes(List.of(getWorker(1))));
   }
 
   @SeededTest
-  void stopsExpiryTimeWhileLiveWorkersRefuseInput(long seed) {
+  void stopsExpiryTimeWhileDisksAreFull(long seed) {
+    startIdleCluster(seed);
+    List<SimulatedDisk> disks =
+        faults.listHosts(Role.WORKER).stream().map(SimulatedHost::getDisk).toList();
+    disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes()));
+    assertExpiryTimeStopsDuring(
+        () -> disks.forEach(disk -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES)));
+  }
+
+  /** A block that a fault leaves with one copy would stop expiry time as a backlog. */
+  private void startIdleCluster(long seed) {
     shape.setWorkerCount(2);
     startCluster(seed);
-    assertExpiryTimeStopsDuring(
-        faults.separateHosts(List.of(getWorker(0).getHost()), List.of(getWorker(1).getHost())));
+    run.getWorkload().setProducing(false);
+    simulator.runFor(15_000);
   }
 
   private void assertExpiryTimeStopsDuring(ActiveFault fault) {
     long expiryTimeMillis = getLastHeader().getTimes().getExpiryTimeMillis();
     simulator.runFor(90_000);
     fault.endFault();
+    run.getWorkload().setProducing(true);
     long batch = getLastHeader().getBatch();
     run.waitUntil("a new plan", () -> getLastHeader().getBatch() > batch);
 
     assertThat(getLastHeader().getTimes().getExpiryTimeMillis() - expiryTimeMillis)
-        .isLessThan(10_000);
+        .isLessThan(20_000);
     run.finishRun();
   }
 

@@ -19,6 +19,7 @@ public final class InputRateLimiter {
   private long recordsPerSecond;
   private long expiryMillis = Long.MIN_VALUE;
   private long refillMillis;
+  private long throttledUntilMillis = Long.MIN_VALUE;
 
   /** Negative after a read that delivered more records than there were tokens. */
   private double tokenCount;
@@ -44,6 +45,12 @@ public final class InputRateLimiter {
 
   public boolean isLimited() {
     return clock.getAsLong() < expiryMillis;
+  }
+
+  /** Returns whether the limit has recently made senders wait. */
+  public boolean isThrottling() {
+    refillTokens();
+    return refillMillis < throttledUntilMillis;
   }
 
   public boolean allowsSocketRead() {
@@ -80,6 +87,9 @@ public final class InputRateLimiter {
   private void refillTokens() {
     long nowMillis = clock.getAsLong();
     if (nowMillis < expiryMillis) {
+      if (tokenCount < 0) {
+        throttledUntilMillis = nowMillis + REQUEST_DELAY_MILLIS;
+      }
       double ratePerMillis = recordsPerSecond / 1_000.0;
       double addedCount = (double) (nowMillis - refillMillis) * ratePerMillis;
       tokenCount = Math.min(SOCKET_BURST_MILLIS * ratePerMillis, tokenCount + addedCount);

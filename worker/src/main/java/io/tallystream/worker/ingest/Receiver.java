@@ -84,7 +84,8 @@ public final class Receiver {
 
   private boolean refusesInput() {
     Deferral deferral = findDeferral();
-    return deferral != null && !deferral.equals(Deferral.OUT_OF_MEMORY);
+    return (deferral != null && !deferral.equals(Deferral.OUT_OF_MEMORY))
+        || context.inputLimiter().isThrottling();
   }
 
   /** Returns why no input is admitted now, or null. */
