@@ -24,6 +24,7 @@ public final class SenderOptions {
   public ClientOptions createClientOptions(ClusterConfig config) throws IOException {
     return ClientOptions.forReceivers(
             config.spec().getNodes(Role.WORKER).stream().map(NodeSpec::getSiteEndpoint).toList())
+        .withClusterId(config.spec().clusterId())
         .withSchema(JobLoader.loadJob(config.job()).getSchemas().inputSchema())
         .withCredential(
             credentialFile == null

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param minTimeoutMillis the least time without an answer after which a receiver is left
  * @param rebalanceIntervalMillis the mean time until a client returns to its home receiver
  * @param maxPendingBytes the size of unacknowledged frames at which backpressure starts
+ * @param clusterId the only cluster that may receive frames, or null for any
  */
 public record ClientOptions(
     List<Endpoint> receivers,
@@ -22,7 +23,8 @@ public record ClientOptions(
     @Nullable Credential credential,
     long minTimeoutMillis,
     long rebalanceIntervalMillis,
-    int maxPendingBytes) {
+    int maxPendingBytes,
+    @Nullable String clusterId) {
 
   public ClientOptions {
     receivers = List.copyOf(receivers);
@@ -37,31 +39,54 @@ public record ClientOptions(
   }
 
   public static ClientOptions forReceivers(List<Endpoint> receivers) {
-    return new ClientOptions(receivers, null, null, 400, 10_000, 16 << 20);
+    return new ClientOptions(receivers, null, null, 400, 10_000, 16 << 20, null);
   }
 
   public ClientOptions withSchema(Schema value) {
     return new ClientOptions(
-        receivers, value, credential, minTimeoutMillis, rebalanceIntervalMillis, maxPendingBytes);
+        receivers,
+        value,
+        credential,
+        minTimeoutMillis,
+        rebalanceIntervalMillis,
+        maxPendingBytes,
+        clusterId);
   }
 
   public ClientOptions withCredential(@Nullable Credential value) {
     return new ClientOptions(
-        receivers, schema, value, minTimeoutMillis, rebalanceIntervalMillis, maxPendingBytes);
+        receivers,
+        schema,
+        value,
+        minTimeoutMillis,
+        rebalanceIntervalMillis,
+        maxPendingBytes,
+        clusterId);
   }
 
   public ClientOptions withMinTimeoutMillis(long value) {
     return new ClientOptions(
-        receivers, schema, credential, value, rebalanceIntervalMillis, maxPendingBytes);
+        receivers, schema, credential, value, rebalanceIntervalMillis, maxPendingBytes, clusterId);
   }
 
   public ClientOptions withRebalanceIntervalMillis(long value) {
     return new ClientOptions(
-        receivers, schema, credential, minTimeoutMillis, value, maxPendingBytes);
+        receivers, schema, credential, minTimeoutMillis, value, maxPendingBytes, clusterId);
   }
 
   public ClientOptions withMaxPendingBytes(int value) {
     return new ClientOptions(
-        receivers, schema, credential, minTimeoutMillis, rebalanceIntervalMillis, value);
+        receivers, schema, credential, minTimeoutMillis, rebalanceIntervalMillis, value, clusterId);
+  }
+
+  public ClientOptions withClusterId(String value) {
+    return new ClientOptions(
+        receivers,
+        schema,
+        credential,
+        minTimeoutMillis,
+        rebalanceIntervalMillis,
+        maxPendingBytes,
+        value);
   }
 }

@@ -68,7 +68,11 @@ final class ReceiverLink {
    */
   private @Nullable ReceiverConnection slowHello;
 
-  private int helloVersion = SiteMessage.LATEST_VERSION;
+  private int helloVersion;
+
+  /** Whether a welcome has named the expected cluster, so that one without an id is another's. */
+  private boolean clusterIdConfirmed;
+
   private boolean closed;
   private EventLoop.@Nullable Timer resumeTimer;
   private boolean rebalanceScheduled;
@@ -89,6 +93,7 @@ final class ReceiverLink {
     this.options = options;
     this.selector = selector;
     this.listener = listener;
+    helloVersion = getPreferredVersion();
     eventLoop = environment.getEventLoop();
     frames = new PendingFrames(eventLoop, this::transmitFrames);
     timeout = new AdaptiveTimeout(options.minTimeoutMillis());
@@ -127,6 +132,21 @@ final class ReceiverLink {
     closeFallback();
     closeSlowHello();
     cancelResume();
+  }
+
+  private int getPreferredVersion() {
+    return options.clusterId() == null
+        ? SiteMessage.WORKER_LIST_VERSION
+        : SiteMessage.LATEST_VERSION;
+  }
+
+  /** Returns whether the sender of {@code welcome} may receive frames. */
+  private boolean checkClusterId(Welcome welcome) {
+    boolean matches = welcome.clusterId().equals(options.clusterId());
+    clusterIdConfirmed |= matches;
+    return matches
+        || options.clusterId() == null
+        || (welcome.clusterId().isEmpty() && !clusterIdConfirmed);
   }
 
   private ReceiverConnection openConnection(Endpoint receiver) {
@@ -242,6 +262,10 @@ final class ReceiverLink {
     countEvent("client_failovers_total", "Connections given up for another receiver.");
     lastProblem = selector.getCurrent() + ": " + problem;
     closeConnections();
+    if (options.clusterId() != null) {
+      // In an older version, the next receiver would not name its cluster.
+      helloVersion = getPreferredVersion();
+    }
     retriedSinceAcknowledgement = false;
     long delayMillis =
         selector.selectNext(retry == null ? "" : retry.preferredReceiver(), retry != null);
@@ -447,7 +471,7 @@ final class ReceiverLink {
       switchReceiver(problem, null);
     } else if (refusal.code() == RefusalCode.UNSUPPORTED_VERSION
         && source.getVersion() > SiteMessage.VERSION) {
-      helloVersion = SiteMessage.VERSION;
+      helloVersion = source.getVersion() - 1;
       reconnect();
     } else if (refusal.requestId() == SiteMessage.CONNECTION_REQUEST_ID) {
       listener.handleConnectionRefusal(
@@ -480,6 +504,18 @@ final class ReceiverLink {
       }
       if (answer instanceof Busy busy) {
         handleBusy(source, busy);
+        return;
+      }
+      if (answer instanceof Welcome welcome && !checkClusterId(welcome)) {
+        source.close();
+        handleDisconnect(
+            source,
+            "the worker belongs to cluster_id=%s, expected %s"
+                .formatted(
+                    welcome.clusterId().isEmpty()
+                        ? "unknown (an older release)"
+                        : welcome.clusterId(),
+                    options.clusterId()));
         return;
       }
       if (source == fallback || source == slowHello) {
@@ -519,7 +555,7 @@ final class ReceiverLink {
         long elapsedMillis = eventLoop.getMonotonicMillis() - lastProgressMillis;
         if (source.isWelcomed()) {
           // The worker may come back upgraded.
-          helloVersion = SiteMessage.LATEST_VERSION;
+          helloVersion = getPreferredVersion();
         } else if (elapsedMillis >= options.minTimeoutMillis()) {
           // A refused connection fails at once, and one to a host that is off only after a time.
           selector.recordSilence();

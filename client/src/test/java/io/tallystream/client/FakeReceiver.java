@@ -43,6 +43,7 @@ final class FakeReceiver {
   long handshakeMillis;
 
   int maxVersion = SiteMessage.LATEST_VERSION;
+  String clusterId = "billing";
   int helloCount;
 
   /** Sent at once in reply to each frame, before its answer, if not null. */
@@ -91,7 +92,7 @@ final class FakeReceiver {
     }
     connection.sendMessage(
         SiteCodec.encodeMessage(
-            new Welcome(version, SiteMessage.MAX_FRAME_RECORDS, 4 << 20, 0, SCHEMA)));
+            new Welcome(version, SiteMessage.MAX_FRAME_RECORDS, 4 << 20, 0, SCHEMA, clusterId)));
     if (!workers.isEmpty()) {
       connection.sendMessage(
           SiteCodec.encodeMessage(

@@ -321,6 +321,38 @@ class SiteClientTest {
   }
 
   @Test
+  void sendsNothingToAnotherClusterAndWaitsForItsOwn() {
+    receivers.forEach(receiver -> receiver.clusterId = "staging");
+    SiteClient client = createClient(0, options -> options.withClusterId("billing"));
+    sendEverySecond(List.of(client), 5);
+    assertThat(countFrames()).containsExactly(0, 0, 0);
+    assertThat(client.getLastProblem()).contains("cluster_id=staging, expected billing");
+
+    receivers.get(1).clusterId = "billing";
+    simulator.runFor(60_000);
+    sendEverySecond(List.of(client), 1);
+    assertThat(countFrames()).containsExactly(0, 6, 0);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void acceptsAWorkerWithoutClusterIdOnlyUntilOneHasNamedTheCluster() {
+    receivers.get(1).maxVersion = 1;
+    receivers.get(2).maxVersion = 2;
+    List<SiteClient> clients =
+        IntStream.range(0, 3)
+            .mapToObj(
+                affinity -> createClient(affinity, options -> options.withClusterId("billing")))
+            .toList();
+    sendEverySecond(clients, 1);
+    assertThat(countFrames()).containsExactly(1, 1, 1);
+
+    hosts.get(0).cutPower();
+    sendEverySecond(clients.subList(0, 1), 10);
+    assertThat(countFrames()).containsExactly(1, 1, 1);
+  }
+
+  @Test
   void sendsLengthClassesOnlyInVersion2() {
     Columns records = new Columns(FakeReceiver.SCHEMA, 0);
     for (int index = records.addRows(500); index < 500; index++) {

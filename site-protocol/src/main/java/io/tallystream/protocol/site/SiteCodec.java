@@ -87,6 +87,9 @@ public final class SiteCodec {
       output.writeInt(welcome.maxMessageBytes());
       output.writeInt(welcome.commitIntervalMillis());
       writeSchema(welcome.schema(), output);
+      if (welcome.version() > SiteMessage.WORKER_LIST_VERSION) {
+        writeText(welcome.clusterId(), output);
+      }
     } else if (message instanceof RetryLater retry) {
       output.writeByte(RETRY_LATER);
       output.writeLong(retry.requestId());
@@ -155,13 +158,7 @@ public final class SiteCodec {
               input.readSlice(input.getRemaining()));
       case ACKNOWLEDGEMENT -> new Acknowledgement(input.readLong());
       case HELLO -> readHello(input);
-      case WELCOME ->
-          new Welcome(
-              input.readInt(),
-              input.readInt(),
-              input.readInt(),
-              input.readInt(),
-              readSchema(input));
+      case WELCOME -> readWelcome(input);
       case RETRY_LATER ->
           new RetryLater(
               input.readLong(),
@@ -188,6 +185,17 @@ public final class SiteCodec {
       input.skip(input.getRemaining());
     }
     return new Hello(version);
+  }
+
+  private static Welcome readWelcome(ByteReader input) {
+    int version = input.readInt();
+    return new Welcome(
+        version,
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        readSchema(input),
+        version > SiteMessage.WORKER_LIST_VERSION ? readText(input) : "");
   }
 
   private static WorkerList readWorkerList(ByteReader input) {

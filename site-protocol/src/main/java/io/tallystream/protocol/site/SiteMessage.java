@@ -11,7 +11,10 @@ public sealed interface SiteMessage {
   int VERSION = 1;
 
   /** Adds {@link WorkerList}, {@link SiteLimited}, {@link Busy} and length classes. */
-  int LATEST_VERSION = 2;
+  int WORKER_LIST_VERSION = 2;
+
+  /** Adds {@link Welcome#clusterId}. */
+  int LATEST_VERSION = 3;
 
   /** The request id of an answer that concerns the connection, which the receiver then closes. */
   long CONNECTION_REQUEST_ID = 0;
@@ -28,13 +31,15 @@ public sealed interface SiteMessage {
    * @param maxMessageBytes the limit on one encoded message, without its length prefix
    * @param commitIntervalMillis how long the receiver may hold a frame for its next group commit
    * @param schema the job's input schema, in the order in which frame bodies hold the fields
+   * @param clusterId the id of the receiver's cluster; empty before version 3
    */
   record Welcome(
       int version,
       int maxFrameRecords,
       int maxMessageBytes,
       int commitIntervalMillis,
-      Schema schema)
+      Schema schema,
+      String clusterId)
       implements SiteMessage {}
 
   /**

@@ -46,7 +46,8 @@ class SiteCodecTest {
   static final List<SiteMessage> CONTROL_MESSAGES =
       List.of(
           new Hello(SiteMessage.VERSION),
-          new Welcome(1, 2, 3, 4, SCHEMA),
+          new Welcome(1, 2, 3, 4, SCHEMA, ""),
+          new Welcome(3, 2, 3, 4, SCHEMA, "billing"),
           new Acknowledgement(-1),
           new SiteMessage.Busy(4_000),
           new SiteMessage.SiteLimited(6, 36, "site_id=7"),

@@ -229,7 +229,8 @@ public final class SiteServer {
               SiteMessage.MAX_FRAME_RECORDS,
               Audience.SITES.getMaxMessageBytes(),
               (int) receiver.getCommitTimer().getMaxIntervalMillis(),
-              schema));
+              schema,
+              context.cluster().clusterId()));
       if (version > SiteMessage.VERSION) {
         version2Sessions.add(this);
         connection.sendMessage(encodedWorkerList);

@@ -29,9 +29,18 @@ class SiteServerTest {
     site.sendMessage(TRUNCATED_FRAME);
     site.sendAcknowledgedFrames(1, 4);
     assertThat(site.answers.get(0))
-        .isEqualTo(new Welcome(1, 65_536, 4 << 20, 60, TestRecords.SCHEMA));
+        .isEqualTo(new Welcome(1, 65_536, 4 << 20, 60, TestRecords.SCHEMA, ""));
     assertThat(((Refusal) site.waitForAnswer(77, 0)).code()).isEqualTo(RefusalCode.INVALID_FRAME);
     assertThat(cluster.getWorker(0).readAllRows()).isEqualTo(site.acknowledgedRows);
+  }
+
+  @Test
+  void namesItsClusterInVersion3() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    TestSite site = cluster.openConnection(0);
+    site.sendMessage(new Hello(3));
+    cluster.simulator.runFor(1_000);
+    assertThat(((Welcome) site.answers.get(0)).clusterId()).isNotEmpty();
   }
 
   @Test
