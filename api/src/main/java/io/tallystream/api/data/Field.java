@@ -56,6 +56,11 @@ public record Field(String name, FieldType type, long minimum, long maximum, boo
 
   /** Returns whether {@code value}, a stored long or a string's UTF-8 length, fits this field. */
   public boolean accepts(long value) {
+    return isInRange(value) || (optional && value == 0);
+  }
+
+  /** As {@link #accepts}, without the 0 that stands for an omitted value. */
+  public boolean isInRange(long value) {
     return type == FieldType.DIGITS ? Digits.isValid(value) : value >= minimum && value <= maximum;
   }
 
@@ -63,6 +68,6 @@ public record Field(String name, FieldType type, long minimum, long maximum, boo
   public boolean acceptsRange(long least, long greatest) {
     // Valid digit strings of one length are contiguous, and other lengths are over 5 times apart.
     boolean contiguous = type != FieldType.DIGITS || greatest / 2 < least;
-    return contiguous && accepts(least) && accepts(greatest);
+    return contiguous && isInRange(least) && isInRange(greatest);
   }
 }

@@ -50,8 +50,14 @@ public sealed interface Aggregate {
   record BuiltIn(Operation operation, List<Field> inputFields, Field outputField)
       implements Aggregate {
     public BuiltIn withName(String name) {
+      // An optional input field may be 0 whatever its range.
       Field renamed =
-          new Field(name, outputField.type(), outputField.minimum(), outputField.maximum(), false);
+          new Field(
+              name,
+              outputField.type(),
+              outputField.minimum(),
+              outputField.maximum(),
+              !outputField.isInRange(0));
       return new BuiltIn(operation, inputFields, renamed);
     }
 

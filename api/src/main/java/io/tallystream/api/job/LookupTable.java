@@ -118,7 +118,7 @@ public record LookupTable(
   private static Map<String, Object> createZeroDefaults(List<Field> valueFields) {
     Map<String, Object> values = new TreeMap<>();
     for (Field field : valueFields) {
-      if (field.accepts(0)) {
+      if (field.isInRange(0)) {
         values.put(field.name(), field.type() == FieldType.STRING ? (Object) "" : (Object) 0L);
       }
     }

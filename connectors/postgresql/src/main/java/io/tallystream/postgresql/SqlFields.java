@@ -22,6 +22,9 @@ final class SqlFields {
    */
   record Mapping(String storedType, String visibleType, String decoder, String encoder) {}
 
+  private static final String DIGITS_ENCODER =
+      "('1' || substring(%1$s FROM '^[0-9]{1,18}$'))::bigint";
+
   private SqlFields() {}
 
   static Mapping getMapping(Field field) {
@@ -44,7 +47,9 @@ final class SqlFields {
               "bigint",
               "text",
               "substr(%s::text, 2)",
-              "('1' || substring(%s FROM '^[0-9]{1,18}$'))::bigint");
+              field.optional()
+                  ? "CASE WHEN %1$s = '' THEN 0 ELSE " + DIGITS_ENCODER + " END"
+                  : DIGITS_ENCODER);
       case STRING -> new Mapping("bytea", "text", "decode_string(%s)", "convert_to(%s, 'UTF8')");
     };
   }

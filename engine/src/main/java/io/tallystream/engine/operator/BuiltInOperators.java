@@ -91,7 +91,7 @@ final class BuiltInOperators {
         Field field = definition.valueFields().get(index);
         boolean isString = field.type() == FieldType.STRING;
         boolean hasDefault =
-            version1 ? field.accepts(0) : definition.defaultValues().containsKey(field.name());
+            version1 ? field.isInRange(0) : definition.defaultValues().containsKey(field.name());
         int sourceField = definition.keyFields().size() + index;
         int targetField = input.getColumns().getSchema().getFieldCount() + index;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

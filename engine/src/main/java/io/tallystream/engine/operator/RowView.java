@@ -26,7 +26,7 @@ public abstract class RowView implements MutableRow {
     longFields = new FieldIndex(schema, false);
     stringFields = new FieldIndex(schema, true);
     requiredFields =
-        IntStream.range(0, fields.length).filter(index -> !fields[index].accepts(0)).toArray();
+        IntStream.range(0, fields.length).filter(index -> !fields[index].isInRange(0)).toArray();
   }
 
   /** Returns the current row. Another thread may see an outdated value. */
@@ -109,7 +109,9 @@ public abstract class RowView implements MutableRow {
 
   /** Returns {@code fieldIndex} if that field accepts {@code value}, else rejects the record. */
   protected final int checkValue(int fieldIndex, long value) {
-    if (!fields[fieldIndex].accepts(value)) {
+    Field field = fields[fieldIndex];
+    if (!field.isInRange(value)
+        && !(rules.isAtLeast(PlanRules.VERSION_3) && field.accepts(value))) {
       throw createInvalidValue(fieldIndex);
     }
     return fieldIndex;
