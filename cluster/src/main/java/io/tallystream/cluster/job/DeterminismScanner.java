@@ -47,13 +47,34 @@ public final class DeterminismScanner {
               "java/net/(Socket|http/HttpClient|URL\\.open)",
               "java/(nio/file/Files|io/File(InputStream|Reader)|sql/DriverManager)\\."));
 
+  /** Adds the calls that earlier releases accepted, and that installed code may therefore have. */
+  private static final Pattern FORBIDDEN_NEW_CALL =
+      Pattern.compile(
+          String.join(
+              "|",
+              FORBIDDEN_CALL.pattern(),
+              "java/lang/(System\\.getProperties|Long\\.getLong|Integer\\.getInteger|Boolean\\.getBoolean)\\(",
+              "java/lang/(Runtime|ProcessBuilder|ProcessHandle|management/ManagementFactory)\\.",
+              "java/time/Clock\\.tick(Millis|Seconds|Minutes)\\(",
+              "java/time/chrono/\\w+\\.(now|dateNow)\\((?!Ljava/time/Clock;)",
+              "java/util/GregorianCalendar\\.<init>\\(L",
+              "java/util/random/RandomGenerator(\\$\\w+)?\\.(getDefault|of)\\(",
+              "java/util/random/RandomGeneratorFactory\\.create\\(\\)",
+              "java/util/Scanner\\.<init>\\(Ljava/(io/File|nio/file/Path);",
+              "java/util/(zip/ZipFile|jar/JarFile)\\.<init>|java/util/prefs/",
+              "java/io/(RandomAccessFile\\.|File\\.(exists|length|lastModified|isFile|isDirectory|can|list))",
+              "java/nio/channels/\\w*(File|Socket|Datagram)Channel\\.",
+              "java/net/(InetAddress\\.getLocalHost|NetworkInterface|DatagramSocket|ServerSocket|URL\\.getContent)"));
+
+  private final Pattern forbiddenCall;
   private final ClassLoader loader;
   private final String packagePrefix;
   private final Set<String> seenClasses = new HashSet<>();
   private final List<ClassNode> scannedClasses = new ArrayList<>();
   private final Deque<String> pendingClasses = new ArrayDeque<>();
 
-  private DeterminismScanner(Class<?> jobClass) {
+  private DeterminismScanner(Class<?> jobClass, Pattern forbiddenCall) {
+    this.forbiddenCall = forbiddenCall;
     loader = jobClass.getClassLoader();
     String internalName = jobClass.getName().replace('.', '/');
     packagePrefix = internalName.substring(0, internalName.lastIndexOf('/') + 1);
@@ -61,21 +82,22 @@ public final class DeterminismScanner {
   }
 
   /**
-   * Checks new code, and throws a {@link ConfigurationException} that names the first such call or
+   * Checks new code, and throws a {@link ConfigurationException} that names the first such call, change of {@link SharedStateAnalysis shared state} or
    * use of a {@link HashOrderAnalysis JVM's hash order}.
    */
   public static void checkJob(LoadedJob loaded) {
-    DeterminismScanner scanner = scanJob(loaded);
+    DeterminismScanner scanner = scanJob(loaded, FORBIDDEN_NEW_CALL);
     HashOrderAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
+    SharedStateAnalysis.checkClasses(scanner.scannedClasses);
   }
 
   /** Checks only what release 0.1 did, so that a cluster can start with code that it accepted. */
   static void checkInstalledJob(LoadedJob loaded) {
-    scanJob(loaded);
+    scanJob(loaded, FORBIDDEN_CALL);
   }
 
-  private static DeterminismScanner scanJob(LoadedJob loaded) {
-    DeterminismScanner scanner = new DeterminismScanner(loaded.job().getClass());
+  private static DeterminismScanner scanJob(LoadedJob loaded, Pattern forbiddenCall) {
+    DeterminismScanner scanner = new DeterminismScanner(loaded.job().getClass(), forbiddenCall);
     while (!scanner.pendingClasses.isEmpty()) {
       scanner.scanClass(scanner.pendingClasses.removeFirst());
     }
@@ -154,7 +176,7 @@ public final class DeterminismScanner {
     }
 
     private void checkCall(String owner, String name, String descriptor) {
-      if (FORBIDDEN_CALL.matcher(owner + "." + name + descriptor).lookingAt()) {
+      if (forbiddenCall.matcher(owner + "." + name + descriptor).lookingAt()) {
         throw new ConfigurationException(
             "the job is nondeterministic: %s (line %d) calls %s.%s; a function may depend only on its row, its state and getBatchContext()"
                 .formatted(caller.replace('/', '.'), lineNumber, owner.replace('/', '.'), name));

@@ -32,11 +32,14 @@ import org.objectweb.asm.tree.analysis.BasicValue;
  *
  * <p>It follows values through variables, fields, arguments, results and lambda captures.
  */
-final class HashOrderAnalysis extends BasicInterpreter {
+final class HashOrderAnalysis extends MethodAnalysis {
   private static final BasicValue UNORDERED = createValue("tallystream/Unordered");
 
   /** A list whose hash code is that of its identity-hashed elements. */
   private static final BasicValue IDENTITY_HASHED = createValue("tallystream/IdentityHashed");
+
+  /** A collector whose result has the order of its stream. */
+  private static final BasicValue ORDERED_COLLECTOR = createValue("tallystream/OrderedCollector");
 
   private static final Pattern CREATES_UNORDERED =
       Pattern.compile("java/util/(Map|Set)\\.(of|ofEntries|copyOf)");
@@ -47,7 +50,10 @@ final class HashOrderAnalysis extends BasicInterpreter {
           "java/util/.*\\.(keySet|values|entrySet|stream|filter|map\\w*|flatMap\\w*|boxed|distinct|unmodifiable\\w+)");
   private static final Pattern OBSERVES_ORDER =
       Pattern.compile(
-          "java/.*\\.(iterator|forEach|toArray|toList|findFirst|findAny|limit|skip|takeWhile|dropWhile|join)");
+          "java/.*\\.(iterator|forEach|toArray|toList|findFirst|findAny|limit|skip|takeWhile|dropWhile|join|reduce|toString|forEachOrdered)"
+ + "|java/util/(concurrent/)?(\\w*List|\\w*Deque|Vector|LinkedHash(Set|Map))\\.(<init>|addAll|putAll|copyOf)");
+  private static final Pattern CREATES_ORDERED_COLLECTOR =
+      Pattern.compile("java/util/stream/Collectors\\.(toList|toUnmodifiableList|joining)");
   private static final Pattern HASHES_ARGUMENTS =
       Pattern.compile("java/util/(Objects\\.(hash|hashCode)|Arrays\\.(hashCode|deepHashCode))");
   private static final Pattern HASH_TABLE =
@@ -61,11 +67,8 @@ final class HashOrderAnalysis extends BasicInterpreter {
   /** The arrays of the current method into which it stores an identity-hashed value. */
   private final Set<BasicValue> identityHashedArrays = new HashSet<>();
 
-  private String className = "";
-  private MethodNode method = new MethodNode();
 
   private HashOrderAnalysis(ClassLoader loader) {
-    super(Opcodes.ASM9);
     this.loader = loader;
   }
 
@@ -79,6 +82,12 @@ final class HashOrderAnalysis extends BasicInterpreter {
         node.methods.forEach(method -> analysis.analyzeMethod(node.name, method));
       }
     } while (analysis.unorderedNames.size() > previousCount);
+  }
+
+  @Override
+  void analyzeMethod(String owner, MethodNode node) {
+    identityHashedArrays.clear();
+    super.analyzeMethod(owner, node);
   }
 
   @Override
@@ -154,10 +163,13 @@ final class HashOrderAnalysis extends BasicInterpreter {
     }
     String callee = call.owner + "." + call.name;
     boolean unordered = arguments.contains(UNORDERED);
-    if (unordered && OBSERVES_ORDER.matcher(callee).matches()) {
+    if (unordered && (OBSERVES_ORDER.matcher(callee).matches() || arguments.contains(ORDERED_COLLECTOR))) {
       throw createRefusal(
           call,
           "iterates over Map.of, Set.of or a hash table with enum keys, whose order differs between JVM starts; use a List, a TreeMap or a LinkedHashMap");
+    }
+    if (CREATES_ORDERED_COLLECTOR.matcher(callee).matches()) {
+      return ORDERED_COLLECTOR;
     }
     checkHash(call, callee, arguments);
     passArguments(callee + call.desc, arguments);
@@ -182,19 +194,6 @@ final class HashOrderAnalysis extends BasicInterpreter {
         : BasicValue.REFERENCE_VALUE;
   }
 
-  private void analyzeMethod(String owner, MethodNode node) {
-    className = owner;
-    method = node;
-    identityHashedArrays.clear();
-    try {
-      new Analyzer<>(this).analyze(owner, node);
-    } catch (AnalyzerException failure) {
-      throw failure.getCause() instanceof ConfigurationException refusal
-          ? refusal
-          : new ConfigurationException(
-              "%s has invalid bytecode: %s".formatted(getMethodName(), failure), failure);
-    }
-  }
 
   /**
    * A class's own {@code hashCode} may use any hash, since a hash table's lookups need only
@@ -306,22 +305,6 @@ final class HashOrderAnalysis extends BasicInterpreter {
     }
   }
 
-  private String getMethodName() {
-    return className + "." + method.name + method.desc;
-  }
 
-  private ConfigurationException createRefusal(AbstractInsnNode instruction, String problem) {
-    AbstractInsnNode previous = instruction;
-    while (previous != null && !(previous instanceof LineNumberNode)) {
-      previous = previous.getPrevious();
-    }
-    int lineNumber = previous instanceof LineNumberNode line ? line.line : 0;
-    return new ConfigurationException(
-        "the job is nondeterministic: %s.%s (line %d) %s"
-            .formatted(className.replace('/', '.'), method.name, lineNumber, problem));
-  }
 
-  private static BasicValue createValue(String internalName) {
-    return new BasicValue(Type.getObjectType(internalName));
-  }
 }

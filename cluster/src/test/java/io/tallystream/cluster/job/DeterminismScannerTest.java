@@ -1,5 +1,17 @@
 package io.tallystream.cluster.job;
 
+import java.util.stream.LongStream;
+import java.util.stream.Collectors;
+import java.util.random.RandomGenerator;
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.ArrayList;
+import java.time.ZoneOffset;
+import java.time.Clock;
+import java.io.File;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -125,6 +137,37 @@ class DeterminismScannerTest {
     }
   }
 
+  private static final class CallCounter {
+    private final long[] counts = new long[1];
+
+    long addCall() {
+      return ++counts[0];
+    }
+  }
+
+  private static final class CachingJob extends FilterJob {
+    private static final Map<Long, String> NAMES = new ConcurrentHashMap<>();
+    private final Map<Long, Long> limits = new HashMap<>();
+
+    CachingJob() {
+      limits.put(1L, 5L);
+    }
+
+    @Override
+    boolean keepRow(Row row) {
+      List<Long> values = new ArrayList<>(limits.values());
+      Consumer<Row> addKey = input -> addKey(input, values);
+      addKey.accept(row);
+      values.add(new CallCounter().addCall());
+      return NAMES.computeIfAbsent(values.get(0), Long::toHexString).length() > 1
+          && Set.of(1L, 2L).stream().collect(Collectors.toSet()).containsAll(values);
+    }
+
+    private static void addKey(Row row, List<Long> keys) {
+      keys.add(row.getLong(KEY));
+    }
+  }
+
   @Test
   void refusesTheIterationOrderOfAJvmInNewCodeOnly() {
     assertThatThrownBy(() -> checkJob(new MapOrderJob()))
@@ -166,6 +209,54 @@ class DeterminismScannerTest {
   void followsCallsAndMethodReferences() {
     assertThatThrownBy(() -> checkJob(new IndirectClockJob()))
         .hasMessageContainingAll("ClockHelper.readTime", "java.time.Instant.now");
+  }
+
+  @Test
+  void refusesEveryWayToReadAClockAGeneratorAPropertyOrAFile() {
+    assertRefusedAsNewCode("calls java.", new FilterJob() { 
+@Override boolean keepRow(Row row) { return Clock.tickMinutes(ZoneOffset.UTC).millis() > 0; } },
+new FilterJob() { 
+@Override boolean keepRow(Row row) { return RandomGenerator.getDefault().nextBoolean(); } },
+new FilterJob() { 
+@Override boolean keepRow(Row row) { return Long.getLong("rate", 1) > 0; } },
+new FilterJob() { 
+@Override boolean keepRow(Row row) { return new File("rate.txt").exists(); } });
+  }
+
+  @Test
+  void refusesAListInTheIterationOrderOfAJvm() {
+    assertRefusedAsNewCode("iterates over Map.of", new FilterJob() { 
+@Override boolean keepRow(Row row) { return new ArrayList<>(Set.of(1, 2)).get(0) > 1; } },
+new FilterJob() { 
+@Override boolean keepRow(Row row) { return Set.of(1, 2).stream().collect(Collectors.toList()).get(0) > 1; } });
+  }
+
+  @Test
+  void refusesStateThatOutlastsACall() {
+    assertRefusedAsNewCode("shared between calls", new FilterJob() { private static long callCount;
+@Override boolean keepRow(Row row) { return ++callCount > 5; } },
+new FilterJob() { private long callCount;
+@Override boolean keepRow(Row row) { return ++callCount > 5; } },
+new FilterJob() { private final CallCounter counter = new CallCounter();
+@Override boolean keepRow(Row row) { return counter.addCall() > 5; } },
+new FilterJob() { private static final AtomicLong COUNT = new AtomicLong();
+@Override boolean keepRow(Row row) { return COUNT.incrementAndGet() > 5; } },
+new FilterJob() { private final Set<Long> seenKeys = new HashSet<>();
+@Override boolean keepRow(Row row) { return LongStream.of(row.getLong(KEY)).anyMatch(key -> seenKeys.add(key)); } },
+new FilterJob() { private final Random random = new Random(1);
+@Override boolean keepRow(Row row) { return random.nextBoolean(); } });
+  }
+
+  @Test
+  void acceptsLocalStateATableFilledInAdvanceAndACache() {
+    assertThatCode(() -> checkJob(new CachingJob())).doesNotThrowAnyException();
+  }
+
+  private static void assertRefusedAsNewCode(String expectedText, Job... jobs) {
+    for (Job job : jobs) {
+      assertThatThrownBy(() -> checkJob(job), "%s", job.getClass()).hasMessageContainingAll("nondeterministic", expectedText);
+      assertThatCode(() -> DeterminismScanner.checkInstalledJob(loadJob(job))).doesNotThrowAnyException();
+    }
   }
 
   private static void checkJob(Job job) {

@@ -1,0 +1,68 @@
+package io.tallystream.cluster.job;
+
+import io.tallystream.cluster.config.ConfigurationException;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LineNumberNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.BasicInterpreter;
+import org.objectweb.asm.tree.analysis.BasicValue;
+
+/** A data-flow analysis of a job's bytecode, which runs on one method at a time. */
+abstract class MethodAnalysis extends BasicInterpreter {
+  MethodNode method = new MethodNode();
+  private String className = "";
+
+  MethodAnalysis() {
+    super(Opcodes.ASM9);
+  }
+
+  void analyzeMethod(String owner, MethodNode node) {
+    className = owner;
+    method = node;
+    try {
+      new Analyzer<>(this).analyze(owner, node);
+    } catch (AnalyzerException failure) {
+      throw failure.getCause() instanceof ConfigurationException refusal
+          ? refusal
+          : new ConfigurationException(
+              "%s has invalid bytecode: %s".formatted(getMethodName(), failure), failure);
+    }
+  }
+
+  final String getMethodName() {
+    return className + "." + method.name + method.desc;
+  }
+
+  final ConfigurationException createRefusal(AbstractInsnNode instruction, String problem) {
+    AbstractInsnNode previous = instruction;
+    while (previous != null && !(previous instanceof LineNumberNode)) {
+      previous = previous.getPrevious();
+    }
+    int lineNumber = previous instanceof LineNumberNode line ? line.line : 0;
+    return new ConfigurationException(
+        "the job is nondeterministic: %s.%s (line %d) %s"
+            .formatted(className.replace('/', '.'), method.name, lineNumber, problem));
+  }
+
+  static BasicValue createValue(String internalName) {
+    return new BasicValue(Type.getObjectType(internalName));
+  }
+}

@@ -1,0 +1,13 @@
+# The scan accepted counters, clocks and files
+
+Found by a model-run reproduction of the manual's known limits, and by an independent, model-run test of users' jobs.
+
+A job with a static counter published five different totals for equal input, with no alarm. With PostgreSQL, one worker's restart then stopped billing, because the published batches could not be replayed. Upgrades that called `Clock.tickMinutes`, `RandomGenerator.getDefault`, `Long.getLong` or `new Scanner(File)`, or copied a `Set.of` into a list, were accepted too.
+
+The scan matched a short list of calls and did not look at writes. The sample covers 256 records of a batch, and missed the record that used the counter.
+
+The lists are longer, and `SharedStateAnalysis` refuses the assignment of a static field outside a static initializer. Refusing only that would leave the same counter in an instance field, an array or an `AtomicLong`, so it also follows what a function reaches through static fields, its instance and its captured variables, and refuses changes to those objects. The first `cluster start` of a hand-written configuration, which had skipped the scan of new code, now runs it. Installed code is scanned as before, so that a cluster still starts.
+
+The cost: lazy initialization and a cache that is filled by `put` are deterministic, and are refused too; `computeIfAbsent` and `ThreadLocal` are not. No scan is complete. State in a library or a `ThreadLocal`, and calls by reflection, are left to the checks at run time, and an installed job with a counter keeps running.
+
+`DeterminismScannerTest` shows each kind.
