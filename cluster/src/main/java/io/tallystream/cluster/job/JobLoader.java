@@ -43,6 +43,10 @@ public final class JobLoader implements JobResolver {
   /** In access order. */
   private final Map<String, ClassLoader> loadersByJarHash = new LinkedHashMap<>(16, 0.75f, true);
 
+  // The latest JAR, whose classes a screening loads again after each poison record.
+  private String expandedJarHash = "";
+  private List<JobArchive> expandedArchives = List.of();
+
   public JobLoader(JobConfig config) {
     this.config = config;
     configuredArchives = config.classpath().stream().map(JobArchive::openPath).toList();
@@ -119,11 +123,19 @@ public final class JobLoader implements JobResolver {
     ClassLoader loader =
         loadersByJarHash.computeIfAbsent(
             JobCommands.computeJarHash(jar),
-            jarHash -> new JobClassLoader(List.of(JobArchive.expandJar(jar))));
+            jarHash -> new JobClassLoader(expandJar(jarHash, jar)));
     if (loadersByJarHash.size() > MAX_CACHED_LOADER_COUNT) {
       loadersByJarHash.remove(loadersByJarHash.keySet().iterator().next());
     }
     return loader;
+  }
+
+  private List<JobArchive> expandJar(String jarHash, ByteSlice jar) {
+    if (!jarHash.equals(expandedJarHash)) {
+      expandedArchives = List.of(JobArchive.expandJar(jar));
+      expandedJarHash = jarHash;
+    }
+    return expandedArchives;
   }
 
   private LoadedJob defineVersion(JobVersion version, ByteSlice jar, ClassLoader loader) {

@@ -1,5 +1,6 @@
 package io.tallystream.cluster.sandbox;
 
+import java.lang.management.ThreadInfo;
 import com.sun.management.ThreadMXBean;
 import io.tallystream.engine.operator.CallMonitor;
 import java.lang.management.ManagementFactory;
@@ -35,15 +36,24 @@ final class JobThread {
 
   private record Runner(Thread thread, CallMonitor monitor) {}
 
-  private final ThreadPoolExecutor executor =
-      new ThreadPoolExecutor(
-          0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), JobThread::createThread);
+  private final ThreadPoolExecutor executor;
 
   private volatile @Nullable Runner runner;
   private CallMonitor.@Nullable Call observedCall;
   private long startCpuNanos;
   private long startAllocatedBytes;
   private long waitedMillis;
+
+  JobThread() {
+    this(0);
+  }
+
+  /** A {@code stackBytes} of 0 selects the JVM's default. */
+  JobThread(long stackBytes) {
+    executor =
+        new ThreadPoolExecutor(
+            0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), task -> createThread(task, stackBytes));
+  }
 
   <T> Future<T> submitTask(Supplier<T> task) {
     runner = null;
@@ -115,7 +125,9 @@ final class JobThread {
    * the engine between two calls, or the initializer of a class that outlasts the job's.
    */
   List<StackTraceElement> listJobFrames() {
-    List<StackTraceElement> frames = List.of(getRunner().thread().getStackTrace());
+    // From Java 21 on, Thread.getStackTrace returns only the innermost 1,024 frames.
+    ThreadInfo info = THREADS.getThreadInfo(getRunner().thread().getId(), Integer.MAX_VALUE);
+    List<StackTraceElement> frames = info == null ? List.of() : List.of(info.getStackTrace());
     boolean initializesNodeClass =
         frames.stream()
             .takeWhile(frame -> !isJobFrame(frame))
@@ -156,8 +168,8 @@ final class JobThread {
     return frame.getModuleName() == null && !"app".equals(frame.getClassLoaderName());
   }
 
-  private static Thread createThread(Runnable task) {
-    Thread thread = new Thread(task, "job-compute");
+  private static Thread createThread(Runnable task, long stackBytes) {
+    Thread thread = new Thread(null, task, "job-compute", stackBytes);
     thread.setDaemon(true);
     return thread;
   }

@@ -1,5 +1,12 @@
 package io.tallystream.cluster.sandbox;
 
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.engine.operator.PlanRules;
+import io.tallystream.engine.JobResolver;
+import io.tallystream.engine.JobCompiler;
+import io.tallystream.api.job.Pipeline;
+import java.util.Optional;
+import java.util.Objects;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
@@ -40,7 +47,8 @@ final class PoisonDetector {
   /** The job's frames of a stack, in one version of the job, and how a call there failed. */
   private record Site(JobVersion version, List<String> frames, String cause) {}
 
-  private final CompiledJob job;
+  private final JobResolver resolver;
+  private final int partitionCount;
   private final long timeoutMillis;
   private final long functionBytes;
   private final JobThread thread = new JobThread();
@@ -56,9 +64,11 @@ final class PoisonDetector {
   private long maxReturnedMillis;
   private long maxReturnedBytes;
   private boolean usable = true;
+  private @Nullable ReloadableFunctions functions;
 
-  PoisonDetector(CompiledJob job, long timeoutMillis, long functionBytes) {
-    this.job = job;
+  PoisonDetector(JobResolver resolver, int partitionCount, long timeoutMillis, long functionBytes) {
+    this.resolver = resolver;
+    this.partitionCount = partitionCount;
     this.timeoutMillis = timeoutMillis;
     this.functionBytes = functionBytes;
   }
@@ -73,7 +83,7 @@ final class PoisonDetector {
     startTask(request.getHeader().getJobVersion());
     TaskScreen screen = new TaskScreen(request, this::describeError);
     Future<ScreeningResult> result =
-        thread.submitTask(() -> screen.runTask(job, stateChunks, inputs));
+        thread.submitTask(() -> screen.runTask(compileJob(request), stateChunks, inputs));
     while (JobThread.awaitTick(result)) {
       try {
         if (!observeCall()) {
@@ -84,6 +94,40 @@ final class PoisonDetector {
       }
     }
     return JobThread.getResult(result);
+  }
+
+  private CompiledJob compileJob(ScreeningRequest request) {
+    functions = new ReloadableFunctions(() -> loadPipeline(request), this::checkNotStopped);
+    Pipeline pipeline = functions.createPipeline();
+    return JobCompiler.compileVersions(pipeline, (unusedVersion, jar) -> pipeline, partitionCount);
+  }
+
+  /** Loads the request's job version from new classes, for the calling thread. */
+  private Pipeline loadPipeline(ScreeningRequest request) {
+    JobVersion jobVersion = request.getHeader().getJobVersion();
+    ByteSlice jar = ByteStrings.toSlice(request.getJar());
+    resolver.discardClassLoaders();
+    Thread.currentThread().setContextClassLoader(PoisonDetector.class.getClassLoader());
+    Optional<Pipeline> version1Pipeline =
+        PlanRules.forHeader(request.getHeader()) == PlanRules.VERSION_1
+            ? resolver.resolveVersion1Pipeline(jobVersion, jar)
+            : Optional.empty();
+    if (version1Pipeline.isPresent()) {
+      return version1Pipeline.get();
+    }
+    resolver.findClassLoader(jar).ifPresent(Thread.currentThread()::setContextClassLoader);
+    return resolver.resolvePipeline(jobVersion, jar);
+  }
+
+  /** Fails a call that was stopped, even if its function has caught or wrapped the stop. */
+  private synchronized void checkNotStopped() {
+    if (!stopCause.isEmpty() && isCallObserved()) {
+      throw new JobSandbox.LimitError("a call that was stopped");
+    }
+  }
+
+  private boolean isCallObserved() {
+    return usage != null && usage.call().equals(thread.getMonitor().findCall());
   }
 
   private synchronized void startTask(JobVersion taskVersion) {
@@ -148,7 +192,7 @@ final class PoisonDetector {
   /** Runs on the job's thread, after the function's frames are gone. */
   private synchronized String describeError(Error error) {
     // A stop that arrives after its call has returned hits a record that is not at fault.
-    boolean observed = usage != null && usage.call().equals(thread.getMonitor().findCall());
+    boolean observed = isCallObserved();
     String cause;
     if (observed && !stopCause.isEmpty()) {
       cause = stopCause;
@@ -164,6 +208,9 @@ final class PoisonDetector {
       callFailed = true;
       callStacks.forEach(
           frames -> failureCounts.merge(new Site(version, frames, cause), 1, Integer::sum));
+    }
+    if (usable) {
+      Objects.requireNonNull(functions).reloadFunctions();
     }
     return cause;
   }

@@ -26,6 +26,9 @@ public final class ProcessSandbox implements JobSandbox {
   private static final int TOLERANT_TIMEOUT_FACTOR = 2;
   private static final int VERIFIED_TIMEOUT_FACTOR = 30;
 
+  /** Only the pages that a call reaches take memory. */
+  private static final long LARGE_STACK_BYTES = 512L << 20;
+
   /** A function can catch a stop, so it is repeated for this many ticks. */
   private static final int MAX_STOP_COUNT = 200;
 
@@ -37,6 +40,9 @@ public final class ProcessSandbox implements JobSandbox {
   private final Deque<JobThread> idleThreads = new ConcurrentLinkedDeque<>();
   private final AtomicLong stopCount = new AtomicLong();
 
+  /** A recursion that has fit the stack as compiled code can overflow it while it is interpreted. */
+  private volatile boolean verifiedTaskOverflowed;
+
   /** {@code timeoutMillis} is the time after which a call makes its record poison. */
   public ProcessSandbox(CompiledJob job, JobConfig config, long timeoutMillis) {
     this.job = job;
@@ -47,7 +53,8 @@ public final class ProcessSandbox implements JobSandbox {
   @Override
   public <T> T runTask(Limit limit, Supplier<T> task) {
     long initialStopCount = stopCount.get();
-    JobThread thread = Objects.requireNonNullElseGet(idleThreads.pollFirst(), JobThread::new);
+    boolean usesLargeStack = limit == Limit.VERIFIED && verifiedTaskOverflowed;
+    JobThread thread = usesLargeStack ? new JobThread(LARGE_STACK_BYTES) : Objects.requireNonNullElseGet(idleThreads.pollFirst(), JobThread::new);
     Future<T> result = thread.submitTask(task);
     while (JobThread.awaitTick(result)) {
       JobThread.CallUsage usage = thread.measureCall();
@@ -60,7 +67,11 @@ public final class ProcessSandbox implements JobSandbox {
                 .formatted(usage.call().stepName(), excess, frames.get(0)));
       }
     }
-    idleThreads.addFirst(thread);
+    if (usesLargeStack) {
+      thread.abandonThread();
+    } else {
+      idleThreads.addFirst(thread);
+    }
     try {
       T value = JobThread.getResult(result);
       if (stopCount.get() != initialStopCount) {
@@ -68,6 +79,9 @@ public final class ProcessSandbox implements JobSandbox {
       }
       return value;
     } catch (Error error) {
+      if (limit == Limit.VERIFIED && error instanceof StackOverflowError) {
+        verifiedTaskOverflowed = true;
+      }
       // A class whose initializer failed stays unusable.
       job.reloadClasses();
       throw error instanceof OutOfMemoryError ? new LimitError("an exhausted heap") : error;

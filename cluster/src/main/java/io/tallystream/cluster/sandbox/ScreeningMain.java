@@ -86,8 +86,7 @@ public final class ScreeningMain {
     JobConfig config =
         new JobConfig(
             setup.jobName(), setup.options(), setup.classpath().stream().map(Path::of).toList());
-    CompiledJob job = new JobLoader(config).compileJob(setup.partitionCount());
-    PoisonDetector detector = new PoisonDetector(job, setup.timeoutMillis(), setup.functionBytes());
+    PoisonDetector detector = new PoisonDetector(new JobLoader(config), setup.partitionCount(), setup.timeoutMillis(), setup.functionBytes());
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     while (detector.isUsable()) {
       Future<?> idleExit =

@@ -79,15 +79,20 @@ final class ScreeningProcess {
         ScreeningMain.readPart(new DataInputStream(child.getInputStream())));
   }
 
+  /** The job's calls get the stack, modules and system properties that they have in the worker. */
+  static boolean isInheritedOption(String option) {
+    return option.matches(
+        "-(Xss|XX:ThreadStackSize=|ea|-add-|-enable-|D(?!tallystream\\.|com\\.sun\\.management\\.)).*");
+  }
+
   private Process restartProcess(long engineBytes) throws IOException {
     if (process != null) {
       process.destroyForcibly();
     }
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    // The job's calls get the stack and the system properties that they have in the worker.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(option -> option.matches("-(Xss|XX:ThreadStackSize=|ea|D(?!tallystream\\.)).*"))
+        .filter(ScreeningProcess::isInheritedOption)
         .forEach(command::add);
     command.addAll(
         List.of(
@@ -99,8 +104,10 @@ final class ScreeningProcess {
             "-cp",
             System.getProperty("java.class.path"),
             ScreeningMain.class.getName()));
-    Process started =
-        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    // Their options are among the input arguments, and may name a port that the worker has bound.
+    List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS").forEach(builder.environment()::remove);
+    Process started = builder.start();
     process = started;
     processEngineBytes = engineBytes;
     ScreeningMain.writeSetup(

@@ -1,5 +1,7 @@
 package io.tallystream.engine.operator;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class CallMonitor {
   private static final ThreadLocal<CallMonitor> MONITORS =
       ThreadLocal.withInitial(CallMonitor::new);
+
+  /** A chain of causes can be cyclic. */
+  private static final int MAX_CAUSE_COUNT = 32;
 
   /** Receives the errors of functions during a screening. */
   public interface ErrorHandler {
@@ -59,6 +64,18 @@ public final class CallMonitor {
     return current == null
         ? null
         : new Call(current.number(), current.name(), current.view().getRowIndex());
+  }
+
+  /** Handles an exhausted stack or heap that caused {@code exception}, as if it were not wrapped. */
+  void handleWrappedError(Throwable exception) {
+    Step current = step;
+    if (current != null && current.context().getPlanRules().isAtLeast(PlanRules.VERSION_3)) {
+      Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
+          .limit(MAX_CAUSE_COUNT)
+          .filter(VirtualMachineError.class::isInstance)
+          .findFirst()
+          .ifPresent(cause -> handleError((Error) cause));
+    }
   }
 
   /** Passes {@code error} to the handler as that of the call in progress, or else throws it. */

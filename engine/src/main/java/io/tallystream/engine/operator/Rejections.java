@@ -56,6 +56,8 @@ public final class Rejections {
   public void rejectOrigin(int origin, String stepName, Throwable exception) {
     if (exception instanceof Error error && !(error instanceof AssertionError)) {
       CallMonitor.getCurrent().handleError(error);
+    } else if (exception.getCause() != null) {
+      CallMonitor.getCurrent().handleWrappedError(exception);
     }
     if (exception instanceof RecordRejectedException rejection) {
       rejectOrigin(origin, rejection.getReason());
