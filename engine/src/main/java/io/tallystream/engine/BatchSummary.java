@@ -1,5 +1,7 @@
 package io.tallystream.engine;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.RowCodec;
@@ -19,6 +21,7 @@ final class BatchSummary {
 
   private final Schema rejectSchema;
   private final SortedMap<Long, long[]> filteredCountBySite = new TreeMap<>();
+  private final Map<String, Long> cellsByReason = new HashMap<>();
   private long lastSiteId = -1;
   private long[] lastSiteCount = new long[1];
   private long filteredCount;
@@ -38,6 +41,19 @@ final class BatchSummary {
       rejects = new Columns(rejectSchema, 0);
     }
     return rejects;
+  }
+
+  /** Sets the reason of a row of the rejects, which store the text of each reason once. */
+  void setRejectReason(int rowIndex, String reason) {
+    Columns rows = getRejects();
+    int reasonField = rejectSchema.getFieldCount() - 1;
+    Long cell = cellsByReason.get(reason);
+    if (cell == null) {
+      rows.setString(reasonField, rowIndex, reason);
+      cellsByReason.put(reason, rows.getLong(reasonField, rowIndex));
+    } else {
+      rows.setLong(reasonField, rowIndex, cell);
+    }
   }
 
   /** Moves one record from processed to filtered. */

@@ -179,7 +179,7 @@ final class MapTask implements OperatorContext {
     summary.countRejected(rejections.getCount());
     rejections.visitRejections(
         (origin, reason) ->
-            reader.appendReject(original.getColumns(), origin, reason, summary.getRejects()));
+            summary.setRejectReason(reader.appendRecord(original.getColumns(), origin, summary.getRejects()), reason));
   }
 
   private void mapRequestedRecords(PlanRange range, BatchSummary unusedSummary) {
@@ -346,7 +346,7 @@ final class MapTask implements OperatorContext {
         || isVersion1Conflict(exclusion, chunkIndex)) {
       summary.conflictCount++;
       String reason = unverified ? JobSchemas.UNVERIFIED_REASON : JobSchemas.CONFLICT_REASON;
-      reader.appendReject(records, chunkIndex, reason, summary.getRejects());
+      summary.setRejectReason(reader.appendRecord(records, chunkIndex, summary.getRejects()), reason);
     }
   }
 

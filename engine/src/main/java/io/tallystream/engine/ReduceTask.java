@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -36,14 +37,18 @@ final class ReduceTask {
   /** Sliding windows multiply rows, so a chunk is applied in slices that yield about this many. */
   private static final int TARGET_WINDOW_ROWS = 16_384;
 
+  /** The rows of a slice if the chain adds strings, each of which can take 64 KiB. */
+  private static final int TARGET_STRING_ROWS = 256;
+
   private final Program program;
   private final BatchContexts contexts;
   private final OperatorChain chain;
 
-  /** The decoded chunk. Unless the job has sliding windows, it is the chain's input. */
+  /** The decoded chunk. Unless it is applied in slices, it is the chain's input. */
   private final RowBatch input;
 
   private final int windowsPerRow;
+  private final boolean addsStrings;
   private final BatchChanges changes;
   private final StateUpdater updater;
   private final Rejections rejections = new Rejections();
@@ -57,7 +62,11 @@ final class ReduceTask {
     contexts = new BatchContexts(program.pipeline.window());
     chain = program.createReduceChain();
     windowsPerRow = program.pipeline.window().map(Window::getMaxWindowsPerRow).orElse(1);
-    input = windowsPerRow == 1 ? chain.getInput() : new RowBatch(program.shuffleSchema);
+    addsStrings =
+        chain.getOutput().getColumns().getSchema().fields().stream()
+            .skip(program.shuffleSchema.getFieldCount())
+            .anyMatch(field -> field.type() == FieldType.STRING);
+    input = windowsPerRow == 1 && !addsStrings ? chain.getInput() : new RowBatch(program.shuffleSchema);
     changes = new BatchChanges(program);
     updater = new StateUpdater(program, chain.getOutput(), changes);
   }
@@ -218,14 +227,19 @@ final class ReduceTask {
         return;
       }
       assignOrigins();
-      if (windowsPerRow == 1) {
+      if (windowsPerRow == 1 && !addsStrings) {
         reduceChainInput();
       } else {
         int rowCount = input.getRowCount();
+        int sliceRowCount = windowsPerRow == 1 ? rowCount : TARGET_WINDOW_ROWS / windowsPerRow;
+        // In plan version 2, an expired final key rejects only the records of its first slice.
+        if (addsStrings && (!expiry.isActive() || getPlanRules().isAtLeast(PlanRules.VERSION_3))) {
+          sliceRowCount = TARGET_STRING_ROWS / windowsPerRow;
+        }
         for (int start = 0, end; start < rowCount; start = end) {
           end =
               input.findOriginEnd(
-                  Math.min(start + TARGET_WINDOW_ROWS / windowsPerRow, rowCount - 1));
+                  Math.min(start + sliceRowCount, rowCount - 1));
           chain.getInput().copySlice(input, start, end);
           reduceChainInput();
         }

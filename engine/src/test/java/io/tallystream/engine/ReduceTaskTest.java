@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.job.LookupTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +67,33 @@ class ReduceTaskTest {
     assertThat(Arrays.copyOf(rows.getColumn(2), rows.getRowCount()))
         .hasSize(60)
         .containsOnly(300_000);
+  }
+
+  /** A copy of the string for each record would take 400 MB. */
+  @Test
+  void joinsALongStringInBoundedMemory() {
+    Field terms = Field.ofString("terms");
+    LookupTable plans = LookupTable.of("plans", KEY, terms).withDefault(terms, "t".repeat(20_000)).asOptional();
+    CompiledJob job =
+        JobCompiler.compileJob(
+            parameters -> Pipeline.readFrom(INPUT).join(plans).keyBy(KEY).aggregate(Aggregate.count("count")), 1);
+    Columns records = new Columns(INPUT, 0);
+    records.addRows(20_000);
+    TestRange range = TestRange.encodeRange(0, 1, 0, records, 1_000);
+    BatchHeader header =
+        BatchHeader.newBuilder().setBatch(1).setRangeCount(1).setPlanVersion(3).build();
+    ByteSlice shuffleBlock =
+        job.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))[0];
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    PartitionOutput output =
+        job.createState(0).applyBatch(header, List.of(shuffleBlock)).completeOutput(Map.of());
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(64 << 20);
+    Columns rows = new Columns(Schema.of(KEY, Field.ofInteger("count")), 0);
+    RowCodec.appendRows(output.getRows(), rows);
+    assertThat(rows.getLong(1, 0)).isEqualTo(20_000);
   }
 
   @Test
