@@ -179,7 +179,8 @@ public final class LocalCluster {
   /** Starts every stopped node, and returns once the cluster accepts and publishes records. */
   public void startCluster() {
     // The first start creates a cluster whose configuration was written or edited by hand.
-    if (config.spec().nodes().stream().noneMatch(node -> Files.exists(config.getDataDirectory(node.name())))) {
+    if (config.spec().nodes().stream()
+        .noneMatch(node -> Files.exists(config.getDataDirectory(node.name())))) {
       DeterminismScanner.checkJob(JobLoader.loadJob(config.job()));
     }
     startNodes(config.spec().nodes());

@@ -1,12 +1,12 @@
 package io.tallystream.engine;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.PartitionOutput;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

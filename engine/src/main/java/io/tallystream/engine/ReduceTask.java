@@ -1,10 +1,10 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.job.BatchContext;
@@ -66,7 +66,8 @@ final class ReduceTask {
         chain.getOutput().getColumns().getSchema().fields().stream()
             .skip(program.shuffleSchema.getFieldCount())
             .anyMatch(field -> field.type() == FieldType.STRING);
-    input = windowsPerRow == 1 && !addsStrings ? chain.getInput() : new RowBatch(program.shuffleSchema);
+    input =
+        windowsPerRow == 1 && !addsStrings ? chain.getInput() : new RowBatch(program.shuffleSchema);
     changes = new BatchChanges(program);
     updater = new StateUpdater(program, chain.getOutput(), changes);
   }
@@ -237,9 +238,7 @@ final class ReduceTask {
           sliceRowCount = TARGET_STRING_ROWS / windowsPerRow;
         }
         for (int start = 0, end; start < rowCount; start = end) {
-          end =
-              input.findOriginEnd(
-                  Math.min(start + sliceRowCount, rowCount - 1));
+          end = input.findOriginEnd(Math.min(start + sliceRowCount, rowCount - 1));
           chain.getInput().copySlice(input, start, end);
           reduceChainInput();
         }

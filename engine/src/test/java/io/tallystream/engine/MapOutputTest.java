@@ -1,9 +1,8 @@
 package io.tallystream.engine;
 
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
@@ -17,6 +16,7 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.PlanRange;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -68,18 +68,30 @@ class MapOutputTest {
     String reason = "r".repeat(200);
     CompiledJob rejectingJob =
         JobCompiler.compileJob(
-            parameters -> Pipeline.readFrom(INPUT).rejectIf(row -> true, reason).keyBy(VALUE).aggregate(Aggregate.count("count")), 1);
+            parameters ->
+                Pipeline.readFrom(INPUT)
+                    .rejectIf(row -> true, reason)
+                    .keyBy(VALUE)
+                    .aggregate(Aggregate.count("count")),
+            1);
     Columns records = new Columns(INPUT, 0);
     records.addRows(100_000);
     TestRange range = TestRange.encodeRange(0, 1, 0, records, 1_000);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-    ByteSlice shuffleBlock = rejectingJob.mapRange(HEADER, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))[0];
+    ByteSlice shuffleBlock =
+        rejectingJob
+            .mapRange(HEADER, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))[0];
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(40 << 20);
     RowCodec.appendRows(
-        rejectingJob.createState(0).applyBatch(HEADER, List.of(shuffleBlock)).completeOutput(Map.of()).getRejects(), rejects);
+        rejectingJob
+            .createState(0)
+            .applyBatch(HEADER, List.of(shuffleBlock))
+            .completeOutput(Map.of())
+            .getRejects(),
+        rejects);
     assertThat(rejects.getRowCount()).isEqualTo(100_000);
     assertThat(rejects.getString(4, 99_999)).isEqualTo(reason);
   }

@@ -1,6 +1,5 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.job.LookupTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Window;
 import io.tallystream.engine.operator.EngineError;
@@ -73,10 +73,13 @@ class ReduceTaskTest {
   @Test
   void joinsALongStringInBoundedMemory() {
     Field terms = Field.ofString("terms");
-    LookupTable plans = LookupTable.of("plans", KEY, terms).withDefault(terms, "t".repeat(20_000)).asOptional();
+    LookupTable plans =
+        LookupTable.of("plans", KEY, terms).withDefault(terms, "t".repeat(20_000)).asOptional();
     CompiledJob job =
         JobCompiler.compileJob(
-            parameters -> Pipeline.readFrom(INPUT).join(plans).keyBy(KEY).aggregate(Aggregate.count("count")), 1);
+            parameters ->
+                Pipeline.readFrom(INPUT).join(plans).keyBy(KEY).aggregate(Aggregate.count("count")),
+            1);
     Columns records = new Columns(INPUT, 0);
     records.addRows(20_000);
     TestRange range = TestRange.encodeRange(0, 1, 0, records, 1_000);

@@ -35,7 +35,9 @@ final class CallGraph {
       classesByName.put(node.name, node);
       for (MethodNode method : node.methods) {
         ownersByMethod.put(method, node.name);
-        methodsBySignature.computeIfAbsent(method.name + method.desc, key -> new ArrayList<>()).add(method);
+        methodsBySignature
+            .computeIfAbsent(method.name + method.desc, key -> new ArrayList<>())
+            .add(method);
       }
     }
   }
@@ -65,8 +67,10 @@ final class CallGraph {
   List<MethodNode> listCallees(AbstractInsnNode instruction) {
     List<MethodNode> callees = new ArrayList<>();
     for (Target target : listTargets(instruction)) {
-      for (MethodNode method : methodsBySignature.getOrDefault(target.name() + target.descriptor(), List.of())) {
-        if (isSubtype(getOwner(method), target.owner()) || isSubtype(target.owner(), getOwner(method))) {
+      for (MethodNode method :
+          methodsBySignature.getOrDefault(target.name() + target.descriptor(), List.of())) {
+        if (isSubtype(getOwner(method), target.owner())
+            || isSubtype(target.owner(), getOwner(method))) {
           callees.add(method);
         }
       }
@@ -74,14 +78,20 @@ final class CallGraph {
     return callees;
   }
 
-  /** Returns the methods that the engine calls: those with a {@link Row} that no other one calls. */
+  /**
+   * Returns the methods that the engine calls: those with a {@link Row} that no other one calls.
+   */
   List<MethodNode> listFunctions() {
     List<MethodNode> rowMethods =
         getMethods().stream()
-            .filter(method -> List.of(Type.getArgumentTypes(method.desc)).contains(Type.getType(Row.class)))
+            .filter(
+                method ->
+                    List.of(Type.getArgumentTypes(method.desc)).contains(Type.getType(Row.class)))
             .toList();
     Set<MethodNode> callees = findTransitiveCallees(rowMethods);
-    return rowMethods.stream().filter(method -> !callees.contains(method) && !method.name.equals("<init>")).toList();
+    return rowMethods.stream()
+        .filter(method -> !callees.contains(method) && !method.name.equals("<init>"))
+        .toList();
   }
 
   Set<MethodNode> findTransitiveCallees(Collection<MethodNode> callers) {

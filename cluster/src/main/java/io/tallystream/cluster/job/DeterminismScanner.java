@@ -82,8 +82,9 @@ public final class DeterminismScanner {
   }
 
   /**
-   * Checks new code, and throws a {@link ConfigurationException} that names the first such call, change of {@link SharedStateAnalysis shared state} or
-   * use of a {@link HashOrderAnalysis JVM's hash order}.
+   * Checks new code, and throws a {@link ConfigurationException} that names the first such call,
+   * change of {@link SharedStateAnalysis shared state} or use of a {@link HashOrderAnalysis JVM's
+   * hash order}.
    */
   public static void checkJob(LoadedJob loaded) {
     DeterminismScanner scanner = scanJob(loaded, FORBIDDEN_NEW_CALL);

@@ -17,12 +17,9 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
-import org.objectweb.asm.tree.analysis.BasicInterpreter;
 import org.objectweb.asm.tree.analysis.BasicValue;
 
 /**
@@ -51,7 +48,7 @@ final class HashOrderAnalysis extends MethodAnalysis {
   private static final Pattern OBSERVES_ORDER =
       Pattern.compile(
           "java/.*\\.(iterator|forEach|toArray|toList|findFirst|findAny|limit|skip|takeWhile|dropWhile|join|reduce|toString|forEachOrdered)"
- + "|java/util/(concurrent/)?(\\w*List|\\w*Deque|Vector|LinkedHash(Set|Map))\\.(<init>|addAll|putAll|copyOf)");
+              + "|java/util/(concurrent/)?(\\w*List|\\w*Deque|Vector|LinkedHash(Set|Map))\\.(<init>|addAll|putAll|copyOf)");
   private static final Pattern CREATES_ORDERED_COLLECTOR =
       Pattern.compile("java/util/stream/Collectors\\.(toList|toUnmodifiableList|joining)");
   private static final Pattern HASHES_ARGUMENTS =
@@ -66,7 +63,6 @@ final class HashOrderAnalysis extends MethodAnalysis {
 
   /** The arrays of the current method into which it stores an identity-hashed value. */
   private final Set<BasicValue> identityHashedArrays = new HashSet<>();
-
 
   private HashOrderAnalysis(ClassLoader loader) {
     this.loader = loader;
@@ -163,7 +159,8 @@ final class HashOrderAnalysis extends MethodAnalysis {
     }
     String callee = call.owner + "." + call.name;
     boolean unordered = arguments.contains(UNORDERED);
-    if (unordered && (OBSERVES_ORDER.matcher(callee).matches() || arguments.contains(ORDERED_COLLECTOR))) {
+    if (unordered
+        && (OBSERVES_ORDER.matcher(callee).matches() || arguments.contains(ORDERED_COLLECTOR))) {
       throw createRefusal(
           call,
           "iterates over Map.of, Set.of or a hash table with enum keys, whose order differs between JVM starts; use a List, a TreeMap or a LinkedHashMap");
@@ -193,7 +190,6 @@ final class HashOrderAnalysis extends MethodAnalysis {
         ? UNORDERED
         : BasicValue.REFERENCE_VALUE;
   }
-
 
   /**
    * A class's own {@code hashCode} may use any hash, since a hash table's lookups need only
@@ -304,7 +300,4 @@ final class HashOrderAnalysis extends MethodAnalysis {
       return Optional.empty();
     }
   }
-
-
-
 }

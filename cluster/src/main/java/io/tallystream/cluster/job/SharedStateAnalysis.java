@@ -69,12 +69,16 @@ final class SharedStateAnalysis extends MethodAnalysis {
 
   @Override
   public @Nullable BasicValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
-    return markIfShared(newValue(type), functions.contains(method) || sharedSlots.contains(new Slot(method, local)));
+    return markIfShared(
+        newValue(type),
+        functions.contains(method) || sharedSlots.contains(new Slot(method, local)));
   }
 
   @Override
   public @Nullable BasicValue newOperation(AbstractInsnNode instruction) throws AnalyzerException {
-    return markIfShared(super.newOperation(instruction), instruction.getOpcode() == Opcodes.GETSTATIC && functionCode.contains(method));
+    return markIfShared(
+        super.newOperation(instruction),
+        instruction.getOpcode() == Opcodes.GETSTATIC && functionCode.contains(method));
   }
 
   @Override
@@ -88,7 +92,8 @@ final class SharedStateAnalysis extends MethodAnalysis {
     if (opcode == Opcodes.PUTSTATIC
         && !method.name.equals("<clinit>")
         && !((FieldInsnNode) instruction).name.startsWith("$")) {
-      checkNotShared(instruction, SHARED, "assigns the static field " + ((FieldInsnNode) instruction).name);
+      checkNotShared(
+          instruction, SHARED, "assigns the static field " + ((FieldInsnNode) instruction).name);
     }
     return markIfShared(
         super.unaryOperation(instruction, value),
@@ -119,7 +124,8 @@ final class SharedStateAnalysis extends MethodAnalysis {
       for (CallGraph.Target target : CallGraph.listTargets(instruction)) {
         String name = target.owner() + "." + target.name();
         if (CHANGES_FIRST_ARGUMENT.matcher(name).matches()) {
-          checkNotShared(instruction, SHARED, "calls %s on an object".formatted(name.replace('/', '.')));
+          checkNotShared(
+              instruction, SHARED, "calls %s on an object".formatted(name.replace('/', '.')));
         }
         returnsShared |= RETURNS_CONTENT.matcher(name).matches();
       }

@@ -1,9 +1,9 @@
 package io.tallystream.cluster.sandbox;
 
-import java.lang.management.ThreadInfo;
 import com.sun.management.ThreadMXBean;
 import io.tallystream.engine.operator.CallMonitor;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -52,7 +52,12 @@ final class JobThread {
   JobThread(long stackBytes) {
     executor =
         new ThreadPoolExecutor(
-            0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), task -> createThread(task, stackBytes));
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            task -> createThread(task, stackBytes));
   }
 
   <T> Future<T> submitTask(Supplier<T> task) {

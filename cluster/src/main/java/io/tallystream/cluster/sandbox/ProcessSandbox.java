@@ -40,7 +40,9 @@ public final class ProcessSandbox implements JobSandbox {
   private final Deque<JobThread> idleThreads = new ConcurrentLinkedDeque<>();
   private final AtomicLong stopCount = new AtomicLong();
 
-  /** A recursion that has fit the stack as compiled code can overflow it while it is interpreted. */
+  /**
+   * A recursion that has fit the stack as compiled code can overflow it while it is interpreted.
+   */
   private volatile boolean verifiedTaskOverflowed;
 
   /** {@code timeoutMillis} is the time after which a call makes its record poison. */
@@ -54,7 +56,10 @@ public final class ProcessSandbox implements JobSandbox {
   public <T> T runTask(Limit limit, Supplier<T> task) {
     long initialStopCount = stopCount.get();
     boolean usesLargeStack = limit == Limit.VERIFIED && verifiedTaskOverflowed;
-    JobThread thread = usesLargeStack ? new JobThread(LARGE_STACK_BYTES) : Objects.requireNonNullElseGet(idleThreads.pollFirst(), JobThread::new);
+    JobThread thread =
+        usesLargeStack
+            ? new JobThread(LARGE_STACK_BYTES)
+            : Objects.requireNonNullElseGet(idleThreads.pollFirst(), JobThread::new);
     Future<T> result = thread.submitTask(task);
     while (JobThread.awaitTick(result)) {
       JobThread.CallUsage usage = thread.measureCall();

@@ -44,24 +44,42 @@ final class ReloadableFunctions {
         current.explicitOutput(),
         current.timeToLive(),
         current.restartsOutput(),
-        current.finalPredicate().map(unused -> row -> current.finalPredicate().orElseThrow().test(row)),
-        current.restartsFinalKeys(), current.overwritableFields());
+        current
+            .finalPredicate()
+            .map(unused -> row -> current.finalPredicate().orElseThrow().test(row)),
+        current.restartsFinalKeys(),
+        current.overwritableFields());
   }
 
   private RecordStream appendStep(RecordStream stream, int index) {
     Transform transform = current.source().getTransforms().get(index);
     if (transform instanceof Transform.Filter) {
-      return stream.filter(row -> callStep(index, Transform.Filter.class, step -> step.predicate().test(row)));
+      return stream.filter(
+          row -> callStep(index, Transform.Filter.class, step -> step.predicate().test(row)));
     } else if (transform instanceof Transform.RejectIf rejectIf) {
-      return stream.rejectIf(row -> callStep(index, Transform.RejectIf.class, step -> step.predicate().test(row)), rejectIf.reason());
+      return stream.rejectIf(
+          row -> callStep(index, Transform.RejectIf.class, step -> step.predicate().test(row)),
+          rejectIf.reason());
     } else if (transform instanceof Transform.WithLong withLong) {
-      return stream.withLong(withLong.field(), row -> callStep(index, Transform.WithLong.class, step -> step.function().applyAsLong(row)));
+      return stream.withLong(
+          withLong.field(),
+          row ->
+              callStep(index, Transform.WithLong.class, step -> step.function().applyAsLong(row)));
     } else if (transform instanceof Transform.WithString withString) {
-      return stream.withString(withString.field(), row -> callStep(index, Transform.WithString.class, step -> step.function().apply(row)));
+      return stream.withString(
+          withString.field(),
+          row -> callStep(index, Transform.WithString.class, step -> step.function().apply(row)));
     } else if (transform instanceof Transform.MapRow map) {
-      return stream.map(map.schema(), (row, output) -> runStep(index, Transform.MapRow.class, step -> step.function().accept(row, output)));
+      return stream.map(
+          map.schema(),
+          (row, output) ->
+              runStep(index, Transform.MapRow.class, step -> step.function().accept(row, output)));
     } else if (transform instanceof Transform.FlatMap flatMap) {
-      return stream.flatMap(flatMap.schema(), (row, emitter) -> runStep(index, Transform.FlatMap.class, step -> step.function().accept(row, emitter)));
+      return stream.flatMap(
+          flatMap.schema(),
+          (row, emitter) ->
+              runStep(
+                  index, Transform.FlatMap.class, step -> step.function().accept(row, emitter)));
     } else if (transform instanceof Transform.WithRecordId) {
       return stream.withRecordId();
     } else if (transform instanceof Transform.Join join) {
@@ -77,7 +95,12 @@ final class ReloadableFunctions {
     return Aggregate.ofFunction(
         aggregate.outputFields(),
         aggregate.privateFields(),
-        (row, state) -> runFunction(() -> ((Aggregate.UserDefined) current.aggregates().get(index)).function().accept(row, state)));
+        (row, state) ->
+            runFunction(
+                () ->
+                    ((Aggregate.UserDefined) current.aggregates().get(index))
+                        .function()
+                        .accept(row, state)));
   }
 
   private <T extends Transform, R> R callStep(int index, Class<T> type, Function<T, R> call) {

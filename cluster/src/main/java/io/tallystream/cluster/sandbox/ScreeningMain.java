@@ -5,7 +5,6 @@ import io.tallystream.cluster.Json;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.node.JvmDefaults;
-import io.tallystream.engine.CompiledJob;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.ScreeningRequest;
 import io.tallystream.protocol.proto.ScreeningResult;
@@ -86,7 +85,12 @@ public final class ScreeningMain {
     JobConfig config =
         new JobConfig(
             setup.jobName(), setup.options(), setup.classpath().stream().map(Path::of).toList());
-    PoisonDetector detector = new PoisonDetector(new JobLoader(config), setup.partitionCount(), setup.timeoutMillis(), setup.functionBytes());
+    PoisonDetector detector =
+        new PoisonDetector(
+            new JobLoader(config),
+            setup.partitionCount(),
+            setup.timeoutMillis(),
+            setup.functionBytes());
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     while (detector.isUsable()) {
       Future<?> idleExit =

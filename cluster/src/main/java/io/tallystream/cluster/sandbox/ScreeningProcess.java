@@ -104,9 +104,11 @@ final class ScreeningProcess {
             "-cp",
             System.getProperty("java.class.path"),
             ScreeningMain.class.getName()));
-    ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     // Their options are among the input arguments, and may name a port that the worker has bound.
-    List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS").forEach(builder.environment()::remove);
+    List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
+        .forEach(builder.environment()::remove);
     Process started = builder.start();
     process = started;
     processEngineBytes = engineBytes;

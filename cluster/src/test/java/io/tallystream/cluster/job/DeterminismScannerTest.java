@@ -1,17 +1,5 @@
 package io.tallystream.cluster.job;
 
-import java.util.stream.LongStream;
-import java.util.stream.Collectors;
-import java.util.random.RandomGenerator;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.ArrayList;
-import java.time.ZoneOffset;
-import java.time.Clock;
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,16 +13,28 @@ import io.tallystream.api.job.Row;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.metering.UsageTotalsJob;
+import java.io.File;
+import java.time.Clock;
 import java.time.DayOfWeek;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DeterminismScannerTest {
@@ -213,38 +213,104 @@ class DeterminismScannerTest {
 
   @Test
   void refusesEveryWayToReadAClockAGeneratorAPropertyOrAFile() {
-    assertRefusedAsNewCode("calls java.", new FilterJob() { 
-@Override boolean keepRow(Row row) { return Clock.tickMinutes(ZoneOffset.UTC).millis() > 0; } },
-new FilterJob() { 
-@Override boolean keepRow(Row row) { return RandomGenerator.getDefault().nextBoolean(); } },
-new FilterJob() { 
-@Override boolean keepRow(Row row) { return Long.getLong("rate", 1) > 0; } },
-new FilterJob() { 
-@Override boolean keepRow(Row row) { return new File("rate.txt").exists(); } });
+    assertRefusedAsNewCode(
+        "calls java.",
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            return Clock.tickMinutes(ZoneOffset.UTC).millis() > 0;
+          }
+        },
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            return RandomGenerator.getDefault().nextBoolean();
+          }
+        },
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            return Long.getLong("rate", 1) > 0;
+          }
+        },
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            return new File("rate.txt").exists();
+          }
+        });
   }
 
   @Test
   void refusesAListInTheIterationOrderOfAJvm() {
-    assertRefusedAsNewCode("iterates over Map.of", new FilterJob() { 
-@Override boolean keepRow(Row row) { return new ArrayList<>(Set.of(1, 2)).get(0) > 1; } },
-new FilterJob() { 
-@Override boolean keepRow(Row row) { return Set.of(1, 2).stream().collect(Collectors.toList()).get(0) > 1; } });
+    assertRefusedAsNewCode(
+        "iterates over Map.of",
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            return new ArrayList<>(Set.of(1, 2)).get(0) > 1;
+          }
+        },
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            return Set.of(1, 2).stream().collect(Collectors.toList()).get(0) > 1;
+          }
+        });
   }
 
   @Test
   void refusesStateThatOutlastsACall() {
-    assertRefusedAsNewCode("shared between calls", new FilterJob() { private static long callCount;
-@Override boolean keepRow(Row row) { return ++callCount > 5; } },
-new FilterJob() { private long callCount;
-@Override boolean keepRow(Row row) { return ++callCount > 5; } },
-new FilterJob() { private final CallCounter counter = new CallCounter();
-@Override boolean keepRow(Row row) { return counter.addCall() > 5; } },
-new FilterJob() { private static final AtomicLong COUNT = new AtomicLong();
-@Override boolean keepRow(Row row) { return COUNT.incrementAndGet() > 5; } },
-new FilterJob() { private final Set<Long> seenKeys = new HashSet<>();
-@Override boolean keepRow(Row row) { return LongStream.of(row.getLong(KEY)).anyMatch(key -> seenKeys.add(key)); } },
-new FilterJob() { private final Random random = new Random(1);
-@Override boolean keepRow(Row row) { return random.nextBoolean(); } });
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private static long callCount;
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++callCount > 5;
+          }
+        },
+        new FilterJob() {
+          private long callCount;
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++callCount > 5;
+          }
+        },
+        new FilterJob() {
+          private final CallCounter counter = new CallCounter();
+
+          @Override
+          boolean keepRow(Row row) {
+            return counter.addCall() > 5;
+          }
+        },
+        new FilterJob() {
+          private static final AtomicLong COUNT = new AtomicLong();
+
+          @Override
+          boolean keepRow(Row row) {
+            return COUNT.incrementAndGet() > 5;
+          }
+        },
+        new FilterJob() {
+          private final Set<Long> seenKeys = new HashSet<>();
+
+          @Override
+          boolean keepRow(Row row) {
+            return LongStream.of(row.getLong(KEY)).anyMatch(key -> seenKeys.add(key));
+          }
+        },
+        new FilterJob() {
+          private final Random random = new Random(1);
+
+          @Override
+          boolean keepRow(Row row) {
+            return random.nextBoolean();
+          }
+        });
   }
 
   @Test
@@ -254,8 +320,10 @@ new FilterJob() { private final Random random = new Random(1);
 
   private static void assertRefusedAsNewCode(String expectedText, Job... jobs) {
     for (Job job : jobs) {
-      assertThatThrownBy(() -> checkJob(job), "%s", job.getClass()).hasMessageContainingAll("nondeterministic", expectedText);
-      assertThatCode(() -> DeterminismScanner.checkInstalledJob(loadJob(job))).doesNotThrowAnyException();
+      assertThatThrownBy(() -> checkJob(job), "%s", job.getClass())
+          .hasMessageContainingAll("nondeterministic", expectedText);
+      assertThatCode(() -> DeterminismScanner.checkInstalledJob(loadJob(job)))
+          .doesNotThrowAnyException();
     }
   }
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.engine.CompiledJob;
-import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.engine.testkit.TestRange;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -82,7 +82,10 @@ class ProcessSandboxTest {
   @BeforeAll
   void compileJob(@TempDir Path directory) throws IOException {
     Path source = Files.writeString(directory.resolve("QueueJob.java"), SOURCE);
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", source.toString())).isZero();
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", source.toString()))
+        .isZero();
     JobConfig config = new JobConfig("QueueJob", Map.of(), List.of(directory));
     job = new JobLoader(config).compileJob(1);
     sandbox = new ProcessSandbox(job, config, 1_000);
@@ -105,17 +108,21 @@ class ProcessSandboxTest {
   void verifiedTaskGetsALargerStackAfterAnOverflow() {
     Supplier<Integer> task = () -> countFrames(300_000);
 
-    assertThatThrownBy(() -> sandbox.runTask(JobSandbox.Limit.VERIFIED, task)).isInstanceOf(StackOverflowError.class);
+    assertThatThrownBy(() -> sandbox.runTask(JobSandbox.Limit.VERIFIED, task))
+        .isInstanceOf(StackOverflowError.class);
     assertThat(sandbox.runTask(JobSandbox.Limit.VERIFIED, task)).isEqualTo(300_000);
-    assertThatThrownBy(() -> sandbox.runTask(JobSandbox.Limit.STRICT, task)).isInstanceOf(StackOverflowError.class);
+    assertThatThrownBy(() -> sandbox.runTask(JobSandbox.Limit.STRICT, task))
+        .isInstanceOf(StackOverflowError.class);
   }
 
   @Test
   void childProcessGetsTheOptionsOfTheJobButNoJmxPort() {
-    List<String> jobOptions = List.of("-Xss2m", "-Drate=2", "--add-opens=java.base/java.lang=ALL-UNNAMED");
+    List<String> jobOptions =
+        List.of("-Xss2m", "-Drate=2", "--add-opens=java.base/java.lang=ALL-UNNAMED");
 
     assertThat(jobOptions).allMatch(ScreeningProcess::isInheritedOption);
-    assertThat(List.of("-Dcom.sun.management.jmxremote.port=9010", "-Xmx8g")).noneMatch(ScreeningProcess::isInheritedOption);
+    assertThat(List.of("-Dcom.sun.management.jmxremote.port=9010", "-Xmx8g"))
+        .noneMatch(ScreeningProcess::isInheritedOption);
   }
 
   private static int countFrames(int depth) {
@@ -139,7 +146,10 @@ class ProcessSandboxTest {
             range.blocks());
     assertThat(result.getInconclusive()).isFalse();
     return result.getRecordsList().stream()
-        .map(group -> group.getRecordIndexesList() + group.getReason().replace("poison_record: step 1 (filter)", ""))
+        .map(
+            group ->
+                group.getRecordIndexesList()
+                    + group.getReason().replace("poison_record: step 1 (filter)", ""))
         .toList();
   }
 }

@@ -1,7 +1,7 @@
 package io.tallystream.engine.operator;
 
-import java.util.stream.Stream;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,9 @@ public final class CallMonitor {
         : new Call(current.number(), current.name(), current.view().getRowIndex());
   }
 
-  /** Handles an exhausted stack or heap that caused {@code exception}, as if it were not wrapped. */
+  /**
+   * Handles an exhausted stack or heap that caused {@code exception}, as if it were not wrapped.
+   */
   void handleWrappedError(Throwable exception) {
     Step current = step;
     if (current != null && current.context().getPlanRules().isAtLeast(PlanRules.VERSION_3)) {
