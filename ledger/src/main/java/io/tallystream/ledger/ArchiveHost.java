@@ -180,7 +180,8 @@ public final class ArchiveHost {
       ArchiveResponse.Builder response =
           ArchiveResponse.newBuilder()
               .setPosition(
-                  request.hasPage() ? store.appendPage(request.getPage()) : store.getPosition());
+                  request.hasPage() ? store.appendPage(request.getPage()) : store.getPosition())
+              .setFirstBatch(store.getFirstBatch());
       if (request.hasFetchPosition()) {
         response.setPage(
             store.readPage(

@@ -113,6 +113,49 @@ class AuditReportTest {
         .isEqualTo(ReadFailure.Kind.GONE);
   }
 
+  @Test
+  void showsThatAnExpiredIdWasAcceptedBeforeItsRejectedResend() {
+    LedgerFixture ledger =
+        new LedgerFixture(2, 1, Map.of(LedgerSettings.AUDIT_BYTES.name(), 1000L));
+    ledger.job.addUnverifiedDuplicates(BATCH_COUNT, 1);
+    ledger.publishThrough(BATCH_COUNT);
+
+    assertThat(
+            JobModel.formatRows(
+                readRecord(ledger, List.of(1L, 7L, 1L)).value().orElseThrow().rows()))
+        .containsExactly(
+            "1,7,1,0,1970-01-01T00:00:00Z,accepted,,",
+            "1,7,1,30,1970-01-01T00:00:30Z,rejected,unverified_duplicate,open");
+  }
+
+  @Test
+  void reportsOfAnExpiredBatchAreGone() {
+    LedgerFixture ledger =
+        new LedgerFixture(2, 1, Map.of(LedgerSettings.AUDIT_BYTES.name(), 1000L));
+    ledger.publishThrough(BATCH_COUNT);
+
+    LedgerFixture.Answer<LedgerReader.Table> totals =
+        readReport(
+            ledger,
+            audit ->
+                (batch, onSuccess, onFailure) ->
+                    audit.readTotals(OptionalLong.of(2), onSuccess, onFailure));
+    assertThat(List.of(totals, ledger.readTable(0, RowQuery.selectGaps().withBatch(2))))
+        .allMatch(answer -> answer.failure().orElseThrow().kind() == ReadFailure.Kind.GONE);
+  }
+
+  @Test
+  void nextSequenceFollowsTheHighestAcceptedOne() {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
+    ledger.job.addCorrection(1, 3, 7, 1_000_000);
+    ledger.job.addCorrection(2, 4, 7, Long.MAX_VALUE);
+    ledger.publishThrough(3);
+
+    Columns sites = readReport(ledger, audit -> audit::readSites).value().orElseThrow().rows();
+    assertThat(sites.getColumn(sites.getSchema().findFieldIndex("next_sequence")))
+        .endsWith(1_000_001, -1);
+  }
+
   private static LedgerFixture.Answer<LedgerReader.Table> readRecord(
       LedgerFixture ledger, List<Long> recordId) {
     return readReport(

@@ -5,6 +5,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.FieldValues;
+import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
@@ -61,6 +62,7 @@ final class JobModel {
   private final List<Batch> batches = new ArrayList<>();
   private final Map<Long, List<ControlCommand>> commandsByBatch = new TreeMap<>();
   private final Map<Long, long[]> correctionsByBatch = new TreeMap<>();
+  private final Map<Long, Integer> unverifiedCountsByBatch = new TreeMap<>();
   private final long[] nextSequences = new long[SITE_COUNT];
 
   JobModel(long seed, int partitionCount) {
@@ -105,6 +107,11 @@ final class JobModel {
   /** Makes {@code batch}, which is yet to be generated, accept the record with this id. */
   void addCorrection(long batch, long... recordId) {
     correctionsByBatch.put(batch, recordId);
+  }
+
+  /** Makes {@code batch}, which is yet to be generated, reject {@code count} resends of site 1. */
+  void addUnverifiedDuplicates(long batch, int count) {
+    unverifiedCountsByBatch.put(batch, count);
   }
 
   Manifest getManifest(long batch) {
@@ -198,6 +205,12 @@ final class JobModel {
     rejects.setLong(1, 0, 7);
     rejects.setLong(2, 0, accepted.getFirstSequence(SITE_COUNT - 1));
     rejects.setString(4, 0, "too_large");
+    int unverifiedCount = unverifiedCountsByBatch.getOrDefault(batch, 0);
+    for (int sequence = 1; sequence <= unverifiedCount; sequence++) {
+      EncodedRowsCodec.appendValues(rejects, 1, 7, sequence, 0);
+      rejects.setString(4, sequence, JobSchemas.UNVERIFIED_REASON);
+      excluded.addRun(1, 7, sequence, 1, 0);
+    }
 
     List<PartitionOutput> outputs = new ArrayList<>();
     for (int partition = 0; partition < partitionCount; partition++) {
@@ -219,6 +232,7 @@ final class JobModel {
                 ControlTotals.newBuilder()
                     .setProcessed(recordCount - 2)
                     .setRejected(1)
+                    .setConflicts(unverifiedCount)
                     .setFiltered(1));
       }
       outputs.add(output.build());
@@ -234,7 +248,7 @@ final class JobModel {
             .setAcceptedRuns(accepted.encodeRuns())
             .setRecordCount(recordCount)
             .setExcludedRuns(excluded.encodeRuns())
-            .setDuplicateCount(1)
+            .setDuplicateCount(1L + unverifiedCount)
             .build();
     return new Batch(
         manifest,

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
+import io.tallystream.ledger.read.RowScan;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.RejectFilter;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OpenRejectsTest {
   private static final RejectFilter ALL =
       RejectFilter.newBuilder().setLastBatch(Long.MAX_VALUE).build();
+  private static final RowQuery OPEN_REJECTS = RowQuery.selectStoredRejects(ALL, false, false);
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
@@ -97,6 +101,97 @@ class OpenRejectsTest {
     assertThat(ledger.readBatch(0, 1).value()).isPresent();
     assertThat(ledger.readTable(0, RowQuery.selectRejects(1)).failure().orElseThrow().kind())
         .isEqualTo(ReadFailure.Kind.GONE);
+  }
+
+  @Test
+  void exportListsRejectsThatALaterBatchHasClosed() {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
+    ledger.job.addDismissal(6, ALL);
+    publishSlowly(ledger, 7);
+
+    assertThat(
+            listBatches(
+                ledger.readTable(0, OPEN_REJECTS.withBatch(5)).value().orElseThrow().rows()))
+        .isEqualTo(listRange(1, 5));
+  }
+
+  @Test
+  void exportFailsIfRejectsThatWereOpenHaveBeenDeleted() {
+    LedgerFixture ledger =
+        new LedgerFixture(1, 1, Map.of(LedgerSettings.REJECT_BYTES.name(), 600L));
+    ledger.job.addDismissal(31, ALL);
+    publishSlowly(ledger, 34);
+
+    assertThat(ledger.readTable(0, OPEN_REJECTS.withBatch(30)).failure().map(ReadFailure::kind))
+        .contains(ReadFailure.Kind.GONE);
+  }
+
+  @Test
+  void exportDoesNotContinueInAnotherStore() {
+    LedgerFixture ledger = new LedgerFixture(1, 2, Map.of());
+    ledger.job.addUnverifiedDuplicates(1, 5_000);
+    publishSlowly(ledger, 3);
+    RowScan<List<PackedRows>> scan = openScan(ledger, OPEN_REJECTS);
+    ledger.simulator.runFor(1_000);
+    ledger.getHost("ledger-1").killProcess();
+    ledger.getHost("ledger-1").restartProcess();
+    ledger.fenceShards();
+
+    LedgerFixture.Answer<Optional<List<PackedRows>>> answer;
+    do {
+      answer = ledger.runRead(0, reader -> scan::readPage);
+    } while (answer.value().filter(Optional::isPresent).isPresent());
+    assertThat(answer.failure().map(ReadFailure::kind)).contains(ReadFailure.Kind.UNAVAILABLE);
+  }
+
+  @Test
+  void readsTheRejectsOfOneBatchInBoundedChunks() {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of(LedgerSettings.PAGE_BYTES.name(), 4096L));
+    ledger.job.addUnverifiedDuplicates(2, 5_000);
+    publishSlowly(ledger, 3);
+
+    ledger.checkLedger(1, 3);
+    assertThat(JobModel.formatRows(readRejects(ledger, ALL, false)))
+        .hasSize(5_003)
+        .doesNotHaveDuplicates();
+    for (RowQuery query : List.of(OPEN_REJECTS, RowQuery.selectRejects(2))) {
+      RowScan<List<PackedRows>> scan = openScan(ledger, query);
+      LedgerFixture.Answer<Optional<List<PackedRows>>> answer =
+          ledger.runRead(0, reader -> scan::readPage);
+      assertThat(answer.value().orElseThrow().orElseThrow())
+          .allMatch(chunk -> chunk.rowCount() < 100);
+    }
+  }
+
+  @Test
+  void copyThatMissedTheRetentionHoldsEachRejectOnce() {
+    LedgerFixture ledger =
+        new LedgerFixture(1, 1, Map.of(LedgerSettings.AUDIT_BYTES.name(), 2000L));
+    publishSlowly(ledger, 6);
+    ledger.getHost("coordinator-2").killProcess();
+    publishSlowly(ledger, 70);
+    ledger.getHost("coordinator-2").restartProcess();
+    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 70);
+
+    List.of("coordinator-0", "coordinator-1", "ledger-0").forEach(name -> wipeNode(ledger, name));
+    ledger.simulator.runFor(20_000);
+    ledger.fenceShards();
+    ledger.simulator.runFor(20_000);
+    publishSlowly(ledger, 72);
+
+    assertThat(listBatches(readRejects(ledger, ALL, false))).isEqualTo(listRange(1, 72));
+    assertThat(ledger.getMetric("ledger-0", "ledger_open_rejects")).isEqualTo(72);
+  }
+
+  private static RowScan<List<PackedRows>> openScan(LedgerFixture ledger, RowQuery query) {
+    return ledger
+        .<RowScan<List<PackedRows>>>runRead(
+            0,
+            reader ->
+                (onSuccess, onFailure) ->
+                    reader.openScan(query, (schema, chunks) -> chunks, onSuccess, onFailure))
+        .value()
+        .orElseThrow();
   }
 
   /** Leaves time between the batches for counting and archiving. */

@@ -160,6 +160,23 @@ class ReadTest {
     ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 400);
   }
 
+  @Test
+  void refusesLongPollsBeforeTheyTakeEveryConnection() {
+    LedgerFixture ledger = new LedgerFixture(5, 1, Map.of());
+    List<ReadFailure> failures = new ArrayList<>();
+    ledger.<LedgerStatus>runRead(
+        0,
+        reader ->
+            (onSuccess, onFailure) -> {
+              for (int index = 0; index < 1024; index++) {
+                reader.waitForBatch(1, 60_000, status -> {}, failures::add);
+              }
+              reader.readStatus(onSuccess, onFailure);
+            });
+
+    assertThat(failures).hasSize(1024 - 256);
+  }
+
   private static RowScan<List<PackedRows>> openFullScan(LedgerFixture ledger) {
     return ledger
         .<RowScan<List<PackedRows>>>runRead(

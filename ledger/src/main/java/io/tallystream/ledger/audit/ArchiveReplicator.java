@@ -48,6 +48,7 @@ public final class ArchiveReplicator {
   private static final class Host {
     final NodeSpec node;
     AuditPosition position = AuditPosition.getDefaultInstance();
+    long firstBatch;
     boolean responsive;
     boolean waiting;
 
@@ -58,6 +59,9 @@ public final class ArchiveReplicator {
     long requestNumber;
 
     long requestMillis = Long.MIN_VALUE / 2;
+
+    /** The time of its last response, or of the replicator's start. */
+    long responseMillis;
 
     Host(NodeSpec node) {
       this.node = node;
@@ -101,6 +105,7 @@ public final class ArchiveReplicator {
     hosts = cluster.getNodes(Role.COORDINATOR).stream().map(Host::new).toList();
     otherDomainHosts =
         hosts.stream().filter(host -> !host.node.domain().equals(shard.domain())).toList();
+    hosts.forEach(host -> host.responseMillis = eventLoop.getMonotonicMillis());
     localPosition = local.store().getPosition();
     local.store().limitExpiry(0);
     missingBatch =
@@ -242,8 +247,10 @@ public final class ArchiveReplicator {
   private void handleResponse(Host host, ArchiveResponse response) {
     host.rolledBack |= response.getPosition().getBatch() < host.position.getBatch();
     host.position = response.getPosition();
+    host.firstBatch = response.getFirstBatch();
     host.responsive = true;
-    if (response.hasPage()) {
+    host.responseMillis = eventLoop.getMonotonicMillis();
+    if (response.hasPage() && skipsFewestBatches(host)) {
       restorePage(host, response.getPage());
     } else {
       host.waiting = false;
@@ -271,8 +278,8 @@ public final class ArchiveReplicator {
                               host, requestNumber, ArchiveRequest.newBuilder().setPage(page)),
                       () -> handleFailure(host, requestNumber)));
     } else if (fenced
-        && canFetchFrom(host)
-        && (fetchHost == null || fetchHost.equals(host) || !canFetchFrom(fetchHost))) {
+        && isBestSource(host)
+        && (fetchHost == null || fetchHost.equals(host) || !isBestSource(fetchHost))) {
       // A batch of several pages must come from one host.
       fetchHost = host;
       sendRequest(
@@ -297,6 +304,25 @@ public final class ArchiveReplicator {
 
   private boolean canFetchFrom(Host host) {
     return host.responsive && host.position.getBatch() > localPosition.getBatch();
+  }
+
+  private boolean isBestSource(Host host) {
+    return canFetchFrom(host) && skipsFewestBatches(host);
+  }
+
+  /**
+   * A page that skips batches also deletes the earlier ones of this copy, so it is accepted only if
+   * no other coordinator has more. One that may only be restarting is awaited.
+   */
+  private boolean skipsFewestBatches(Host host) {
+    long minResponseMillis = eventLoop.getMonotonicMillis() - Timeouts.RESTART_MILLIS;
+    return !AuditStore.skipsBatches(host.firstBatch, localPosition)
+        || hosts.stream()
+            .noneMatch(
+                other ->
+                    other.responsive
+                        ? canFetchFrom(other) && other.firstBatch < host.firstBatch
+                        : other.responseMillis > minResponseMillis);
   }
 
   private long startRequest(Host host) {

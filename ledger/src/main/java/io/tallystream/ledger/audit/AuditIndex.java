@@ -15,6 +15,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The items of an {@link AuditStore} by batch, as a state machine without I/O. */
 final class AuditIndex {
@@ -35,6 +37,11 @@ final class AuditIndex {
   private long firstBatch;
   private long lastBatch;
   private long carriedBatch;
+
+  /** The latest batch that carries rejects, and the latest batch whose rejects are carried. */
+  private long lastCarryingBatch;
+
+  private long lastReplacedBatch;
   private long expirableBytes;
   private long rejectBytes;
   private boolean keepsRejects;
@@ -95,6 +102,37 @@ final class AuditIndex {
       }
     }
     return hash;
+  }
+
+  boolean hasCarriedAfter(long batch, long minBatch) {
+    return lastCarryingBatch > batch && lastReplacedBatch >= minBatch;
+  }
+
+  /** Returns the first batch whose rejects are not deleted, or the batch after the last. */
+  long findFirstUndeletedBatch() {
+    return streamUndeletedBatches().min().orElse(lastBatch + 1);
+  }
+
+  /** Like {@link #hashRejects}, for the batches from {@code minBatch} to {@code maxBatch}. */
+  long hashUndeletedRejects(long minBatch, long maxBatch) {
+    return streamUndeletedBatches()
+        .filter(batch -> batch >= minBatch && batch <= maxBatch)
+        .map(this::hashRejects)
+        .sum();
+  }
+
+  void deleteRejectsBefore(long endBatch) {
+    streamUndeletedBatches().filter(batch -> batch < endBatch).forEach(this::deleteRejects);
+    forgetRejects(0, endBatch);
+    replacedBatches.replaceAll(
+        (carryingBatch, batches) -> batches.stream().filter(batch -> batch >= endBatch).toList());
+  }
+
+  private LongStream streamUndeletedBatches() {
+    return Stream.concat(
+            rejectBytesByBatch.keySet().stream(),
+            replacedBatches.values().stream().flatMap(List::stream))
+        .mapToLong(Long::longValue);
   }
 
   long getExpirableBytes() {
@@ -166,6 +204,8 @@ final class AuditIndex {
               .toList();
       batches.forEach(batch -> forgetRejects(batch, batch + 1));
       replacedBatches.put(item.getBatch(), batches);
+      lastCarryingBatch = Math.max(lastCarryingBatch, item.getBatch());
+      lastReplacedBatch = Math.max(lastReplacedBatch, range.getLastBatch());
     }
   }
 

@@ -13,8 +13,10 @@ import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.table.RowHashTable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -299,9 +301,30 @@ final class AuditState {
         || packed.containsRecord(siteId, streamId, sequence);
   }
 
-  /** Returns rows of {@link AuditSchemas#SITE_COUNTERS}, which the next batch changes. */
-  Columns getSiteCounters() {
-    return sites;
+  /** Returns rows of {@link AuditSchemas#SITE_COUNTERS}. */
+  EncodedRows encodeSiteCounters() {
+    // The table holds the end of the latest run, which is lower after a late arrival.
+    long[] nextSequences = sites.getColumn(NEXT_SEQUENCE_FIELD);
+    long[] storedSequences = Arrays.copyOf(nextSequences, sites.getRowCount());
+    for (int row = 0; row < sites.getRowCount(); row++) {
+      nextSequences[row] =
+          findNextSequence(sites.getLong(0, row), sites.getLong(LAST_STREAM_FIELD, row));
+    }
+    EncodedRows encoded = RowCodec.encodeRows(sites);
+    System.arraycopy(storedSequences, 0, nextSequences, 0, storedSequences.length);
+    return encoded;
+  }
+
+  /** Returns the sequence after a stream's highest accepted one, or -1 if that is 2^63-1. */
+  private long findNextSequence(long siteId, long streamId) {
+    int index = dictionary.findIndex(siteId, streamId);
+    List<IntervalSet.Interval> intervals =
+        packed.listAllIntervals(
+            index == RowHashTable.ABSENT
+                ? new StreamCoverage(siteId, streamId, 0)
+                : streams.get(index));
+    long highestSequence = intervals.isEmpty() ? -1 : intervals.get(intervals.size() - 1).end();
+    return highestSequence == Long.MAX_VALUE ? -1 : highestSequence + 1;
   }
 
   /**

@@ -129,6 +129,10 @@ public final class AuditStore implements Closeable {
             .setStart(start)
             .setFirstBatch(index.getFirstBatch())
             .setCarriedBatch(index.getCarriedBatch());
+    if (skipsBatches(index.getFirstBatch(), start)) {
+      page.setFirstRejectBatch(index.findFirstUndeletedBatch())
+          .setRejectHash(index.hashUndeletedRejects(page.getFirstRejectBatch(), start.getBatch()));
+    }
     long byteCount = 0;
     for (Map.Entry<Long, List<StoredAuditItem>> entry :
         index.itemsByBatch.tailMap(start.getBatch(), false).entrySet()) {
@@ -173,14 +177,25 @@ public final class AuditStore implements Closeable {
       }
     }
     if (page.getEnd().getBatch() > start.getBatch()) {
-      boolean skipsExpiredBatches = page.getFirstBatch() > start.getBatch() + 1;
+      // The items that replaced this copy's oldest rejects may have expired. If its later rejects
+      // differ from the sender's, they may lack what the sender carried there, so it keeps all.
+      boolean sameRejects =
+          page.getFirstRejectBatch() > 0
+              && page.getRejectHash()
+                  == index.hashUndeletedRejects(page.getFirstRejectBatch(), start.getBatch());
       commitItems(
           page.getEnd().getBatch(),
-          skipsExpiredBatches ? page.getFirstBatch() : 0,
-          page.getCarriedBatch());
+          skipsBatches(page.getFirstBatch(), start) ? page.getFirstBatch() : 0,
+          page.getCarriedBatch(),
+          sameRejects ? page.getFirstRejectBatch() : 0);
     }
     position = page.getEnd();
     return position;
+  }
+
+  /** Returns whether a copy that starts at {@code firstBatch} cannot continue {@code start}. */
+  static boolean skipsBatches(long firstBatch, AuditPosition start) {
+    return firstBatch > start.getBatch() + 1;
   }
 
   /** Returns the batches up to {@code lastBatch} that have final rows, newest first. */
@@ -265,13 +280,25 @@ public final class AuditStore implements Closeable {
   public synchronized List<PartitionRows> readRejects(long batch, boolean own, boolean carried)
       throws IOException {
     List<PartitionRows> entries = new ArrayList<>();
-    PayloadVisitor visitor =
-        page ->
-            entries.addAll(
-                ByteStrings.parseMessage(PartitionRowsPage.parser(), page).getEntriesList());
-    if (own) {
-      readItems(batch, AuditItem.Kind.REJECTS, visitor);
+    for (StoredAuditItem item : listRejectItems(batch, own, carried)) {
+      entries.addAll(readRejectEntries(item));
     }
+    return entries;
+  }
+
+  /** Returns the items that {@link #readRejects} reads, for a caller that holds one at a time. */
+  synchronized List<StoredAuditItem> listRejectItems(long batch, boolean own, boolean carried) {
+    return listItems(batch).stream()
+        .filter(AuditIndex::isRejects)
+        .filter(item -> item.getKind() == AuditItem.Kind.REJECTS_VALUE ? own : carried)
+        .toList();
+  }
+
+  synchronized List<PartitionRows> readRejectEntries(StoredAuditItem item) throws IOException {
+    long batch = item.getBatch();
+    List<PartitionRows> entries =
+        new ArrayList<>(
+            ByteStrings.parseMessage(PartitionRowsPage.parser(), readItem(item)).getEntriesList());
     if (!entries.isEmpty() && entries.get(0).getBatch() == 0) { // Format version 1.
       PartitionRows.Builder origin = PartitionRows.newBuilder().setBatch(batch);
       readItems(
@@ -282,9 +309,7 @@ public final class AuditStore implements Closeable {
                   ByteStrings.parseMessage(BatchSummary.parser(), summary).getCutTimeMillis()));
       entries.replaceAll(entry -> entry.toBuilder().mergeFrom(origin.build()).build());
     }
-    if (carried) {
-      readItems(batch, AuditItem.Kind.CARRIED_REJECTS, visitor);
-    }
+
     return entries;
   }
 
@@ -293,7 +318,7 @@ public final class AuditStore implements Closeable {
     resources.close();
   }
 
-  synchronized long getFirstBatch() {
+  public synchronized long getFirstBatch() {
     return index.getFirstBatch();
   }
 
@@ -321,6 +346,11 @@ public final class AuditStore implements Closeable {
     return !index.rejectBytesByBatch.containsKey(batch)
         && index.itemsByBatch.getOrDefault(batch, List.of()).stream()
             .anyMatch(item -> item.getKind() == AuditItem.Kind.REJECTS_VALUE);
+  }
+
+  /** Returns whether a batch after {@code batch} has carried rejects from {@code minBatch} on. */
+  synchronized boolean hasCarriedAfter(long batch, long minBatch) {
+    return index.hasCarriedAfter(batch, minBatch);
   }
 
   /** Returns the retained batches that have a checkpoint; batch 0 has an implicit, empty one. */
@@ -372,11 +402,12 @@ public final class AuditStore implements Closeable {
 
   /** Makes the items that the shard has recorded up to {@code lastBatch} durable. */
   synchronized void commitItems(long lastBatch) throws IOException {
-    commitItems(lastBatch, 0, index.findCarriedBatch(maxFirstBatch));
+    commitItems(lastBatch, 0, index.findCarriedBatch(maxFirstBatch), 0);
   }
 
   /** Makes the appended items up to {@code lastBatch} durable, and applies the retention limit. */
-  private void commitItems(long lastBatch, long minFirstBatch, long carriedBatch)
+  private void commitItems(
+      long lastBatch, long minFirstBatch, long carriedBatch, long firstRejectBatch)
       throws IOException {
     if (erased) {
       throw new IOException("the audit store was erased or truncated");
@@ -398,9 +429,16 @@ public final class AuditStore implements Closeable {
     expirableLog.sync();
     permanentLog.sync();
     rejectLog.sync();
-    indexLog.writeChange(update);
-    index.applyUpdate(update);
-    indexLog.compactIfDue(index::toImage);
+    if (firstRejectBatch > 0 && firstRejectBatch > index.findFirstUndeletedBatch()) {
+      index.applyUpdate(update);
+      index.deleteRejectsBefore(firstRejectBatch);
+      indexLog.writeImage(index.toImage());
+      deletesRejects = true;
+    } else {
+      indexLog.writeChange(update);
+      index.applyUpdate(update);
+      indexLog.compactIfDue(index::toImage);
+    }
     position = createPosition(lastBatch, 0);
     if (index.getFirstBatch() > previousFirstBatch || deletesRejects) {
       deleteUnreferencedFiles();

@@ -155,17 +155,19 @@ public final class AuditTrail {
         || store.lacksItems()) {
       return result.setOutcome(ShardResult.Outcome.UNAVAILABLE).build();
     }
+    // Another copy may hold the same rows in another order.
+    if (query.getPosition() != 0 && query.getStoreId() != store.getRandomSeed()) {
+      return result.setOutcome(ShardResult.Outcome.UNAVAILABLE).build();
+    }
+    result.setStoreId(store.getRandomSeed());
     if (query.getKind() == ShardQuery.Kind.STORED_REJECTS) {
-      new RejectExport(spec.schemas(), seekWriterState(), query).readRows(store, pageBytes, result);
-      return result.setOutcome(ShardResult.Outcome.FOUND).build();
+      return result.setOutcome(exportRejects(query, result)).build();
     }
     boolean cumulative =
         query.getKind() != ShardQuery.Kind.BATCH_DETAILS
             && query.getKind() != ShardQuery.Kind.REJECTS;
     if (batch < store.getFirstBatch() + (cumulative ? 0 : 1)) {
-      return result
-          .setOutcome(cumulative ? ShardResult.Outcome.UNAVAILABLE : ShardResult.Outcome.GONE)
-          .build();
+      return result.setOutcome(ShardResult.Outcome.GONE).build();
     }
     result.setOutcome(ShardResult.Outcome.FOUND);
     switch (query.getKind()) {
@@ -173,7 +175,11 @@ public final class AuditTrail {
         if (store.areRejectsCarried(batch)) {
           result.setOutcome(ShardResult.Outcome.GONE);
         } else {
-          store.readRejects(batch, true, false).forEach(entry -> result.addRows(entry.getRows()));
+          createPager(writerState, query)
+              .readPage(
+                  spec.schemas().getRejectSchema(),
+                  entry -> (row, target) -> target.appendRow(entry.rows, row),
+                  result);
         }
       }
       case BATCH_DETAILS -> {
@@ -186,7 +192,7 @@ public final class AuditTrail {
       case SITE_COUNTERS -> {
         AuditState state = getState(batch);
         result
-            .addRows(RowCodec.encodeRows(state.getSiteCounters()))
+            .addRows(state.encodeSiteCounters())
             .setBatch(store.getFirstBatch() + 1)
             .setSummary(
                 BatchSummary.newBuilder()
@@ -213,6 +219,26 @@ public final class AuditTrail {
       default -> result.setOutcome(ShardResult.Outcome.UNAVAILABLE);
     }
     return result.build();
+  }
+
+  private ShardResult.Outcome exportRejects(ShardQuery query, ShardResult.Builder result)
+      throws IOException {
+    long batch = query.getBatch();
+    AuditState state = seekWriterState();
+    if (state.getLastResolutionBatch() > batch) {
+      // Carrying may have deleted a reject that was still open as of the query's batch.
+      if (batch < store.getFirstBatch()
+          || store.hasCarriedAfter(batch, query.getRejectFilter().getFirstBatch())) {
+        return ShardResult.Outcome.GONE;
+      }
+      state = getState(batch);
+    }
+    new RejectExport(spec.schemas(), query).readPage(createPager(state, query), result);
+    return ShardResult.Outcome.FOUND;
+  }
+
+  private RejectPager createPager(AuditState state, ShardQuery query) {
+    return new RejectPager(store, spec.schemas().getRejectSchema(), state, query, pageBytes);
   }
 
   /** Returns the state as of the store's last batch, which pages of the archive also advance. */

@@ -2,7 +2,7 @@ package io.tallystream.ledger.audit;
 
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
-import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.StoredAuditItem;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import java.io.IOException;
@@ -27,6 +27,10 @@ final class RejectCounter {
   private final long startBatch;
   private final Long2ObjectMap<Counts> countsBySite = new Long2ObjectRBTreeMap<>();
   private long nextBatch = 1;
+
+  /** Above 0 only after a damaged item has interrupted the counting of a batch. */
+  private int nextItemIndex;
+
   private double byteCount;
 
   /** {@code startBatch} is the last batch of {@code store}. */
@@ -58,10 +62,17 @@ final class RejectCounter {
     for (long readBytes = 0; readBytes < maxBytes && !isComplete(); ) {
       long batch = store.findRejectBatch(nextBatch);
       // What was carried after the start has been counted in the batch that it came from.
-      for (PartitionRows entry : store.readRejects(batch, true, batch <= startBatch)) {
-        countRows(new RejectRows(entry, rejectSchema, state));
-        readBytes += entry.getSerializedSize();
+      for (StoredAuditItem item :
+          store.listRejectItems(batch, true, batch <= startBatch).stream()
+              .skip(nextItemIndex)
+              .toList()) {
+        store
+            .readRejectEntries(item)
+            .forEach(entry -> countRows(new RejectRows(entry, rejectSchema, state)));
+        readBytes += item.getPayload().getLength();
+        nextItemIndex++;
       }
+      nextItemIndex = 0;
       nextBatch = batch + 1;
     }
   }

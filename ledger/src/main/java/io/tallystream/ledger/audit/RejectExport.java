@@ -9,10 +9,8 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.formats.FormulaEscape;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RejectFilters;
-import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.PartitionRows;
-import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import java.io.IOException;
@@ -56,12 +54,12 @@ public final class RejectExport {
   private final JobSchemas schemas;
   private final Schema rejectSchema;
   private final Schema exportSchema;
-  private final AuditState state;
+
   private final ShardQuery query;
 
-  RejectExport(JobSchemas schemas, AuditState state, ShardQuery query) {
+  RejectExport(JobSchemas schemas, ShardQuery query) {
     this.schemas = schemas;
-    this.state = state;
+
     this.query = query;
     rejectSchema = schemas.getRejectSchema();
     exportSchema = createSchema(schemas);
@@ -80,41 +78,20 @@ public final class RejectExport {
     return new Schema(fields);
   }
 
-  /** Adds the rows of about {@code maxBytes} of the store, and the position of the rest. */
-  void readRows(AuditStore store, long maxBytes, ShardResult.Builder result) throws IOException {
-    RejectFilter filter = query.getRejectFilter();
-    long batch = store.findRejectBatch(Math.max(query.getPosition(), filter.getFirstBatch()));
-    for (long readBytes = 0; batch != 0 && readBytes < maxBytes; ) {
-      List<RejectRows> selected = new ArrayList<>();
-      for (PartitionRows entry :
-          store.readRejects(batch, RejectFilters.coversBatch(filter, batch), true)) {
-        readBytes += entry.getSerializedSize();
-        if (RejectFilters.coversBatch(filter, entry.getBatch())
-            && entry.getBatch() <= query.getBatch()) {
-          selected.add(new RejectRows(entry, rejectSchema, state));
-        }
-      }
-
-      selected.stream()
-          .map(this::exportRows)
-          .filter(rows -> rows.getRowCount() > 0)
-          .forEach(rows -> result.addRows(RowCodec.encodeRows(rows)));
-      batch = store.findRejectBatch(batch + 1);
-    }
-    result.setNextPosition(batch);
+  void readPage(RejectPager pager, ShardResult.Builder result) throws IOException {
+    pager.readPage(exportSchema, this::createConverter, result);
   }
 
-  private Columns exportRows(RejectRows rejects) {
+  private RejectPager.RowConverter createConverter(RejectRows rejects) {
     ConflictOriginals originals = ConflictOriginals.readEntry(rejects.entry, schemas);
     Set<RecordId> uncountedIds = readUncountedIds(rejects.entry);
-    Columns exported = new Columns(exportSchema, 0);
-    for (int row = 0; row < rejects.rows.getRowCount(); row++) {
+    return (row, exported) -> {
       if (!RejectFilters.matchesRow(query.getRejectFilter(), rejects.rows, row)) {
-        continue;
+        return;
       }
       RejectRows.Resolution resolution = rejects.getResolution(row);
       if (resolution != RejectRows.Resolution.OPEN && !query.getIncludeClosed()) {
-        continue;
+        return;
       }
       int target = exported.addRows(1);
       int field = 0;
@@ -135,8 +112,7 @@ public final class RejectExport {
       exported.setString(field++, target, resolution.label);
       exported.setString(
           field, target, CorrectionIds.isReusedId(reason) ? originals.formatRecord(id) : "");
-    }
-    return exported;
+    };
   }
 
   private static boolean mayBeCounted(RecordId id, String reason, Set<RecordId> uncountedIds) {

@@ -130,9 +130,12 @@ final class RejectKeeper {
       }
       for (PartitionRows entry : entries) {
         readBytes += entry.getSerializedSize();
-        Columns openRows = selectOpenRows(new RejectRows(entry, rejectSchema, state));
-        resized |= openRows.getRowCount() < entry.getRows().getRowCount();
-        if (openRows.getRowCount() > 0) {
+        Columns openRows = removeClosedRows(new RejectRows(entry, rejectSchema, state));
+        boolean allOpen = openRows.getRowCount() == entry.getRows().getRowCount();
+        resized |= !allOpen;
+        if (allOpen) {
+          pages.addEntry(entry);
+        } else if (openRows.getRowCount() > 0) {
           pages.addEntry(
               ConflictOriginals.readEntry(entry, schemas)
                   .attachRecords(
@@ -150,13 +153,19 @@ final class RejectKeeper {
     }
   }
 
-  private Columns selectOpenRows(RejectRows rejects) {
-    Columns openRows = new Columns(rejectSchema, 0);
-    for (int row = 0; row < rejects.rows.getRowCount(); row++) {
+  /** Works in place, so that rows keep sharing the text of their reason. */
+  private Columns removeClosedRows(RejectRows rejects) {
+    Columns rows = rejects.rows;
+    int openCount = 0;
+    for (int row = 0; row < rows.getRowCount(); row++) {
       if (rejects.getResolution(row) == RejectRows.Resolution.OPEN) {
-        openRows.appendRow(rejects.rows, row);
+        for (int field = 0; field < rejectSchema.getFieldCount(); field++) {
+          rows.setLong(field, openCount, rows.getLong(field, row));
+        }
+        openCount++;
       }
     }
-    return openRows;
+    rows.truncateRows(openCount);
+    return rows;
   }
 }

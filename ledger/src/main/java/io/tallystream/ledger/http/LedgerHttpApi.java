@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -42,11 +43,13 @@ public final class LedgerHttpApi {
   private final NodeEnvironment environment;
   private final LedgerReader reader;
   private final HttpRoutes routes;
+  private final ReportQueue reports;
 
   private LedgerHttpApi(HttpRoutes routes, NodeEnvironment environment, LedgerReader reader) {
     this.routes = routes;
     this.environment = environment;
     this.reader = reader;
+    reports = new ReportQueue(environment.getEventLoop(), environment.getMaxHeapBytes() / 16);
   }
 
   public static void addRoutes(
@@ -55,8 +58,9 @@ public final class LedgerHttpApi {
     routes.addRoute("GET", "/v1/status", Access.MONITOR, api::handleStatus);
     api.addRoute("/v1/totals", api::prepareTotals);
     AuditReader audit = new AuditReader(reader);
-    api.addAuditRoute("/v1/audit/totals", parameters -> audit::readTotals);
-    api.addAuditRoute("/v1/audit/sites", parameters -> audit::readSites);
+    api.addAuditRoute(
+        "/v1/audit/totals", api.reports::submitReport, parameters -> audit::readTotals);
+    api.addAuditRoute("/v1/audit/sites", api.reports::submitReport, parameters -> audit::readSites);
     api.addRoute(
         "/v1/audit/gaps",
         (parameters, responder) ->
@@ -64,6 +68,7 @@ public final class LedgerHttpApi {
     api.addRoute("/v1/rejects", api::prepareStoredRejects);
     api.addAuditRoute(
         "/v1/audit/records/{site_id}/{stream_id}/{sequence}",
+        (report, responder) -> report.buildResponse(responder::sendResponse),
         parameters -> {
           List<Long> recordId =
               JobSchemas.RECORD_ID_FIELDS.stream()
@@ -110,7 +115,9 @@ public final class LedgerHttpApi {
   }
 
   private void addAuditRoute(
-      String pattern, Function<QueryParameters, AuditReader.Report> reportFactory) {
+      String pattern,
+      BiConsumer<ReportQueue.Report, HttpResponder> runner,
+      Function<QueryParameters, AuditReader.Report> reportFactory) {
     addRoute(
         pattern,
         (parameters, responder) -> {
@@ -122,23 +129,27 @@ public final class LedgerHttpApi {
                   .orElse(OptionalLong.empty());
           RowFormat format = parameters.getFormat();
           return () ->
-              report.readReport(
-                  batch,
-                  table ->
-                      encodeAndSend(
-                          () -> format.createResponse(table.batch(), table.rows()), responder),
-                  createFailureSender(responder));
+              runner.accept(
+                  onResponse ->
+                      report.readReport(
+                          batch,
+                          table ->
+                              encodeAndSend(
+                                  () -> format.createResponse(table.batch(), table.rows()),
+                                  onResponse),
+                          failure -> onResponse.accept(createFailureResponse(failure))),
+                  responder);
         });
   }
 
-  private void encodeAndSend(Callable<HttpResponse> encoder, HttpResponder responder) {
+  private void encodeAndSend(Callable<HttpResponse> encoder, Consumer<HttpResponse> onResponse) {
     environment
         .getComputeExecutor()
         .submitTask(
             encoder,
-            responder::sendResponse,
+            onResponse,
             failure ->
-                responder.sendResponse(
+                onResponse.accept(
                     HttpResponse.createError(500, "cannot encode the response: " + failure)));
   }
 
@@ -148,6 +159,9 @@ public final class LedgerHttpApi {
         parameters
             .findInteger("timeout_ms", MAX_POLL_TIMEOUT_MILLIS)
             .orElse(DEFAULT_POLL_TIMEOUT_MILLIS);
+    if (batch == 0) {
+      return () -> reader.readStatus(createStatusSender(responder), createFailureSender(responder));
+    }
     return () ->
         reader.waitForBatch(
             batch, timeoutMillis, createStatusSender(responder), createFailureSender(responder));
@@ -156,10 +170,13 @@ public final class LedgerHttpApi {
   private Runnable prepareBatch(QueryParameters parameters, HttpResponder responder) {
     long batch = parameters.getPathInteger("batch");
     return () ->
-        reader.readBatch(
-            batch,
-            details -> encodeAndSend(() -> JsonDocuments.createBatch(details), responder),
-            createFailureSender(responder));
+        reports.submitReport(
+            onResponse ->
+                reader.readBatch(
+                    batch,
+                    details -> encodeAndSend(() -> JsonDocuments.createBatch(details), onResponse),
+                    failure -> onResponse.accept(createFailureResponse(failure))),
+            responder);
   }
 
   private Runnable prepareTotals(QueryParameters parameters, HttpResponder responder) {
@@ -202,14 +219,8 @@ public final class LedgerHttpApi {
       RowQuery query, QueryParameters parameters, HttpResponder responder) {
     RowFormat format = parameters.getFormat();
     Consumer<ReadFailure> sendFailure = createFailureSender(responder);
-    // Without a requested batch, a version that is gone only means that the read should be
-    // repeated.
     Consumer<ReadFailure> onFailure =
-        failure ->
-            sendFailure.accept(
-                query.batch().isPresent()
-                    ? failure
-                    : new ReadFailure(ReadFailure.Kind.UNAVAILABLE, failure.message()));
+        failure -> sendFailure.accept(failure.adaptToRequest(query.batch()));
     return () ->
         reader.openScan(
             query,
@@ -240,12 +251,14 @@ public final class LedgerHttpApi {
   }
 
   private static Consumer<ReadFailure> createFailureSender(HttpResponder responder) {
-    return failure ->
-        responder.sendResponse(
-            switch (failure.kind()) {
-              case UNAVAILABLE -> HttpResponse.createUnavailable(failure.message());
-              case NOT_VISIBLE -> HttpResponse.createError(404, failure.message());
-              case GONE -> HttpResponse.createError(410, failure.message());
-            });
+    return failure -> responder.sendResponse(createFailureResponse(failure));
+  }
+
+  private static HttpResponse createFailureResponse(ReadFailure failure) {
+    return switch (failure.kind()) {
+      case UNAVAILABLE -> HttpResponse.createUnavailable(failure.message());
+      case NOT_VISIBLE -> HttpResponse.createError(404, failure.message());
+      case GONE -> HttpResponse.createError(410, failure.message());
+    };
   }
 }

@@ -103,7 +103,7 @@ public final class AuditReader {
         batch,
         (resolvedBatch, results) ->
             new RecordReport(recordId, resolvedBatch, results)
-                .readReport(reader, onSuccess, onFailure),
+                .readReport(reader, batch, onSuccess, onFailure),
         onFailure);
   }
 
@@ -119,7 +119,7 @@ public final class AuditReader {
             reader.queryAllShards(
                 shardIndex -> query.setBatch(resolvedBatch).build(),
                 results -> onSuccess.accept(resolvedBatch, results),
-                onFailure),
+                failure -> onFailure.accept(failure.adaptToRequest(batch))),
         onFailure);
   }
 

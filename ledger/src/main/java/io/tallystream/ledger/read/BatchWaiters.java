@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 
 /** The long polls for a batch. All of them share one status read after each publish. */
 final class BatchWaiters {
-  private static final int MAX_WAITER_COUNT = 10_000;
+  /** Each holds one of the HTTP server's connections, of which other requests need the rest. */
+  private static final int MAX_WAITER_COUNT = 256;
 
   /** Covers lost announcements, and sets the precision of timeouts. */
   private static final long POLL_INTERVAL_MILLIS = Timeouts.POLL_MILLIS;

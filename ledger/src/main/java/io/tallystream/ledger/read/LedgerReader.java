@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -53,7 +54,7 @@ public final class LedgerReader {
   private long lastPublishMillis = Long.MIN_VALUE / 2;
 
   /** For the scans that read the rows of one partition key, so that exports cannot block them. */
-  private final ScanBudget lookupBudget = new ScanBudget(2 * ScanBudget.MAX_SCAN_COUNT);
+  private final ScanBudget lookupBudget;
 
   /** Half of the compute threads, so that lookups and writes do not wait. */
   private final ScanBudget bulkBudget;
@@ -62,7 +63,13 @@ public final class LedgerReader {
     this.environment = environment;
     this.spec = spec;
     this.router = router;
-    bulkBudget = new ScanBudget(Math.max(2, environment.getComputeExecutor().getParallelism() / 2));
+    long heapBytes = environment.getMaxHeapBytes();
+    lookupBudget = new ScanBudget(2 * ScanBudget.MAX_SCAN_COUNT, heapBytes / 32, 0);
+    bulkBudget =
+        new ScanBudget(
+            Math.max(2, environment.getComputeExecutor().getParallelism() / 2),
+            heapBytes / 8,
+            heapBytes / 32);
     waiters = new BatchWaiters(environment.getEventLoop(), this::readStatus);
   }
 
@@ -191,12 +198,9 @@ public final class LedgerReader {
           boolean lookup =
               query.partition().isPresent() && query.template().getFilterFieldsCount() > 0;
           ScanBudget budget = lookup ? lookupBudget : bulkBudget;
-          if (!budget.tryOpenScan()) {
-            onFailure.accept(
-                new ReadFailure(
-                    ReadFailure.Kind.UNAVAILABLE,
-                    "%d %s are running"
-                        .formatted(ScanBudget.MAX_SCAN_COUNT, lookup ? "lookups" : "scans")));
+          Optional<ReadFailure> refusal = budget.tryOpenScan(lookup ? "lookups" : "scans");
+          if (refusal.isPresent()) {
+            onFailure.accept(refusal.get());
             return;
           }
           onSuccess.accept(

@@ -164,13 +164,19 @@ public final class QueryExecutor {
         EncodedRowsCodec.decodeRows(query.getFilterRow(), spec.schemas().outputSchema());
     KeyFilter filter = new KeyFilter(query.getFilterFieldsList(), values);
     ShardResult.Builder result = createFound();
+    long byteCount = 0;
     for (int partition : query.getPartitionsList()) {
+      if (byteCount >= RowScan.RESULT_BYTES) {
+        result.addUnreadPartitions(partition);
+        continue;
+      }
       Optional<List<PackedRows>> chunks =
           sources.sink().readTotals(query.getBatch(), partition, filter);
       if (chunks.isEmpty()) {
         return GONE;
       }
       addRows(result, chunks.get());
+      byteCount += chunks.get().stream().mapToLong(chunk -> chunk.bytes().length()).sum();
     }
     return result.build();
   }

@@ -1,6 +1,7 @@
 package io.tallystream.ledger.read;
 
 import io.tallystream.protocol.proto.ShardResult;
+import java.util.OptionalLong;
 
 /** Why a read has no answer. */
 public record ReadFailure(Kind kind, String message) {
@@ -21,5 +22,12 @@ public record ReadFailure(Kind kind, String message) {
         : new ReadFailure(
             Kind.UNAVAILABLE,
             "ledger shard %d is unreachable, catching up or busy".formatted(shardIndex));
+  }
+
+  /**
+   * Without a requested batch, a version that is gone only means that the read should be repeated.
+   */
+  public ReadFailure adaptToRequest(OptionalLong requestedBatch) {
+    return requestedBatch.isPresent() ? this : new ReadFailure(Kind.UNAVAILABLE, message);
   }
 }

@@ -16,6 +16,7 @@ import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.protocol.proto.ShardResult;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -51,7 +52,11 @@ final class RecordReport {
     retained = results.stream().allMatch(ShardResult::hasSummary);
   }
 
-  void readReport(LedgerReader reader, Consumer<Table> onSuccess, Consumer<ReadFailure> onFailure) {
+  void readReport(
+      LedgerReader reader,
+      OptionalLong requestedBatch,
+      Consumer<Table> onSuccess,
+      Consumer<ReadFailure> onFailure) {
     String name = "site_id=%d, stream_id=%d, sequence=%d".formatted(recordId.toArray());
     long recordBatch = results.get(0).getBatch();
     if (recordBatch == 0) {
@@ -84,7 +89,7 @@ final class RecordReport {
                         + " was accepted and is not an open reject; its outcome is past the audit retention"));
           }
         },
-        onFailure);
+        failure -> onFailure.accept(failure.adaptToRequest(requestedBatch)));
   }
 
   /** Returns false if nothing is known but that the id was accepted. */
@@ -109,6 +114,13 @@ final class RecordReport {
             List.of(filtered ? "billed_or_filtered" : "billed"));
       } else if (rows.isEmpty()) {
         return false;
+      } else if (retained) {
+        addRow(
+            results.get(0).getBatch(),
+            results.get(0).getSummary().getCutTimeMillis(),
+            List.of("accepted"));
+      } else {
+        addRow(0, 0, List.of("accepted"));
       }
     }
     for (int row : rows) {

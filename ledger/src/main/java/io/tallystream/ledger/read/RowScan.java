@@ -9,7 +9,6 @@ import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -21,20 +20,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one query as of one batch, in no particular order. A few partitions are read and
- * encoded ahead of the consumer, in parallel, so memory is bounded whatever the result's size. No
- * page is delivered before every shard has answered once, so a batch that only some shards retain
- * fails while the response can still get a status code.
+ * encoded ahead of the consumer, in parallel, as far as the {@link ScanBudget} allows. No page is
+ * delivered before every shard has answered once, so a batch that only some shards retain fails
+ * while the response can still get a status code.
  *
  * @param <T> the form of a page
  */
 public final class RowScan<T> {
-  /** Small, because other responses wait while the one HTTP thread writes a page. */
-  private static final int PAGE_ROW_COUNT = 4096;
+  /** A result ends with the partition that reaches this size. */
+  static final long RESULT_BYTES = 1 << 20;
 
   /** Encoding this many rows costs less than handing them to another thread. */
   private static final int INLINE_PAGE_ROW_COUNT = 32;
@@ -56,17 +56,28 @@ public final class RowScan<T> {
   record Plan(
       ShardQuery query, Schema schema, SortedMap<Integer, Deque<Integer>> partitionsByShard) {}
 
+  private record Page<T>(T content, long byteCount) {}
+
   private final NodeEnvironment environment;
   private final QueryRouter router;
   private final Plan plan;
   private final PageEncoder<T> encoder;
   private final ScanBudget budget;
   private final EventLoop.@Nullable Timer pinTimer;
-  private final Deque<PackedRows> chunks = new ArrayDeque<>();
-  private final Deque<T> pages = new ArrayDeque<>();
+  private final ChunkQueue chunks;
+  private final Deque<Page<T>> pages = new ArrayDeque<>();
   private final Set<Integer> unansweredShards;
   private final Deque<Integer> unqueriedShards;
-  private final Map<Integer, Long> positionsByShard = new HashMap<>();
+  private final Map<Integer, ShardQuery> nextQueriesByShard = new HashMap<>();
+
+  /** The heap that the next query is expected to take while it runs. */
+  private long queryBytes;
+
+  /** What the largest result and its pages need, which stays reserved for the following ones. */
+  private long reservedBytes;
+
+  private long heldBytes;
+  private boolean started;
   private int partitionsPerQuery = 1;
   private int queryCount;
   private int encodingCount;
@@ -86,6 +97,8 @@ public final class RowScan<T> {
     this.plan = plan;
     this.encoder = encoder;
     this.budget = budget;
+    chunks = new ChunkQueue(plan.schema());
+    queryBytes = budget.getFirstQueryBytes();
     boolean pins =
         plan.query().getKind() == ShardQuery.Kind.TOTALS
             && plan.partitionsByShard().values().stream().mapToInt(Deque::size).sum() > 1;
@@ -114,7 +127,7 @@ public final class RowScan<T> {
   /** Returns whether every page has been delivered. */
   public boolean isExhausted() {
     return plan.partitionsByShard().isEmpty()
-        && queryCount + encodingCount + chunks.size() + pages.size() == 0
+        && queryCount + encodingCount + chunks.getChunkCount() + pages.size() == 0
         && failure == null;
   }
 
@@ -132,14 +145,16 @@ public final class RowScan<T> {
         pinTimer.cancel();
       }
       budget.closeScan(this);
+      updateHeldBytes();
     }
   }
 
   private void advanceScan() {
-    if (chunks.size() == 1
+    if (chunks.getChunkCount() == 1
         && pages.isEmpty()
-        && chunks.getFirst().rowCount() <= INLINE_PAGE_ROW_COUNT) {
-      pages.add(encoder.encodePage(plan.schema(), List.of(chunks.removeFirst())));
+        && chunks.getFirstChunk().rowCount() <= INLINE_PAGE_ROW_COUNT
+        && !chunks.needsSplit(chunks.getFirstChunk())) {
+      pages.add(encodePage(chunks.removePage()));
     }
     Consumer<Optional<T>> consumer = pageConsumer;
     boolean hasPage = !pages.isEmpty() && unansweredShards.isEmpty();
@@ -153,30 +168,57 @@ public final class RowScan<T> {
       if (pages.isEmpty()) {
         close();
       }
-      consumer.accept(Optional.ofNullable(pages.poll()));
+      started = true;
+      consumer.accept(Optional.ofNullable(pages.poll()).map(Page::content));
     }
+    updateHeldBytes();
     startTasks();
+  }
+
+  private void updateHeldBytes() {
+    if (closed || failure != null) {
+      chunks.removeAll();
+      pages.clear();
+      reservedBytes = 0;
+    }
+    long byteCount =
+        Math.max(
+            reservedBytes, chunks.getHeapBytes() + pages.stream().mapToLong(Page::byteCount).sum());
+    budget.addHeldBytes(byteCount - heldBytes);
+    heldBytes = byteCount;
+  }
+
+  private void finishTask(long taskBytes) {
+    updateHeldBytes();
+    budget.finishTask(taskBytes);
+    advanceScan();
   }
 
   /** Reads and encodes ahead, as far as the budget allows. */
   void startTasks() {
     int parallelism = budget.getScanParallelism();
-    while (!closed && !unqueriedShards.isEmpty() && budget.tryStartTask(this)) {
+    while (!closed
+        && failure == null
+        && !unqueriedShards.isEmpty()
+        && budget.tryStartTask(this, queryBytes)) {
       sendQuery(unqueriedShards.removeFirst());
     }
     while (!closed
-        && !chunks.isEmpty()
+        && chunks.getChunkCount() > 0
         && queryCount + encodingCount < parallelism
         && pages.size() <= parallelism
-        && budget.tryStartTask(this)) {
+        && (encodingCount + pages.size() == 0 || budget.allowsReadAhead())
+        && budget.tryStartTask(this, estimateEncodingBytes())) {
       encodeNextPage();
     }
     while (!closed
         && failure == null
         && !plan.partitionsByShard().isEmpty()
         && queryCount + encodingCount < parallelism
-        && chunks.size() < 8 * parallelism
-        && budget.tryStartTask(this)) {
+        && chunks.getChunkCount() < 8 * parallelism
+        && (queryCount + encodingCount + chunks.getChunkCount() == 0
+            || (unansweredShards.isEmpty() && budget.allowsReadAhead()))
+        && budget.tryStartTask(this, queryBytes)) {
       sendNextQuery();
     }
   }
@@ -192,7 +234,7 @@ public final class RowScan<T> {
   private void sendQuery(int shardIndex) {
     Deque<Integer> partitions = Objects.requireNonNull(plan.partitionsByShard().get(shardIndex));
     ShardQuery.Builder query =
-        plan.query().toBuilder().setPosition(positionsByShard.getOrDefault(shardIndex, 0L));
+        nextQueriesByShard.getOrDefault(shardIndex, plan.query()).toBuilder();
     while (!partitions.isEmpty() && query.getPartitionsCount() < partitionsPerQuery) {
       query.addPartitions(partitions.removeFirst());
     }
@@ -200,61 +242,100 @@ public final class RowScan<T> {
       plan.partitionsByShard().remove(shardIndex);
     }
     queryCount++;
+    long taskBytes = queryBytes;
     router.sendQuery(
         shardIndex,
         query.build(),
-        result -> environment.getEventLoop().execute(() -> handleResult(shardIndex, result)));
+        result ->
+            environment.getEventLoop().execute(() -> handleResult(shardIndex, result, taskBytes)));
   }
 
-  private void handleResult(int shardIndex, ShardResult result) {
+  private void handleResult(int shardIndex, ShardResult result, long taskBytes) {
     queryCount--;
     unansweredShards.remove(shardIndex);
     if (result.getOutcome() != ShardResult.Outcome.FOUND) {
       failure = ReadFailure.createForShard(shardIndex, getBatch(), result);
     }
-    result.getRowsList().forEach(rows -> chunks.add(EncodedRowsCodec.toPacked(rows)));
+    List<PackedRows> rows = result.getRowsList().stream().map(EncodedRowsCodec::toPacked).toList();
+    chunks.addChunks(rows);
+    reserveBytes(rows);
+    for (int partition : result.getUnreadPartitionsList()) {
+      plan.partitionsByShard()
+          .computeIfAbsent(shardIndex, key -> new ArrayDeque<>())
+          .add(partition);
+    }
     if (result.getNextPosition() != 0) {
-      positionsByShard.put(shardIndex, result.getNextPosition());
+      nextQueriesByShard.put(
+          shardIndex,
+          plan.query().toBuilder()
+              .setPosition(result.getNextPosition())
+              .setStoreId(result.getStoreId())
+              .setRejectOffset(result.getNextRejectOffset())
+              .build());
       plan.partitionsByShard().put(shardIndex, new ArrayDeque<>());
       if (result.getRowsCount() == 0) {
-        chunks.add(PackedRows.EMPTY); // Keeps a binary reader's connection from timing out.
+        // Keeps a binary reader's connection from timing out.
+        chunks.addChunks(List.of(PackedRows.EMPTY));
       }
     }
     // Small partitions are read many at a time, which saves a task and a message for each.
     boolean small =
         result.getRowsList().stream().mapToLong(EncodedRows::getRowCount).sum()
-            < SMALL_RESULT_ROW_COUNT;
+                < SMALL_RESULT_ROW_COUNT
+            && ChunkQueue.estimateHeapBytes(rows) < RESULT_BYTES;
     partitionsPerQuery =
         small
             ? Math.min(MAX_PARTITIONS_PER_QUERY, 2 * partitionsPerQuery)
             : Math.max(1, partitionsPerQuery / 2);
-    budget.finishTask();
-    advanceScan();
+    finishTask(taskBytes);
+  }
+
+  private void reserveBytes(List<PackedRows> rows) {
+    long textBytes = chunks.estimateTextBytes(rows);
+    long byteCount =
+        ChunkQueue.estimateHeapBytes(rows) + Math.min(textBytes, 2 * ChunkQueue.PAGE_BYTES);
+    if (reservedBytes == 0 || byteCount > reservedBytes) {
+      reservedBytes = byteCount;
+      queryBytes = textBytes;
+      budget.checkHeldBytes(heldBytes, started).ifPresent(refusal -> failure = refusal);
+    }
+  }
+
+  private long estimateEncodingBytes() {
+    return Math.max(
+        ChunkQueue.PAGE_BYTES, chunks.estimateTextBytes(List.of(chunks.getFirstChunk())));
   }
 
   private void encodeNextPage() {
-    List<PackedRows> pageChunks = new ArrayList<>();
-    for (long rowCount = 0; rowCount < PAGE_ROW_COUNT && !chunks.isEmpty(); ) {
-      rowCount += chunks.getFirst().rowCount();
-      pageChunks.add(chunks.removeFirst());
+    long taskBytes = estimateEncodingBytes();
+    List<PackedRows> rows = chunks.removePage();
+    if (chunks.needsSplit(rows.get(0))) {
+      submitEncoding(() -> chunks.splitChunk(rows.get(0)), chunks::addChunks, taskBytes);
+    } else {
+      submitEncoding(() -> encodePage(rows), pages::add, taskBytes);
     }
+  }
+
+  private Page<T> encodePage(List<PackedRows> rows) {
+    return new Page<>(encoder.encodePage(plan.schema(), rows), chunks.estimateTextBytes(rows));
+  }
+
+  private <R> void submitEncoding(Callable<R> task, Consumer<R> onResult, long taskBytes) {
     encodingCount++;
     environment
         .getComputeExecutor()
         .submitTask(
-            () -> encoder.encodePage(plan.schema(), pageChunks),
-            page -> {
+            task,
+            result -> {
               encodingCount--;
-              pages.add(page);
-              budget.finishTask();
-              advanceScan();
+              onResult.accept(result);
+              finishTask(taskBytes);
             },
             cause -> {
               encodingCount--;
               failure =
                   new ReadFailure(ReadFailure.Kind.UNAVAILABLE, "cannot encode a page: " + cause);
-              budget.finishTask();
-              advanceScan();
+              finishTask(taskBytes);
             });
   }
 
