@@ -78,7 +78,12 @@ public final class BlockDirectory {
       return spans;
     }
 
-    private List<WorkerView> listReplicas(long start, long end) {
+    boolean isHeldBy(WorkerView worker, long start, long end) {
+      IntervalSet held = blocksByReplica.get(worker);
+      return held != null && held.containsInterval(start, end);
+    }
+
+    List<WorkerView> listReplicas(long start, long end) {
       List<WorkerView> replicas = new ArrayList<>();
       blocksByReplica.forEach(
           (replica, blocks) -> {

@@ -170,6 +170,9 @@ public final class ClusterState {
   private void replaceInventory(
       WorkerView worker, StorageInventory previous, StorageInventory current) {
     blocks.replaceInventory(worker, previous, current);
+    if (current.getUnreadable().getBlocksCount() == 0) {
+      runs.removeUnlisted(previous, worker);
+    }
     checkpoints.replaceInventory(
         worker, previous.getCheckpointsList(), current.getCheckpointsList());
   }

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.state;
 
+import io.tallystream.protocol.proto.StorageInventory;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
@@ -94,6 +96,22 @@ public final class RunCollector {
           }
         });
     pendingBySegment.values().removeIf(Map::isEmpty);
+  }
+
+  /** Forgets the fetched blocks that an inventory has lost, unless another one lists them. */
+  void removeUnlisted(StorageInventory previous, WorkerView worker) {
+    for (BlockInterval interval : previous.getBlocksList()) {
+      SegmentView segment = blocks.getSegment(interval);
+      if (segment.isHeldBy(worker, interval.getStart(), interval.getEnd())) {
+        continue;
+      }
+      for (PendingBlock block : listPending(segment.id, interval.getStart(), interval.getEnd())) {
+        if (segment.listReplicas(block.index(), block.index() + 1).isEmpty()) {
+          Objects.requireNonNull(pendingBySegment.get(segment.id)).remove(block.index());
+          pendingRecordCount -= block.recordCount();
+        }
+      }
+    }
   }
 
   /** Returns the requests for the next polls. */

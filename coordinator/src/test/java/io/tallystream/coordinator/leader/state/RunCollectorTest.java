@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.state;
 
+import io.tallystream.protocol.proto.RunPage;
+import io.tallystream.protocol.RunList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.leader.TestCluster;
@@ -8,6 +10,22 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RunCollectorTest {
+  @Test
+  void forgetsPendingBlockOnceNoInventoryListsIt() {
+    TestCluster cluster = TestCluster.createSettled(3, 1, Map.of());
+    RunList runs = new RunList();
+    runs.addRun(1, 1, 0, 5, 0);
+    cluster.storeBlocks(0, 0, 1).storeBlocks(1, 0, 1);
+    cluster.state.runs.addPage(RunPage.newBuilder().setBlocks(TestCluster.createBlocks(0, 1)).addBlockRuns(runs.encodeRuns()).addBlockBytes(1).build());
+
+    cluster.disconnectWorker(1).reportStorage(0, storage -> storage.clearBlocks());
+    assertThat(cluster.state.runs.getPendingRecordCount()).isEqualTo(5);
+    cluster.reportStorage(1, storage -> storage.clearBlocks());
+
+    assertThat(cluster.state.runs.getPendingRecordCount()).isZero();
+    assertThat(cluster.state.runs.listPendingRuns()).isEmpty();
+  }
+
   @Test
   void asksAHealthyReplicaTooWhileTheWriterIsDegraded() {
     TestCluster cluster = TestCluster.createSettled(3, 1, Map.of()).planBatches(2);
