@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.log;
 
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.model.impl.log.DefaultSnapshotEntryOrBuilder;
 import io.microraft.model.log.SnapshotChunk;
@@ -27,19 +29,31 @@ final class LogCompactor {
 
   private static final int LARGE_IMAGE_DIVISOR = 16;
 
+  /** For a lagging follower, the log grows to at most one part in this many of the heap. */
+  private static final int LAGGING_HEAP_DIVISOR = 16;
+
+  /** How often in a row {@link #startSnapshotIfBehind} yields to a lagging follower. */
+  private static final int MAX_POSTPONED_COUNT = 4;
+
   private final RaftGroup group;
   private final RaftCodec codec;
   private final long intervalBytes;
   private final long intervalEntries;
+  private final long maxLaggingIntervalBytes;
   private List<SnapshotChunk> latestChunks = new ArrayList<>();
 
   /** Most of what the last snapshot wrote, which includes the plans of the interval before it. */
   private long latestImageBytes;
 
+  /** The size of the last snapshot with its reused chunks, all of which a follower must fetch. */
+  private long wholeImageBytes;
+
   private long bytesSinceSnapshot;
+  private int postponedCount;
   private int unfinishedSnapshotCount;
 
-  LogCompactor(ClusterSpec spec, RaftGroup group, RaftCodec codec) {
+  LogCompactor(ClusterSpec spec, RaftGroup group, RaftCodec codec, long heapBytes) {
+    this.maxLaggingIntervalBytes = heapBytes / LAGGING_HEAP_DIVISOR;
     this.group = group;
     this.codec = codec;
     this.intervalBytes = spec.getSetting(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES);
@@ -57,13 +71,17 @@ final class LogCompactor {
   void recordInstalledSnapshot(Snapshot snapshot) {
     latestChunks = new ArrayList<>();
     bytesSinceSnapshot = 0;
+    wholeImageBytes = snapshot.getByteCount();
   }
 
   /** Returns the entry's position if a snapshot has started there and needs its image. */
-  Optional<RaftPosition> recordAppliedEntry(RaftLog log, long index) {
+  Optional<RaftPosition> recordAppliedEntry(RaftState state, long index) {
+    RaftLog log = state.log();
     bytesSinceSnapshot += RaftCodec.getPayloadBytes(log.getLogEntry(index));
+    // Another snapshot would restart a follower's transfer, or drop the entries that it needs next.
     boolean dueBySize =
-        unfinishedSnapshotCount == 0 && bytesSinceSnapshot >= getEffectiveIntervalBytes();
+        unfinishedSnapshotCount == 0 && bytesSinceSnapshot >= getEffectiveIntervalBytes()
+        && (bytesSinceSnapshot >= Math.min(wholeImageBytes, maxLaggingIntervalBytes) || !hasLaggingFollower(state, index));
     if (!dueBySize && index % intervalEntries != 0) {
       return Optional.empty();
     }
@@ -71,13 +89,29 @@ final class LogCompactor {
   }
 
   /** Like {@link #recordAppliedEntry}, however few entries were applied since the last snapshot. */
-  Optional<RaftPosition> startSnapshotIfBehind(RaftLog log, long appliedIndex) {
+  Optional<RaftPosition> startSnapshotIfBehind(RaftState state) {
+    RaftLog log = state.log();
+    long appliedIndex = state.lastApplied();
+    if (hasLaggingFollower(state, appliedIndex) && postponedCount++ < MAX_POSTPONED_COUNT) {
+      return Optional.empty();
+    }
     return unfinishedSnapshotCount == 0 && appliedIndex > log.snapshotIndex()
         ? Optional.of(startSnapshot(log, appliedIndex))
         : Optional.empty();
   }
 
+  /** Returns whether a follower lacks entries that a snapshot at {@code index} would drop. */
+  private boolean hasLaggingFollower(RaftState state, long index) {
+    LeaderState leader = state.leaderState();
+    if (leader == null) {
+      return false;
+    }
+    long truncationIndex = findTruncationIndex(state.log(), index);
+    return state.remoteMembers().stream().anyMatch(peer -> leader.getFollowerState(peer).matchIndex() < truncationIndex);
+  }
+
   private RaftPosition startSnapshot(RaftLog log, long index) {
+    postponedCount = 0;
     RaftPosition position = Positions.getPosition(log.getLogEntry(index));
     log.setSnapshot(createSnapshotEntry(position), findTruncationIndex(log, index));
     bytesSinceSnapshot = 0;
@@ -108,6 +142,7 @@ final class LogCompactor {
   }
 
   private void addChunks(Snapshot snapshot) {
+    wholeImageBytes = snapshot.getByteCount();
     for (int chunkIndex = 0; chunkIndex < snapshot.chunks().size(); chunkIndex++) {
       latestChunks.add(codec.decodeChunk(snapshot.getChunk(chunkIndex)));
     }

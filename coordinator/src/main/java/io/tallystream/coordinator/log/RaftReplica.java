@@ -128,7 +128,7 @@ final class RaftReplica {
     store = recovered.store();
     scrubber = new SnapshotScrubber(store.getSnapshotStore(), mainLoop, snapshotWriter, metrics);
     codec = new RaftCodec(group);
-    compactor = new LogCompactor(spec, group, codec);
+    compactor = new LogCompactor(spec, group, codec, environment.getMaxHeapBytes());
     clock = new RaftClock(raftLoop, group.getHeartbeatMillis());
     random = new Random(environment.getRandom().nextLong());
     node =
@@ -274,7 +274,7 @@ final class RaftReplica {
     submitStep(
         () ->
             compactor
-                .startSnapshotIfBehind(state.log(), state.lastApplied())
+                .startSnapshotIfBehind(state)
                 .ifPresent(position -> effects.add(() -> takeSnapshot(position))));
   }
 
@@ -432,7 +432,7 @@ final class RaftReplica {
         effects.add(driver.createApplyEffect(payload));
       }
       compactor
-          .recordAppliedEntry(state.log(), index)
+          .recordAppliedEntry(state, index)
           .ifPresent(position -> effects.add(() -> RaftReplica.this.takeSnapshot(position)));
       return index;
     }

@@ -13,6 +13,10 @@ record Snapshot(RaftPosition position, List<ByteString> chunks) {
     return position.getIndex();
   }
 
+  long getByteCount() {
+    return chunks.stream().mapToLong(ByteString::size).sum();
+  }
+
   RaftSnapshotChunk getChunk(int chunkIndex) {
     return RaftSnapshotChunk.newBuilder()
         .setPosition(position)

@@ -17,6 +17,10 @@ final class HistoryChecker {
   private static final int ENTRY_HEADER_BYTES = 2 * Long.BYTES;
   private static final int SNAPSHOT_CHUNK_COUNT = 3;
 
+  /** Chunks that every snapshot ends with, like the plans that real ones retain. */
+  final List<ByteSlice> retainedChunks = new ArrayList<>();
+
+
   /** The hash of the history up to each applied entry. */
   private final List<Long> prefixHashes = new ArrayList<>(List.of(0L));
 
@@ -135,6 +139,7 @@ final class HistoryChecker {
         chunk.put((byte) chunkIndex).putInt(appliedCount).putLong(hash);
         chunks.add(ByteSlice.wrap(chunk.array()));
       }
+      chunks.addAll(retainedChunks);
       return () -> chunks;
     }
 
@@ -145,7 +150,7 @@ final class HistoryChecker {
 
     private void restoreSnapshot(List<ByteSlice> chunks) {
       assertThat(isLeading()).as("leading during a restore").isFalse();
-      assertThat(chunks).hasSize(SNAPSHOT_CHUNK_COUNT);
+      assertThat(chunks).hasSize(SNAPSHOT_CHUNK_COUNT + retainedChunks.size());
       byte[] expected = chunks.get(0).toByteArray();
       for (int chunkIndex = 0; chunkIndex < SNAPSHOT_CHUNK_COUNT; chunkIndex++) {
         expected[0] = (byte) chunkIndex;

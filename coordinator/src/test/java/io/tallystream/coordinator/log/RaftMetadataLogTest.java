@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.log;
 
+import io.tallystream.api.data.ByteSlice;
 import static io.tallystream.coordinator.log.SimulatedGroup.LEADER_TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -162,6 +163,25 @@ class RaftMetadataLogTest {
     group.simulator.getNetwork().healNetwork();
     leader.restartProcess();
     group.waitForConvergence();
+  }
+
+  @Test
+  void finishesASnapshotTransferThatOutlastsTheSnapshotInterval() {
+    SimulatedGroup group = new SimulatedGroup(8, 3, Map.of(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES.name(), 4_096L));
+    for (int index = 0; index < 100; index++) {
+      group.checker.retainedChunks.add(ByteSlice.wrap(new byte[5_000]));
+    }
+    group.waitForCommits(100);
+    SimulatedHost follower = group.listFollowers().get(0);
+    follower.killProcess();
+    follower.getDisk().wipeDisk();
+    group.simulator.getNetwork().setBandwidth(follower, 100_000);
+    follower.restartProcess();
+
+    group.simulator.runFor(40_000);
+
+    group.waitForConvergence();
+    assertThat(group.sumMetrics().get("metadata_snapshots_installed_total")).isPositive();
   }
 
   @Test
