@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.scheduling;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.CheckpointDirectory.Copy;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -35,7 +37,11 @@ public final class AttemptPlacer {
   private final ClusterState state;
   private final Metadata metadata;
   private final long nowMillis;
-  private final Map<WorkerView, List<Integer>> placedPartitionsByWorker = new HashMap<>();
+  private final Map<WorkerView, Set<Integer>> placedPartitionsByWorker = new HashMap<>();
+
+  /** The states of each worker's attempts, the placed ones included. */
+  private final Map<WorkerView, Long> stateBytesByWorker = new HashMap<>();
+
   private final long maxAttemptCount;
   private final boolean recovering;
   private final LedgerDomains ledgerDomains;
@@ -75,11 +81,7 @@ public final class AttemptPlacer {
         listUsableCopies(partition, sources).stream()
             .filter(copy -> filter.test(copy.replica()) && hasRoom(copy.replica(), partition))
             .min(getPreference(partition, sources));
-    source.ifPresent(
-        copy ->
-            placedPartitionsByWorker
-                .computeIfAbsent(copy.replica(), worker -> new ArrayList<>())
-                .add(partition));
+    source.ifPresent(copy -> recordPlacement(copy.replica(), partition));
     return source.map(
         copy ->
             new StartAttempt(copy.replica(), createSpec(partition, copy, sources, reason), reason));
@@ -181,15 +183,19 @@ public final class AttemptPlacer {
   /** A second attempt, such as a move's, is not required and must not stop the input. */
   private boolean hasRoom(WorkerView worker, int partition) {
     long heapBytes = worker.getReport().getMaxHeapBytes();
-    long byteCount =
-        state.stateSizes.sumStateBytes(worker)
-            + state.stateSizes.getStateBytes(partition)
-            + listPlacedPartitions(worker).stream()
-                .mapToLong(state.stateSizes::getStateBytes)
-                .sum();
+    long byteCount = sumStateBytes(worker) + state.stateSizes.getStateBytes(partition);
     return isRequired(partition)
         ? MemoryPolicy.canHoldState(heapBytes, byteCount)
         : MemoryPolicy.canAdmitWithState(heapBytes, byteCount);
+  }
+
+  private void recordPlacement(WorkerView worker, int partition) {
+    placedPartitionsByWorker.computeIfAbsent(worker, absent -> new HashSet<>()).add(partition);
+    stateBytesByWorker.put(worker, sumStateBytes(worker) + state.stateSizes.getStateBytes(partition));
+  }
+
+  private long sumStateBytes(WorkerView worker) {
+    return stateBytesByWorker.computeIfAbsent(worker, state.stateSizes::sumStateBytes);
   }
 
   private boolean isRequired(int partition) {
@@ -201,7 +207,7 @@ public final class AttemptPlacer {
     return worker.attempts.size() + listPlacedPartitions(worker).size();
   }
 
-  private List<Integer> listPlacedPartitions(WorkerView worker) {
-    return placedPartitionsByWorker.getOrDefault(worker, List.of());
+  private Set<Integer> listPlacedPartitions(WorkerView worker) {
+    return placedPartitionsByWorker.getOrDefault(worker, Set.of());
   }
 }
