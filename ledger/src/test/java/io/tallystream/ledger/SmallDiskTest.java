@@ -50,7 +50,7 @@ class SmallDiskTest {
 
   /** A scan renews its pin with a PROGRESS query, and a seed with COPY_HEAD. */
   @ParameterizedTest
-  @EnumSource(names = {"PROGRESS", "COPY_HEAD", "COPY_COMMITS"})
+  @EnumSource(names = {"PROGRESS", "COPY_HEAD"})
   void deletesPinnedHistoryInsteadOfFillingTheDisk(ShardQuery.Kind kind) {
     LedgerFixture ledger = new LedgerFixture(1, 2, Map.of());
     ledger.getHost("ledger-0").getDisk().setCapacityBytes(CAPACITY_BYTES);

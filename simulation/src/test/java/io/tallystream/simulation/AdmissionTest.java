@@ -58,6 +58,17 @@ class AdmissionTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void limitsInputWhenTheBacklogWaitsUnplanned(long seed) {
+    shape.putSetting(CoordinatorSettings.MAX_BATCH_RECORDS, 8);
+    startOverloadedCluster(seed, MICROS_PER_RECORD / 4);
+
+    // The cluster publishes about 200 records/s, so this is twice the target delay.
+    assertThat(run.getWorkload().getHistory().streamRecords().filter(sent -> sent.isAcknowledged() && !sent.isPlanned()).count()).isLessThan(800);
+    finishWithFreeCpu();
+  }
+
+
+  @SeededTest
   void setsNoLimitWhileLostPartitionsAreRebuilt(long seed) {
     shape.setBatchIntervalMillis(1_000).setPartitionCount(16);
     startCluster(seed);
@@ -148,6 +159,10 @@ class AdmissionTest extends ScenarioTestBase {
   }
 
   private void startOverloadedCluster(long seed) {
+    startOverloadedCluster(seed, MICROS_PER_RECORD);
+  }
+
+  private void startOverloadedCluster(long seed, long microsPerRecord) {
     shape
         .setBatchIntervalMillis(1_000)
         .putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 30_000)
@@ -155,7 +170,7 @@ class AdmissionTest extends ScenarioTestBase {
         .putSetting(CoordinatorSettings.MIN_ADMISSION_RATE, 2);
     traffic = new TrafficProfile(12, 30, 8, 200, 0, 0, 0, 0, false);
     startCluster(seed);
-    setCpuCost(MICROS_PER_RECORD);
+    setCpuCost(microsPerRecord);
     simulator.runFor(40_000);
   }
 

@@ -26,7 +26,7 @@ class FullDiskTest extends ScenarioTestBase {
 
     waitForRelease();
 
-    waitForAlarm("Too little disk space is free on worker-0");
+    waitForAlarm("Too little disk space or heap is free on worker-0");
     freeDisksAndFinishRun();
   }
 

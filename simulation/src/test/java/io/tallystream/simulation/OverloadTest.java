@@ -39,6 +39,20 @@ class OverloadTest extends ScenarioTestBase {
   }
 
   /** The settings and traffic of a random seed whose backlog once missed the liveness timeout. */
+  @SeededTest
+  void boundsUnreleasedPlansByTheLeadersHeap(long seed) {
+    shape.putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 3_600_000);
+    startCluster(seed);
+    // An eighth of this heap holds fewer than 64 ranges, and each batch has at least one.
+    faults.listHosts(Role.COORDINATOR).forEach(host -> host.setMaxHeapBytes(1 << 20));
+
+    for (int index = 0; index < 100; index++) {
+      run.waitForBatches(1);
+      assertThat(run.getHistory().getPlannedBatch() - run.getHistory().getReleasedBatch()).isLessThanOrEqualTo(64);
+    }
+    run.finishRun();
+  }
+
   @Test
   void drainsBacklogThroughFullLedgerQueue() {
     shape

@@ -220,6 +220,20 @@ class LeaderBatchesTest {
   }
 
   @Test
+  void limitsInputDuringAJobAlarmThatStallsNoBatch() {
+    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MIN_ADMISSION_RATE, 10));
+    cluster.publishBatches(3);
+    cluster.setStalled(true);
+    cluster.getWorker(0).reportChange = report -> report.setPendingMapCount(1).setJobError("an error in a published batch");
+    cluster.planBatch(10_000);
+
+    cluster.waitForAlarm("input_throttled");
+
+    assertThat(cluster.listAlarmCodes()).contains("job_error");
+    assertThat(cluster.workers).allMatch(worker -> worker.lastPoll.getInputRateLimit() > 0);
+  }
+
+  @Test
   void passesSitesThatLedgerRefusesToWorkers() {
     FakeCluster cluster = new FakeCluster(3, 2, 4, Map.of());
     cluster

@@ -41,6 +41,9 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
   /** The exit status of a node that no restart helps until its configuration is corrected. */
   public static final int CONFIGURATION_EXIT_STATUS = 2;
 
+  /** The status with which {@code -XX:+ExitOnOutOfMemoryError} also ends a JVM. */
+  private static final int OUT_OF_MEMORY_EXIT_STATUS = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(ProcessEnvironment.class);
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
@@ -223,14 +226,20 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
     } finally {
       if (options.haltsProcess()) {
         Runtime.getRuntime()
-            .halt(
-                cause instanceof NodeRefusedException
-                    ? CONFIGURATION_EXIT_STATUS
-                    : HALT_EXIT_STATUS);
+.halt(selectExitStatus(cause));
       }
     }
     termination.completeExceptionally(cause);
     stopThreads();
+  }
+
+  static int selectExitStatus(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof OutOfMemoryError) {
+        return OUT_OF_MEMORY_EXIT_STATUS;
+      }
+    }
+    return failure instanceof NodeRefusedException ? CONFIGURATION_EXIT_STATUS : HALT_EXIT_STATUS;
   }
 
   /** Closes all sockets and discards pending actions. Waits, unless on one of its own threads. */

@@ -118,6 +118,10 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
           .settings()
           .containsKey(CoordinatorSettings.MIN_ADMISSION_RATE.name());
     }
+    if (alarm.startsWith("The unreleased plans")) {
+      return cluster.listNodes(Role.COORDINATOR).stream()
+          .anyMatch(node -> node.getHost().getMaxHeapBytes() < SimulatedHost.DEFAULT_HEAP_BYTES);
+    }
     if (alarm.contains("job's state")) {
       return cluster.listNodes(Role.WORKER).stream()
           .anyMatch(node -> node.getHost().getMaxHeapBytes() < SimulatedHost.DEFAULT_HEAP_BYTES);

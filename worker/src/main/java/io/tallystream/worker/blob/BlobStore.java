@@ -103,6 +103,7 @@ public final class BlobStore {
 
   private boolean deletingFile;
   private long liveBytes;
+  private long liveCount;
   private long releasedBytes;
   private long nextOrdinal;
 
@@ -194,6 +195,11 @@ public final class BlobStore {
     return liveBytes;
   }
 
+  /** Returns the number of records that are neither deleted nor released. */
+  public long getLiveCount() {
+    return liveCount;
+  }
+
   /** Returns a running total of the bytes that were appended and synced. */
   public long getWrittenBytes() {
     return writtenBytes.value().get();
@@ -250,6 +256,7 @@ public final class BlobStore {
   /** Keeps a live record readable, but counts it apart. */
   public void releaseRecord(StoredBlob record) {
     record.released = true;
+    liveCount--;
     liveBytes -= record.getStoredBytes();
     releasedBytes += record.getStoredBytes();
   }
@@ -260,6 +267,7 @@ public final class BlobStore {
       if (record.released) {
         releasedBytes -= record.getStoredBytes();
       } else {
+        liveCount--;
         liveBytes -= record.getStoredBytes();
       }
       files.removeRecord(record);
@@ -358,6 +366,7 @@ public final class BlobStore {
 
   private void addLiveRecord(StoredBlob record) {
     record.ordinal = nextOrdinal++;
+    liveCount++;
     liveBytes += record.getStoredBytes();
   }
 

@@ -37,6 +37,10 @@ public record WorkerContext(
   private static final int NOMINAL_HOST_WORKER_COUNT = 8;
 
   private static final int MAX_SCALE_DIVISOR = 16;
+  private static final int BUFFER_HEAP_DIVISOR = 8;
+
+  /** No worker runs in less, and smaller shares would hold too few blocks to make progress. */
+  private static final long MIN_HEAP_BYTES = 32 << 20;
 
   public static WorkerContext createContext(
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
@@ -94,6 +98,18 @@ public record WorkerContext(
     }
     int divisor = Math.max(1, hostWorkerCount / NOMINAL_HOST_WORKER_COUNT);
     return setting.defaultValue() / Math.min(divisor, MAX_SCALE_DIVISOR);
+  }
+
+  /** Like {@link #getScaledSetting}, but the default is at most a share of the heap. */
+  public long getBufferSetting(Setting setting) {
+    return cluster.settings().containsKey(setting.name())
+        ? getSetting(setting)
+        : Math.min(getScaledSetting(setting), getHeapShareBytes(BUFFER_HEAP_DIVISOR));
+  }
+
+  /** Returns one part in {@code divisor} of the heap. */
+  public long getHeapShareBytes(int divisor) {
+    return Math.max(MIN_HEAP_BYTES, environment.getMaxHeapBytes()) / divisor;
   }
 
   private static boolean isSameMachine(String host, String otherHost) {

@@ -41,7 +41,7 @@ public final class Receiver {
         new GapRateLimiter(
             context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR), context.admission());
     commitTimer = new CommitTimer(context, log.getRingIndex(), this::commitOpenBlock);
-    maxPendingBytes = context.getScaledSetting(IngestSettings.MAX_PENDING_BYTES);
+    maxPendingBytes = context.getBufferSetting(IngestSettings.MAX_PENDING_BYTES);
     readWindowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);
     acknowledgedFrameCount = context.getMetric("ingest_frames_total", "Frames made durable.");
     acknowledgedRecordCount = context.getMetric("ingest_records_total", "Records made durable.");

@@ -59,7 +59,7 @@ final class BlockStore implements BlobStore.Owner {
   BlockStore(WorkerContext context, SegmentId ownSegment) throws IOException {
     this.context = context;
     this.ownSegment = ownSegment;
-    long cacheBytes = context.getScaledSetting(StorageSettings.BLOCK_CACHE_BYTES);
+    long cacheBytes = context.getBufferSetting(StorageSettings.BLOCK_CACHE_BYTES);
     blockCache = createCache(cacheBytes, context.cluster().batchIntervalMillis() + 1_000);
     runCache = createCache(cacheBytes / 8, RUN_CACHE_AGE_MILLIS);
     long syncDelayMillis = context.getSetting(StorageSettings.SYNC_DELAY_MILLIS);

@@ -79,7 +79,7 @@ final class ComparisonRunner {
     this.schema = schema;
     frameCache =
         new BoundedCache<>(
-            context.getScaledSetting(StorageSettings.BLOCK_CACHE_BYTES) / 2,
+            context.getBufferSetting(StorageSettings.BLOCK_CACHE_BYTES) / 2,
             Timeouts.RESTART_MILLIS,
             BlockFrames::getRetainedBytes);
     context

@@ -22,10 +22,14 @@ final class DiskSpace {
   /** Long enough for the leader to repeat the refused request with another worker. */
   private static final long REFUSAL_REPORT_MILLIS = 15_000;
 
+  /** Input is refused once the index of unreleased blocks takes one part in this many of the heap. */
+  private static final int BLOCK_HEAP_DIVISOR = 4;
+
   private final WorkerContext context;
   private final BlobStore blockLog;
   private final CheckpointStore checkpoints;
   private final long maxLogBytes;
+  private final long maxBlockCount;
   private final long maxReserveBytes;
   private final Metric logBytesGauge;
   private final Metric checkpointBytesGauge;
@@ -48,6 +52,7 @@ final class DiskSpace {
     this.blockLog = blockLog;
     this.checkpoints = checkpoints;
     maxLogBytes = context.getSetting(StorageSettings.MAX_LOG_BYTES);
+    maxBlockCount = context.getHeapShareBytes(BLOCK_HEAP_DIVISOR) / RetainedBlocks.HEAP_BYTES_PER_BLOCK;
     maxReserveBytes = context.getSetting(StorageSettings.DISK_RESERVE_BYTES);
     logBytesGauge = context.getMetric("block_log_bytes", "Bytes of retained blocks.");
     checkpointBytesGauge = context.getMetric("checkpoint_log_bytes", "Bytes of checkpoints held.");
@@ -76,11 +81,11 @@ final class DiskSpace {
   }
 
   boolean canAcceptInput() {
-    return getInputHeadroomBytes(0) > 0;
+    return getInputHeadroomBytes(0) > 0 && !isLogFull();
   }
 
   boolean isLogFull() {
-    return blockLog.getLiveBytes() >= maxLogBytes;
+    return blockLog.getLiveBytes() >= maxLogBytes || blockLog.getLiveCount() >= maxBlockCount;
   }
 
   /**
@@ -88,7 +93,7 @@ final class DiskSpace {
    * request may exceed any margin, but then fills its writer's log, which admits no further input.
    */
   boolean canAcceptReplica(boolean writerLogFull) {
-    return (writerLogFull || blockLog.getLiveBytes() < maxLogBytes + maxLogBytes / 8)
+    return (writerLogFull || (blockLog.getLiveBytes() < maxLogBytes + maxLogBytes / 8 && blockLog.getLiveCount() < maxBlockCount + maxBlockCount / 8))
         && hasSpace(DiskLevel.DISK_LEVEL_NO_SPARE_COPIES, 0);
   }
 
@@ -133,7 +138,13 @@ final class DiskSpace {
           case DISK_LEVEL_NO_REPAIR -> reserveBytes / 2;
           default -> checkpointReserveBytes + reserveBytes * 3 / 4;
         };
-    return getFreeBytes() - byteCount > minFreeBytes;
+    long blockLimit =
+        switch (limit) {
+          case DISK_LEVEL_NO_CHECKPOINTS -> Long.MAX_VALUE;
+          case DISK_LEVEL_NO_REPAIR -> maxBlockCount * 7 / 4;
+          default -> maxBlockCount * 5 / 4;
+        };
+    return getFreeBytes() - byteCount > minFreeBytes && blockLog.getLiveCount() < blockLimit;
   }
 
   /** Returns whether to free recycled and pinned bytes, which starts before input is refused. */
@@ -155,7 +166,7 @@ final class DiskSpace {
   int getUsagePercent() {
     long headroomBytes = canAcceptInput() ? getInputHeadroomBytes(blockLog.getReleasedBytes()) : 0;
     long logBytes = blockLog.getLiveBytes();
-    return headroomBytes <= 0 ? 100 : (int) (100 * logBytes / (logBytes + headroomBytes));
+    return headroomBytes <= 0 ? 100 : (int) Math.max(100 * logBytes / (logBytes + headroomBytes), 100 * blockLog.getLiveCount() / maxBlockCount);
   }
 
   private long getInputHeadroomBytes(long reclaimableBytes) {

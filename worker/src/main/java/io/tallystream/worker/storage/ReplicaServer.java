@@ -24,7 +24,7 @@ final class ReplicaServer {
     this.context = context;
     this.blocks = blocks;
     this.diskSpace = diskSpace;
-    maxUnsyncedBytes = context.getScaledSetting(StorageSettings.MAX_UNSYNCED_BYTES);
+    maxUnsyncedBytes = context.getBufferSetting(StorageSettings.MAX_UNSYNCED_BYTES);
     maxSyncLagMillis =
         context.getSetting(StorageSettings.PEER_TIMEOUT_MILLIS)
             + context.getSetting(StorageSettings.SYNC_DELAY_MILLIS);

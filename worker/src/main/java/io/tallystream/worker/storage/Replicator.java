@@ -94,7 +94,7 @@ final class Replicator implements BlockLog {
     selector = new PeerSelector(context.cluster(), context.node());
     updateSelector();
     tickMillis = context.getSetting(StorageSettings.PEER_TIMEOUT_MILLIS) / MIN_PEER_TIMEOUT_TICKS;
-    maxUnsyncedBytes = context.getScaledSetting(StorageSettings.MAX_UNSYNCED_BYTES);
+    maxUnsyncedBytes = context.getBufferSetting(StorageSettings.MAX_UNSYNCED_BYTES);
     replacementCount =
         context.getMetric("replica_replacements_total", "Peers replaced as dead, full or slow.");
     resendCount = context.getMetric("block_resends_total", "Blocks sent to a replacement peer.");

@@ -39,7 +39,7 @@ final class RetainedBlocks {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedBlocks.class);
 
   /** The heap that the log's and this class's indexes take for one block. */
-  private static final int HEAP_BYTES_PER_BLOCK = 320;
+  static final int HEAP_BYTES_PER_BLOCK = 320;
 
   private final BlobStore store;
   private final HistoryWitness history;

@@ -408,6 +408,22 @@ class BlockStorageTest {
   }
 
   @Test
+  void boundsUnreleasedBlocksByTheHeap() {
+    TestWorkers cluster = new TestWorkers(1, "a", Map.of());
+    TestWorker worker = cluster.getWorker(0);
+    worker.host.setMaxHeapBytes(32 << 20);
+    worker.host.killProcess();
+    worker.restartProcess();
+    TestSite site = cluster.connectSite(0);
+    site.sendAcknowledgedFrames((8 << 20) / RetainedBlocks.HEAP_BYTES_PER_BLOCK, 1);
+
+    assertThat(site.waitForAnswer(site.sendNextFrame(1), 1_000)).isInstanceOf(RetryLater.class);
+    assertThat(worker.getInventory().getLogUsagePercent()).isEqualTo(100);
+    worker.releaseAllBlocks();
+    site.sendAcknowledgedFrames(1, 1);
+  }
+
+  @Test
   void deletesRetainedBlocksWhenTheDiskFills() {
     TestWorkers cluster =
         new TestWorkers(

@@ -61,6 +61,11 @@ public final class AdmissionController {
   private long appliedBatchSum;
   private boolean limiting;
 
+  /** Whether the last allocation left input unplanned, and for how long that has been so. */
+  private boolean capped;
+
+  private long cappedMillis;
+
   public AdmissionController(LeaderContext context, ClusterState state) {
     this.context = context;
     this.state = state;
@@ -104,6 +109,11 @@ public final class AdmissionController {
     return Math.max(meter.getRecordsPerSecond(), getMinRate());
   }
 
+  /** Notes whether a limit has made an allocation leave input for the next one. */
+  public void recordSelection(boolean selectionCapped) {
+    capped = selectionCapped;
+  }
+
   /** Takes over a limit of the previous leader, so that a failover starts no needless recovery. */
   public void handleFirstReport(WorkerReport report) {
     if (report.getInputLimited() && !limiting) {
@@ -134,7 +144,10 @@ public final class AdmissionController {
     meter.recordDelay(
         state.isLedgerCaughtUp(context.getMonotonicMillis()) ? activeMillis : elapsedMillis,
         Math.min(delayMillis, 2.0 * policy.targetDelayMillis()));
-    if (!blocked && isLate()) {
+    // With a small window, no planned batch is ever late, and the backlog waits unplanned.
+    cappedMillis = capped ? cappedMillis + activeMillis : 0;
+    boolean backlogLate = Math.min((double) cappedMillis, delayMillis) > (double) context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
+    if (!blocked && (isLate() || backlogLate)) {
       lastLateMillis = nowMillis;
     }
     limiting = !blocked && nowMillis - lastLateMillis < HOLD_MILLIS;
@@ -210,7 +223,7 @@ public final class AdmissionController {
     }
     return !state.publication.hasFencedAll()
         || !state.isLedgerCaughtUp(context.getMonotonicMillis())
-        || context.alarms.findJobAlarm().isPresent()
+        || (context.alarms.findJobAlarm().isPresent() && state.publication.hasJobFailure(state.publication.getPublishedBatch() + 1))
         || nowMillis - lastActivityMillis > BLOCKED_MILLIS;
   }
 

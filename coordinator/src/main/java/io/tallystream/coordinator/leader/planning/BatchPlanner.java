@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.planning;
 
+import io.tallystream.coordinator.leader.replication.PlanMemoryGuard;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.admission.AdmissionController;
 import io.tallystream.coordinator.leader.context.LeaderContext;
@@ -121,10 +122,10 @@ public final class BatchPlanner {
       return;
     }
     BatchLimits limits = BatchLimits.computeLimits(state);
+    long maxRecordCount = new PlanMemoryGuard(context, state).checkPlanMemory() ? Math.min(limits.recordCount(), admission.getMaxBatchRecords()) : 0;
     BlockSelector.Selection selection =
-        new BlockSelector(state, context.metadata)
-            .selectBlocks(
-                Math.min(limits.recordCount(), admission.getMaxBatchRecords()), limits.byteCount());
+        new BlockSelector(state, context.metadata).selectBlocks(maxRecordCount, limits.byteCount());
+    admission.recordSelection(selection.capped());
     VerdictQueue.Selection verdicts = verifier.selectVerdicts();
     BatchAllocation.Builder started = timePlanner.startAllocation(commands.listNextCommands());
     if (timePlanner.defersRanges(selection.ranges(), started.getTimes())) {

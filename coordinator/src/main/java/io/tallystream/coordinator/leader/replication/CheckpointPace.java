@@ -53,6 +53,10 @@ record CheckpointPace(double intervalMillis, double recordCount, double maxSpeed
 
   /** {@code logUsagePercent} is the highest of any worker. */
   static CheckpointPace findPace(ClusterState state, Metadata metadata, int logUsagePercent) {
+    if (state.checkpointProgress.getPlanUsagePercent() >= MAX_LOG_USAGE_PERCENT) {
+      CheckpointPace configured = getConfiguredPace(state.cluster);
+      return new CheckpointPace(Math.min(configured.intervalMillis, (double) CoordinatorSettings.CHECKPOINT_INTERVAL.defaultValue()), configured.recordCount, configured.maxSpeedup);
+    }
     return logUsagePercent < MAX_LOG_USAGE_PERCENT && measurePlanBytes(metadata) < MAX_PLAN_BYTES
         ? findSlowestPace(state)
         : getConfiguredPace(state.cluster);
@@ -65,7 +69,7 @@ record CheckpointPace(double intervalMillis, double recordCount, double maxSpeed
         (double) cluster.getSetting(CoordinatorSettings.CHECKPOINT_MAX_SPEEDUP));
   }
 
-  private static long measurePlanBytes(Metadata metadata) {
+  static long measurePlanBytes(Metadata metadata) {
     long byteCount = 0;
     for (long batch = metadata.getReleasedBatch() + 1;
         batch <= metadata.getPlannedBatch();

@@ -76,7 +76,7 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
     CheckpointProgress progress = state.checkpointProgress;
     ClusterSpec cluster = state.cluster;
     long publishedBatch = state.publication.getPublishedBatch();
-    int usagePercent = findLogUsagePercent();
+    int usagePercent = Math.max(findLogUsagePercent(), progress.getPlanUsagePercent());
     CheckpointPace pace = CheckpointPace.findPace(state, metadata, usagePercent);
     double intervalMillis = pace.intervalMillis();
     double timeShare = (nowMillis - progress.getRoundMillis()) / intervalMillis;

@@ -41,7 +41,7 @@ public record DiskAlarmPolicy(ClusterState state) implements Policy {
               ? new RaiseAlarm(
                   WORKER_DISK_FULL,
                   worker.name,
-                  "Too little disk space is free on %s for %s."
+                  "Too little disk space or heap is free on %s for %s."
                       .formatted(
                           worker.name,
                           WorkerRegistry.isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_CHECKPOINTS)

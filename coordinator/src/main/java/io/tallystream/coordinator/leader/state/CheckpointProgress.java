@@ -14,6 +14,7 @@ public final class CheckpointProgress {
   private long proposalMillis = Long.MIN_VALUE / 2;
   private long releasedBatch;
   private long releaseMillis;
+  private int planUsagePercent;
 
   CheckpointProgress(int partitionCount, long publishedBatch, long nowMillis) {
     requestMillis = new long[partitionCount];
@@ -48,6 +49,15 @@ public final class CheckpointProgress {
   /** Returns how long published batches have waited for a release. */
   public long getReleaseWaitMillis(long nowMillis) {
     return nowMillis - releaseMillis;
+  }
+
+  /** Returns the size of the unreleased plans, as a share of that at which no input is planned. */
+  public int getPlanUsagePercent() {
+    return planUsagePercent;
+  }
+
+  public void setPlanUsagePercent(int percent) {
+    planUsagePercent = percent;
   }
 
   public void recordRequest(int partition, long nowMillis) {
