@@ -63,10 +63,15 @@ class AdmissionTest extends ScenarioTestBase {
     startOverloadedCluster(seed, MICROS_PER_RECORD / 4);
 
     // The cluster publishes about 200 records/s, so this is twice the target delay.
-    assertThat(run.getWorkload().getHistory().streamRecords().filter(sent -> sent.isAcknowledged() && !sent.isPlanned()).count()).isLessThan(800);
+    assertThat(
+            run.getWorkload()
+                .getHistory()
+                .streamRecords()
+                .filter(sent -> sent.isAcknowledged() && !sent.isPlanned())
+                .count())
+        .isLessThan(800);
     finishWithFreeCpu();
   }
-
 
   @SeededTest
   void setsNoLimitWhileLostPartitionsAreRebuilt(long seed) {

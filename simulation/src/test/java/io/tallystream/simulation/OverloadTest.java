@@ -48,7 +48,8 @@ class OverloadTest extends ScenarioTestBase {
 
     for (int index = 0; index < 100; index++) {
       run.waitForBatches(1);
-      assertThat(run.getHistory().getPlannedBatch() - run.getHistory().getReleasedBatch()).isLessThanOrEqualTo(64);
+      assertThat(run.getHistory().getPlannedBatch() - run.getHistory().getReleasedBatch())
+          .isLessThanOrEqualTo(64);
     }
     run.finishRun();
   }

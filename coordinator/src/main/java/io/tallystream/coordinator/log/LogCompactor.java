@@ -1,8 +1,8 @@
 package io.tallystream.coordinator.log;
 
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
-import io.microraft.impl.log.RaftLog;
 import io.microraft.model.impl.log.DefaultSnapshotEntryOrBuilder;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.log.SnapshotEntry;
@@ -80,8 +80,10 @@ final class LogCompactor {
     bytesSinceSnapshot += RaftCodec.getPayloadBytes(log.getLogEntry(index));
     // Another snapshot would restart a follower's transfer, or drop the entries that it needs next.
     boolean dueBySize =
-        unfinishedSnapshotCount == 0 && bytesSinceSnapshot >= getEffectiveIntervalBytes()
-        && (bytesSinceSnapshot >= Math.min(wholeImageBytes, maxLaggingIntervalBytes) || !hasLaggingFollower(state, index));
+        unfinishedSnapshotCount == 0
+            && bytesSinceSnapshot >= getEffectiveIntervalBytes()
+            && (bytesSinceSnapshot >= Math.min(wholeImageBytes, maxLaggingIntervalBytes)
+                || !hasLaggingFollower(state, index));
     if (!dueBySize && index % intervalEntries != 0) {
       return Optional.empty();
     }
@@ -107,7 +109,8 @@ final class LogCompactor {
       return false;
     }
     long truncationIndex = findTruncationIndex(state.log(), index);
-    return state.remoteMembers().stream().anyMatch(peer -> leader.getFollowerState(peer).matchIndex() < truncationIndex);
+    return state.remoteMembers().stream()
+        .anyMatch(peer -> leader.getFollowerState(peer).matchIndex() < truncationIndex);
   }
 
   private RaftPosition startSnapshot(RaftLog log, long index) {

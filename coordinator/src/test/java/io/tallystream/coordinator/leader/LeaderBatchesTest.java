@@ -221,10 +221,12 @@ class LeaderBatchesTest {
 
   @Test
   void limitsInputDuringAJobAlarmThatStallsNoBatch() {
-    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MIN_ADMISSION_RATE, 10));
+    FakeCluster cluster =
+        new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MIN_ADMISSION_RATE, 10));
     cluster.publishBatches(3);
     cluster.setStalled(true);
-    cluster.getWorker(0).reportChange = report -> report.setPendingMapCount(1).setJobError("an error in a published batch");
+    cluster.getWorker(0).reportChange =
+        report -> report.setPendingMapCount(1).setJobError("an error in a published batch");
     cluster.planBatch(10_000);
 
     cluster.waitForAlarm("input_throttled");

@@ -20,7 +20,6 @@ final class HistoryChecker {
   /** Chunks that every snapshot ends with, like the plans that real ones retain. */
   final List<ByteSlice> retainedChunks = new ArrayList<>();
 
-
   /** The hash of the history up to each applied entry. */
   private final List<Long> prefixHashes = new ArrayList<>(List.of(0L));
 

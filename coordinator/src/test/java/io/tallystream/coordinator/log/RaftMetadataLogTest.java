@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.log;
 
-import io.tallystream.api.data.ByteSlice;
 import static io.tallystream.coordinator.log.SimulatedGroup.LEADER_TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.simulation.runtime.InjectedIoException;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.ArrayList;
@@ -167,7 +167,9 @@ class RaftMetadataLogTest {
 
   @Test
   void finishesASnapshotTransferThatOutlastsTheSnapshotInterval() {
-    SimulatedGroup group = new SimulatedGroup(8, 3, Map.of(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES.name(), 4_096L));
+    SimulatedGroup group =
+        new SimulatedGroup(
+            8, 3, Map.of(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES.name(), 4_096L));
     for (int index = 0; index < 100; index++) {
       group.checker.retainedChunks.add(ByteSlice.wrap(new byte[5_000]));
     }

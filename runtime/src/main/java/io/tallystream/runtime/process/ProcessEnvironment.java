@@ -225,8 +225,7 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
       }
     } finally {
       if (options.haltsProcess()) {
-        Runtime.getRuntime()
-.halt(selectExitStatus(cause));
+        Runtime.getRuntime().halt(selectExitStatus(cause));
       }
     }
     termination.completeExceptionally(cause);

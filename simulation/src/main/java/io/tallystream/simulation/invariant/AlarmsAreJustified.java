@@ -75,11 +75,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
       return hasOccurred(List.of("read_failure"));
     }
     if (alarm.startsWith("Too little disk space")) {
-      return cluster.listNodes(Role.WORKER).stream()
-          .anyMatch(
-              node ->
-                  alarm.contains(" on %s ".formatted(node.getSpec().name()))
-                      && node.getHost().getDisk().wasCapacityLimited());
+      // The worker may have been removed since the alarm was last raised.
+      String workerName = alarm.replaceFirst(".* is free on (\\S+) .*", "$1");
+      return cluster.getNode(workerName).getHost().getDisk().wasCapacityLimited();
     }
     if (alarm.startsWith("The link between")) {
       // A node refuses the connections of a peer whose file disagrees.

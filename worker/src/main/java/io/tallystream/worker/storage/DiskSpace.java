@@ -22,7 +22,9 @@ final class DiskSpace {
   /** Long enough for the leader to repeat the refused request with another worker. */
   private static final long REFUSAL_REPORT_MILLIS = 15_000;
 
-  /** Input is refused once the index of unreleased blocks takes one part in this many of the heap. */
+  /**
+   * Input is refused once the index of unreleased blocks takes one part in this many of the heap.
+   */
   private static final int BLOCK_HEAP_DIVISOR = 4;
 
   private final WorkerContext context;
@@ -52,7 +54,8 @@ final class DiskSpace {
     this.blockLog = blockLog;
     this.checkpoints = checkpoints;
     maxLogBytes = context.getSetting(StorageSettings.MAX_LOG_BYTES);
-    maxBlockCount = context.getHeapShareBytes(BLOCK_HEAP_DIVISOR) / RetainedBlocks.HEAP_BYTES_PER_BLOCK;
+    maxBlockCount =
+        context.getHeapShareBytes(BLOCK_HEAP_DIVISOR) / RetainedBlocks.HEAP_BYTES_PER_BLOCK;
     maxReserveBytes = context.getSetting(StorageSettings.DISK_RESERVE_BYTES);
     logBytesGauge = context.getMetric("block_log_bytes", "Bytes of retained blocks.");
     checkpointBytesGauge = context.getMetric("checkpoint_log_bytes", "Bytes of checkpoints held.");
@@ -93,7 +96,9 @@ final class DiskSpace {
    * request may exceed any margin, but then fills its writer's log, which admits no further input.
    */
   boolean canAcceptReplica(boolean writerLogFull) {
-    return (writerLogFull || (blockLog.getLiveBytes() < maxLogBytes + maxLogBytes / 8 && blockLog.getLiveCount() < maxBlockCount + maxBlockCount / 8))
+    return (writerLogFull
+            || (blockLog.getLiveBytes() < maxLogBytes + maxLogBytes / 8
+                && blockLog.getLiveCount() < maxBlockCount + maxBlockCount / 8))
         && hasSpace(DiskLevel.DISK_LEVEL_NO_SPARE_COPIES, 0);
   }
 
@@ -166,7 +171,12 @@ final class DiskSpace {
   int getUsagePercent() {
     long headroomBytes = canAcceptInput() ? getInputHeadroomBytes(blockLog.getReleasedBytes()) : 0;
     long logBytes = blockLog.getLiveBytes();
-    return headroomBytes <= 0 ? 100 : (int) Math.max(100 * logBytes / (logBytes + headroomBytes), 100 * blockLog.getLiveCount() / maxBlockCount);
+    return headroomBytes <= 0
+        ? 100
+        : (int)
+            Math.max(
+                100 * logBytes / (logBytes + headroomBytes),
+                100 * blockLog.getLiveCount() / maxBlockCount);
   }
 
   private long getInputHeadroomBytes(long reclaimableBytes) {

@@ -146,7 +146,9 @@ public final class AdmissionController {
         Math.min(delayMillis, 2.0 * policy.targetDelayMillis()));
     // With a small window, no planned batch is ever late, and the backlog waits unplanned.
     cappedMillis = capped ? cappedMillis + activeMillis : 0;
-    boolean backlogLate = Math.min((double) cappedMillis, delayMillis) > (double) context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
+    boolean backlogLate =
+        Math.min((double) cappedMillis, delayMillis)
+            > (double) context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
     if (!blocked && (isLate() || backlogLate)) {
       lastLateMillis = nowMillis;
     }
@@ -223,7 +225,8 @@ public final class AdmissionController {
     }
     return !state.publication.hasFencedAll()
         || !state.isLedgerCaughtUp(context.getMonotonicMillis())
-        || (context.alarms.findJobAlarm().isPresent() && state.publication.hasJobFailure(state.publication.getPublishedBatch() + 1))
+        || (context.alarms.findJobAlarm().isPresent()
+            && state.publication.hasJobFailure(state.publication.getPublishedBatch() + 1))
         || nowMillis - lastActivityMillis > BLOCKED_MILLIS;
   }
 

@@ -1,10 +1,10 @@
 package io.tallystream.coordinator.leader.planning;
 
-import io.tallystream.coordinator.leader.replication.PlanMemoryGuard;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.admission.AdmissionController;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.polling.WorkerPoller;
+import io.tallystream.coordinator.leader.replication.PlanMemoryGuard;
 import io.tallystream.coordinator.leader.resends.ResendVerifier;
 import io.tallystream.coordinator.leader.resends.VerdictQueue;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -122,7 +122,10 @@ public final class BatchPlanner {
       return;
     }
     BatchLimits limits = BatchLimits.computeLimits(state);
-    long maxRecordCount = new PlanMemoryGuard(context, state).checkPlanMemory() ? Math.min(limits.recordCount(), admission.getMaxBatchRecords()) : 0;
+    long maxRecordCount =
+        new PlanMemoryGuard(context, state).checkPlanMemory()
+            ? Math.min(limits.recordCount(), admission.getMaxBatchRecords())
+            : 0;
     BlockSelector.Selection selection =
         new BlockSelector(state, context.metadata).selectBlocks(maxRecordCount, limits.byteCount());
     admission.recordSelection(selection.capped());

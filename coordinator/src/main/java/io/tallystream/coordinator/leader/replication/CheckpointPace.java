@@ -55,7 +55,12 @@ record CheckpointPace(double intervalMillis, double recordCount, double maxSpeed
   static CheckpointPace findPace(ClusterState state, Metadata metadata, int logUsagePercent) {
     if (state.checkpointProgress.getPlanUsagePercent() >= MAX_LOG_USAGE_PERCENT) {
       CheckpointPace configured = getConfiguredPace(state.cluster);
-      return new CheckpointPace(Math.min(configured.intervalMillis, (double) CoordinatorSettings.CHECKPOINT_INTERVAL.defaultValue()), configured.recordCount, configured.maxSpeedup);
+      return new CheckpointPace(
+          Math.min(
+              configured.intervalMillis,
+              (double) CoordinatorSettings.CHECKPOINT_INTERVAL.defaultValue()),
+          configured.recordCount,
+          configured.maxSpeedup);
     }
     return logUsagePercent < MAX_LOG_USAGE_PERCENT && measurePlanBytes(metadata) < MAX_PLAN_BYTES
         ? findSlowestPace(state)

@@ -1,7 +1,5 @@
 package io.tallystream.coordinator.leader.scheduling;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.CheckpointDirectory.Copy;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -13,12 +11,13 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.StateSource;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -191,7 +190,8 @@ public final class AttemptPlacer {
 
   private void recordPlacement(WorkerView worker, int partition) {
     placedPartitionsByWorker.computeIfAbsent(worker, absent -> new HashSet<>()).add(partition);
-    stateBytesByWorker.put(worker, sumStateBytes(worker) + state.stateSizes.getStateBytes(partition));
+    stateBytesByWorker.put(
+        worker, sumStateBytes(worker) + state.stateSizes.getStateBytes(partition));
   }
 
   private long sumStateBytes(WorkerView worker) {

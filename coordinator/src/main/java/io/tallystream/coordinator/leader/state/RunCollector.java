@@ -1,7 +1,5 @@
 package io.tallystream.coordinator.leader.state;
 
-import io.tallystream.protocol.proto.StorageInventory;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
@@ -14,9 +12,11 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.RunPage;
+import io.tallystream.protocol.proto.StorageInventory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 

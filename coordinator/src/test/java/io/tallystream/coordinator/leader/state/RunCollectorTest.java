@@ -1,10 +1,10 @@
 package io.tallystream.coordinator.leader.state;
 
-import io.tallystream.protocol.proto.RunPage;
-import io.tallystream.protocol.RunList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.leader.TestCluster;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.RunPage;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,7 +16,12 @@ class RunCollectorTest {
     RunList runs = new RunList();
     runs.addRun(1, 1, 0, 5, 0);
     cluster.storeBlocks(0, 0, 1).storeBlocks(1, 0, 1);
-    cluster.state.runs.addPage(RunPage.newBuilder().setBlocks(TestCluster.createBlocks(0, 1)).addBlockRuns(runs.encodeRuns()).addBlockBytes(1).build());
+    cluster.state.runs.addPage(
+        RunPage.newBuilder()
+            .setBlocks(TestCluster.createBlocks(0, 1))
+            .addBlockRuns(runs.encodeRuns())
+            .addBlockBytes(1)
+            .build());
 
     cluster.disconnectWorker(1).reportStorage(0, storage -> storage.clearBlocks());
     assertThat(cluster.state.runs.getPendingRecordCount()).isEqualTo(5);
