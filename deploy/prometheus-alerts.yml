@@ -66,7 +66,7 @@ groups:
           summary: "The block log of {{ $labels.instance }} is more than 80% full."
 
       - alert: TallystreamRecordsRejected
-        expr: sum(increase(tallystream_ledger_rejected_records_total[15m])) > 0
+        expr: sum(tallystream_ledger_open_rejects) > 0
         labels: { severity: warning }
         annotations:
           summary: Acknowledged records were rejected and are not billed.

@@ -123,7 +123,7 @@ final class JobCommand {
         throw new ConfigurationException("give --job-jar, --job, --job-option or --drop-table");
       }
       JobClient client = options.createClient();
-      client.waitUntilVisible(
+      client.waitForUpgrade(
           client.upgradeJob(
               client.getStatus(), jobName, jarFile, parameterChanges, droppedTableNames));
       printStatus(client.getStatus(), options);
@@ -158,7 +158,7 @@ final class JobCommand {
     @Option(
         names = "--retroactive",
         description =
-            "For cycle_days: let a row without an effective_date correct the day of a listed or billed subscriber.")
+            "For cycle_days: let a row with a past effective_date, or none, correct the day of a listed or billed subscriber.")
     private boolean retroactive;
 
     @Override

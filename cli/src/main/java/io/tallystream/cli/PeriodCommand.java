@@ -74,11 +74,7 @@ final class PeriodCommand {
 
   /** Throws unless {@code period} has ended by both the cluster's time and this machine's clock. */
   static void checkEnded(LocalDate period, ZoneId zone, TimeStatus time) {
-    // A period that starts on a short month's last day may have a later cycle day.
-    LocalDate nextStart =
-        period.getDayOfMonth() == period.lengthOfMonth()
-            ? period.plusDays(1).plusMonths(1).minusDays(1)
-            : period.plusMonths(1);
+    LocalDate nextStart = PeriodTotalsJob.getLatestNextStart(period);
     LocalDate clusterDate =
         LocalDate.ofInstant(Instant.ofEpochMilli(time.computeReachedMillis()), zone);
     LocalDate localDate = LocalDate.now(zone);

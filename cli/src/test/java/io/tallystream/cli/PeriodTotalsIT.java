@@ -123,6 +123,8 @@ class PeriodTotalsIT {
         assertThat(loadRows(cluster, rows, "--allow-shrink").errors())
             .contains("lacks subscriber_id=01, which has totals by cycle_day=15");
       }
+      assertThat(loadRows(cluster, "01,18,2025-03-18", "--merge").errors())
+          .contains("effective_date=2025-03-18 of subscriber_id=01 has begun");
       loadRows(cluster, "01,20,2025-06-20\n02,15,", "--allow-shrink").requireSuccess();
       assertThat(loadRows(cluster, "01,10,\n02,15,", "--retroactive").errors())
           .contains("subscriber_id=01 has the dated changes \"2025-06-20=20\"");

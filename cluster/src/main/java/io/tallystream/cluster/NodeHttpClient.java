@@ -2,6 +2,7 @@ package io.tallystream.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.AdminSecret;
@@ -85,6 +86,7 @@ public final class NodeHttpClient {
     connection.setConnectTimeout(timeoutMillis);
     connection.setReadTimeout(timeoutMillis);
     connection.setRequestProperty("Connection", "close");
+    connection.setRequestProperty(HttpRoutes.CLUSTER_HEADER, config.spec().clusterId());
     return connection;
   }
 

@@ -38,6 +38,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** An upload must deliver this much within each timeout. */
   private static final int MIN_PROGRESS_BYTES = 64 << 10;
 
+  /** Large enough that a body of unknown length does not count as a small request. */
+  private static final int MIN_CHUNKED_CAPACITY = HttpRequest.MAX_BODY_BYTES / 64;
+
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final HttpResponse MEMORY_EXHAUSTED =
       HttpResponse.createUnavailable("too many request bodies are in progress; resend");
 
@@ -52,6 +57,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private int bodyLength;
   private int maxBodyLength;
   private int reservedBytes;
+  private long lastContentNanos;
+  private boolean lengthDeclared;
   private boolean requestComplete;
   private boolean refused;
   private boolean responseComplete;
@@ -128,6 +135,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return reservedBytes;
   }
 
+  boolean isStalled() {
+    return System.nanoTime() - lastContentNanos > STALL_NANOS;
+  }
+
   void refuseForMemory() {
     refuseRequest(MEMORY_EXHAUSTED, false);
   }
@@ -200,7 +211,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             .admitRequest(head, tlsSession == null ? Principal.LOCAL : tlsSession.getPrincipal());
     maxBodyLength = HttpUtil.getContentLength(head, HttpRequest.MAX_BODY_BYTES);
     server.setIdle(this, false);
+    lengthDeclared = HttpUtil.isContentLengthSet(head);
     server.setUploading(this, true);
+    lastContentNanos = System.nanoTime();
     setAwaitingClient(true);
     if (HttpUtil.is100ContinueExpected(head)) {
       channel.writeAndFlush(
@@ -235,7 +248,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       throw RefusedRequestException.createBodyTooLarge();
     }
     if (newLength > body.length) {
-      int capacity = Math.min(maxBodyLength, 4 * newLength);
+      int capacity =
+          lengthDeclared
+              ? maxBodyLength
+              : Math.min(maxBodyLength, Math.max(MIN_CHUNKED_CAPACITY, 4 * newLength));
       if (!server.reserveBytes(this, capacity - reservedBytes)) {
         throw new RefusedRequestException(MEMORY_EXHAUSTED);
       }
@@ -247,6 +263,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     content.readBytes(body, bodyLength, newLength - bodyLength);
     bodyLength = newLength;
+    lastContentNanos = System.nanoTime();
   }
 
   /** Answers at once, discards the rest of the request and then closes the connection. */

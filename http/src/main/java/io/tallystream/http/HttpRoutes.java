@@ -8,6 +8,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A server's routing table. Thread-safe; routes may be added while the server runs. */
 public final class HttpRoutes {
+  /** The optional request header that names the cluster for which a request is meant. */
+  public static final String CLUSTER_HEADER = "tally-cluster";
+
   private record Route(String method, List<String> segments, Access access, HttpHandler handler) {}
 
   /** A route whose pattern matches a path. */
@@ -15,6 +18,16 @@ public final class HttpRoutes {
       String method, Access access, HttpHandler handler, Map<String, String> pathParameters) {}
 
   private final List<Route> routes = new CopyOnWriteArrayList<>();
+  private volatile String clusterId = "";
+
+  /** Makes the server refuse a request whose {@link #CLUSTER_HEADER} has another value. */
+  public void setClusterId(String clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  String getClusterId() {
+    return clusterId;
+  }
 
   /** Adds a route. In {@code pattern}, a segment <code>{name}</code> matches any one segment. */
   public void addRoute(String method, String pattern, Access access, HttpHandler handler) {

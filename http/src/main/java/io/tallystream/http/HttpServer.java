@@ -12,6 +12,7 @@ import io.tallystream.runtime.security.AdminSecret;
 import io.tallystream.runtime.security.TlsContext;
 import io.tallystream.runtime.security.TlsContext.Side;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ public final class HttpServer {
    * Further connections replace the one that has been idle or uploading longest, or are refused.
    */
   public static final int MAX_CONNECTIONS = 1024;
+
+  /** An upload yields to a request that is smaller by this factor. */
+  private static final long LARGE_UPLOAD_FACTOR = 64;
 
   private final EventLoop loop;
   private final RequestFilter gate;
@@ -127,15 +131,26 @@ public final class HttpServer {
   }
 
   /**
-   * Reserves more heap for the body of {@code requester}. At the limit, a larger unfinished upload
-   * is refused instead, so that a slow sender cannot keep the memory from the others.
+   * Reserves more heap for the body of {@code requester}. At the limit, a stalled upload is refused
+   * instead, or one that started later or is far larger. The oldest one that advances always
+   * finishes.
    */
   boolean reserveBytes(HttpConnection requester, int byteCount) {
     if (bufferedBytes + byteCount > maxBufferedBytes) {
-      uploadingConnections.stream()
-          .filter(other -> other.getReservedBytes() > requester.getReservedBytes() + byteCount)
-          .findFirst()
-          .ifPresent(HttpConnection::refuseForMemory);
+      List<HttpConnection> uploads = List.copyOf(uploadingConnections);
+      int requesterIndex = uploads.indexOf(requester);
+      long largeBytes = LARGE_UPLOAD_FACTOR * (requester.getReservedBytes() + byteCount);
+      for (int index = uploads.size() - 1;
+          index >= 0 && bufferedBytes + byteCount > maxBufferedBytes;
+          index--) {
+        HttpConnection upload = uploads.get(index);
+        if (index != requesterIndex
+            && (upload.isStalled()
+                || index > requesterIndex
+                || (index > 0 && upload.getReservedBytes() > largeBytes))) {
+          upload.refuseForMemory();
+        }
+      }
     }
     if (bufferedBytes + byteCount > maxBufferedBytes) {
       return false;

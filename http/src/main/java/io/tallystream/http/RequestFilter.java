@@ -70,6 +70,13 @@ final class RequestFilter {
     String method = head.method().name();
     HttpRoutes.Match route = findRoute(method, path);
     checkAccess(route.access(), principal);
+    String clusterId = headers.getOrDefault(HttpRoutes.CLUSTER_HEADER, routes.getClusterId());
+    if (route.access() != Access.PUBLIC && !clusterId.equals(routes.getClusterId())) {
+      throw new RefusedRequestException(
+          421,
+          "%s belongs to cluster_id=%s, expected %s; stop that cluster, or use other ports"
+              .formatted(endpoint, routes.getClusterId(), clusterId));
+    }
     if (route.access() == Access.ADMIN && Principal.LOCAL.equals(principal)) {
       checkAdminSecret(headers.getOrDefault("authorization", ""));
     }

@@ -251,6 +251,30 @@ class HttpServerTest {
   }
 
   @Test
+  void refusesRequestForAnotherCluster() throws IOException {
+    routes.setClusterId("staging");
+    assertThat(exchangeText("GET /items/1 HTTP/1.1\r\nTally-Cluster: billing\r\n" + CLOSE))
+        .startsWith("HTTP/1.1 421");
+    assertThat(exchangeText("GET /items/1 HTTP/1.1\r\nTally-Cluster: staging\r\n" + CLOSE))
+        .contains("<1>");
+  }
+
+  @Test
+  void advancingUploadKeepsItsMemory() throws IOException {
+    int limit = HttpRequest.MAX_BODY_BYTES;
+    String head = "POST /upload HTTP/1.1\r\nContent-Length: " + limit + "\r\n" + CLOSE;
+    // The socket buffers cannot hold all this, so the server has begun to read when it is written.
+    try (Socket first = sendText(head + "a".repeat(limit - 1));
+        Socket second = sendText(head + "a")) {
+      assertThat(new String(second.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 503");
+      first.getOutputStream().write('a');
+      assertThat(new String(first.getInputStream().readAllBytes(), UTF_8))
+          .contains("<" + limit + ">");
+    }
+  }
+
+  @Test
   void stalledUploadYieldsItsMemoryToSmallRequest() throws IOException {
     int limit = HttpRequest.MAX_BODY_BYTES;
     String head = "POST /upload HTTP/1.1\r\nContent-Length: %d\r\n" + CLOSE;

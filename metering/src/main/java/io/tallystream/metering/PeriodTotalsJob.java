@@ -84,6 +84,14 @@ public final class PeriodTotalsJob implements Job {
     return parameters.findValue(TIME_ZONE, ZoneId::of).orElse(ZoneOffset.UTC);
   }
 
+  /** Returns the latest day on which the period after the one from {@code start} can start. */
+  public static LocalDate getLatestNextStart(LocalDate start) {
+    // A period that starts on a short month's last day may have a later cycle day.
+    return start.getDayOfMonth() == start.lengthOfMonth()
+        ? start.plusDays(1).plusMonths(1).minusDays(1)
+        : start.plusMonths(1);
+  }
+
   /** Returns the epoch day of {@link #CLOSED_THROUGH}, or {@link Long#MIN_VALUE}. */
   public static long getLastClosedDay(JobParameters parameters) {
     return parameters

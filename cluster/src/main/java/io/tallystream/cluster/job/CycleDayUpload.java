@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Loads a file of cycle days. Its rows without an {@code effective_date} go to {@link
@@ -46,6 +47,7 @@ public final class CycleDayUpload {
 
   private final List<String> unchangedSubscribers = new ArrayList<>();
   private long rowCount;
+  private boolean checksDates;
 
   /** Creates an upload of {@code file}, which has {@link #FILE_SCHEMA}. */
   public CycleDayUpload(JobClient client, TotalsReader totals, RowReader file) {
@@ -62,19 +64,23 @@ public final class CycleDayUpload {
   /**
    * Sends all rows; {@code mode} applies to those without a date.
    *
-   * @param retroactive whether such a row may change the day of a listed or billed subscriber
+   * @param retroactive whether a row may change the day of a listed or billed subscriber
    */
   public LookupTableUpload.Result uploadRows(LookupTableUpload.Mode mode, boolean retroactive)
       throws IOException {
     String tableName = PeriodTotalsJob.CYCLE_DAYS.name();
     long version = 0;
+    checksDates = !retroactive;
     readUndatedRow();
     if (undatedRow.getRowCount() > 0 || changesBySubscriber.isEmpty()) {
       version = uploadUndatedRows(mode, retroactive);
     }
     if (!changesBySubscriber.isEmpty()) {
       LookupTableReader loadedChanges = client.openTable(CycleDayChanges.TABLE.name());
-      loadedChanges.readRows(this::addLoadedChanges);
+      readChanges(
+          loadedChanges,
+          changesBySubscriber,
+          (changes, loaded) -> loaded.forEach(changes::putIfAbsent));
       LookupTableUpload upload = new LookupTableUpload(client, CycleDayChanges.TABLE.name());
       upload.expectVersion(loadedChanges);
       version = upload.uploadRows(new ChangeRows(), LookupTableUpload.Mode.MERGE).version();
@@ -138,18 +144,31 @@ public final class CycleDayUpload {
       }
       undatedRow.clear();
     }
+    if (checksDates && !changesBySubscriber.isEmpty()) {
+      EffectiveDateCheck.checkChanges(client, totals, changesBySubscriber);
+    }
   }
 
-  private void addLoadedChanges(Columns rows) {
-    int changesField = rows.getSchema().getFieldIndex(CycleDayChanges.CHANGES.name());
-    for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
-      NavigableMap<Long, Integer> changes =
-          changesBySubscriber.get(rows.getLong(SUBSCRIBER_ID, rowIndex));
-      if (changes != null) {
-        CycleDayChanges.parseChanges(rows.getString(changesField, rowIndex))
-            .forEach(changes::putIfAbsent);
-      }
-    }
+  /**
+   * Calls {@code action} with each of {@code changesBySubscriber} and its loaded changes, if any.
+   */
+  static void readChanges(
+      LookupTableReader table,
+      Map<Long, NavigableMap<Long, Integer>> changesBySubscriber,
+      BiConsumer<Map<Long, Integer>, Map<Long, Integer>> action)
+      throws IOException {
+    table.readRows(
+        rows -> {
+          int changesField = rows.getSchema().getFieldIndex(CycleDayChanges.CHANGES.name());
+          for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+            Map<Long, Integer> changes =
+                changesBySubscriber.get(rows.getLong(SUBSCRIBER_ID, rowIndex));
+            if (changes != null) {
+              action.accept(
+                  changes, CycleDayChanges.parseChanges(rows.getString(changesField, rowIndex)));
+            }
+          }
+        });
   }
 
   private final class UndatedRows implements RowReader {

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the job of a running cluster. It finds the leader and retries through failovers. */
@@ -119,9 +120,33 @@ public final class JobClient {
 
   /** Returns once the ledger shows {@code batch}. */
   public void waitUntilVisible(long batch) {
-    List<NodeSpec> shards = config.spec().getNodes(Role.LEDGER);
-    if (!Polling.waitUntil(
-        timeout, () -> shards.stream().anyMatch(shard -> getVisibleBatch(shard) >= batch))) {
+    waitForChange(batch, () -> isVisible(batch));
+  }
+
+  /**
+   * Returns once the upgrade that is planned in {@code batch} is visible. If the earlier version
+   * stalls a batch before it, the upgrade is repeated, which reruns that batch.
+   */
+  public void waitForUpgrade(long batch) throws IOException {
+    waitForChange(
+        batch,
+        () ->
+            Polling.waitUntil(Duration.ofSeconds(1), () -> isVisible(batch))
+                || getStatus().stalled());
+    JobStatus status = getStatus();
+    waitUntilVisible(
+        status.stalled() && status.firstBatch() == batch && !isVisible(batch - 1)
+            ? upgradeJob(status, null, null, Map.of())
+            : batch);
+  }
+
+  private boolean isVisible(long batch) {
+    return config.spec().getNodes(Role.LEDGER).stream()
+        .anyMatch(shard -> getVisibleBatch(shard) >= batch);
+  }
+
+  private void waitForChange(long batch, BooleanSupplier condition) {
+    if (!Polling.waitUntil(timeout, condition)) {
       throw new ClusterException(
           "the change is planned in batch %d and takes effect once all earlier batches are published, but that batch was not visible within %d s; see 'tally cluster status'"
               .formatted(batch, timeout.toSeconds()));

@@ -6,18 +6,22 @@ import io.tallystream.api.job.LookupTable;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.node.NodeContext;
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.metadata.JobRegistry;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
+import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,7 +31,7 @@ import java.util.function.Consumer;
 
 /**
  * Serves {@code GET /v1/job} and {@code POST /v1/commands}, whose body is a {@link ControlCommand},
- * on the leader. The job's code runs on the compute threads.
+ * on the leader. The job's code runs off the main loop.
  */
 public final class JobRoutes {
   static final String JOB_PATH = "/v1/job";
@@ -37,17 +41,24 @@ public final class JobRoutes {
   static final String COMMAND_MEDIA_TYPE = "application/x-protobuf";
 
   private static final int MAX_VALIDATION_COUNT = 8;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
 
   private final NodeEnvironment environment;
   private final Coordinator coordinator;
   private final JobLoader loader;
   private final CommandValidator validator;
+  private final UpgradeProbe probe;
+  private final TaskExecutor validationExecutor;
   private int validationCount;
 
   private JobRoutes(NodeContext context, Coordinator coordinator) {
     environment = context.environment();
     this.coordinator = coordinator;
     loader = new JobLoader(context.config().job());
+    probe =
+        new UpgradeProbe(
+            context.config().job(), PROBE_TIMEOUT, Runtime.getRuntime().maxMemory() / 2);
+    validationExecutor = environment.createSerialExecutor("command-validation");
     validator = new CommandValidator(loader, context.config().spec().partitionCount());
   }
 
@@ -79,9 +90,11 @@ public final class JobRoutes {
     JobVersion version = registry.getVersion();
     long firstBatch = registry.getFirstBatch();
     List<String> pendingCommands = coordinator.listPendingCommands();
+    boolean stalled = coordinator.findJobStall().isPresent() && hasLastingJobAlarm();
     List<LookupTableState> loadedTables = registry.listLoadedTables();
     ByteSlice jar = getJar(version);
     runJobCode(
+        environment.getComputeExecutor(),
         () -> loader.loadVersion(version, jar),
         loaded -> {
           List<LookupTable> joinedTables = loaded.pipeline().getLookupTables();
@@ -105,10 +118,21 @@ public final class JobRoutes {
                                   .noneMatch(table -> table.name().equals(state.getTableName())))
                       .map(JobStatus.Table::parseState)
                       .toList(),
-                  pendingCommands);
+                  pendingCommands,
+                  stalled);
           responder.sendResponse(HttpResponse.createJson(200, Json.formatJson(status)));
         },
         responder);
+  }
+
+  /** A job_error alone usually ends by itself, with the rejection of a poison record. */
+  private boolean hasLastingJobAlarm() {
+    return coordinator.getStatus().leaderStatus().stream()
+        .flatMap(status -> status.alarmDetails().stream())
+        .anyMatch(
+            alarm ->
+                JobAlarms.CODES.contains(alarm.code())
+                    && !alarm.code().equals(JobAlarms.JOB_ERROR.code()));
   }
 
   private void handleCommand(HttpRequest request, HttpResponder responder) {
@@ -142,7 +166,15 @@ public final class JobRoutes {
       List<LookupTableState> loadedTables =
           coordinator.getMetadata().getJobRegistry().listLoadedTables();
       runJobCode(
-          () -> validator.validateCommand(command, version, jar, loadedTables),
+          validationExecutor,
+          () -> {
+            if (command.getType().equals(JobCommands.UPGRADE)
+                && !BuiltInJobs.NAMES.contains(
+                    JobCommands.parseUpgrade(command).getVersion().getJobName())) {
+              probe.checkUpgrade(command, version, jar);
+            }
+            return validator.validateCommand(command, version, jar, loadedTables);
+          },
           valid ->
               coordinator.submitCommand(
                   valid, batch -> responder.sendResponse(createResult(batch))),
@@ -150,20 +182,19 @@ public final class JobRoutes {
     }
   }
 
-  private <T> void runJobCode(Callable<T> task, Consumer<T> onSuccess, HttpResponder responder) {
+  private <T> void runJobCode(
+      TaskExecutor executor, Callable<T> task, Consumer<T> onSuccess, HttpResponder responder) {
     validationCount++;
-    environment
-        .getComputeExecutor()
-        .submitTask(
-            task,
-            result -> {
-              validationCount--;
-              onSuccess.accept(result);
-            },
-            failure -> {
-              validationCount--;
-              responder.sendResponse(createRefusal(failure));
-            });
+    executor.submitTask(
+        task,
+        result -> {
+          validationCount--;
+          onSuccess.accept(result);
+        },
+        failure -> {
+          validationCount--;
+          responder.sendResponse(createRefusal(failure));
+        });
   }
 
   private ByteSlice getJar(JobVersion version) {

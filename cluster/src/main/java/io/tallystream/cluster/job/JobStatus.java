@@ -16,6 +16,7 @@ import java.util.Map;
  * @param firstBatch the first batch that this version processes
  * @param unjoinedTables the tables that an earlier version loaded and this one does not join
  * @param pendingCommands the type of each command that awaits a batch
+ * @param stalled whether the next batch cannot be published until an upgrade reruns it
  */
 public record JobStatus(
     long version,
@@ -25,7 +26,8 @@ public record JobStatus(
     long firstBatch,
     List<Table> lookupTables,
     List<Table> unjoinedTables,
-    List<String> pendingCommands) {
+    List<String> pendingCommands,
+    boolean stalled) {
   /**
    * A lookup table.
    *

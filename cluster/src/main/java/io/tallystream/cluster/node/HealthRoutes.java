@@ -11,6 +11,7 @@ final class HealthRoutes {
   private HealthRoutes() {}
 
   static void addRoutes(NodeContext context, Readiness readiness) {
+    context.routes().setClusterId(context.config().spec().clusterId());
     // The configuration allows no character in these names that JSON would escape.
     HttpResponse healthy =
         HttpResponse.createJson(

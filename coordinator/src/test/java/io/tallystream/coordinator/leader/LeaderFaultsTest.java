@@ -221,6 +221,19 @@ class LeaderFaultsTest {
     cluster.waitUntil("input", () -> !cluster.getWorker(0).lastPoll.getStateMemoryFull());
   }
 
+  @Test
+  void plansBatchesWithoutInputWhileStateMemoryIsFull() {
+    FakeCluster fullCluster = new FakeCluster(3, 1, 3, Map.of());
+    fullCluster.publishBatches(1);
+    fullCluster.workers.forEach(
+        worker ->
+            worker.reportChange =
+                report -> setStateBytes(report.setMaxHeapBytes(1L << 30), 650 << 20));
+    fullCluster.waitForAlarm("state_memory_full");
+    fullCluster.simulator.runFor(10_000);
+    assertThat(fullCluster.ledger.getPublishedBatch()).isGreaterThan(5);
+  }
+
   private static void setStateBytes(WorkerReport.Builder report, long byteCount) {
     for (int index = 0; index < report.getAttemptsCount(); index++) {
       report.setAttempts(index, report.getAttempts(index).toBuilder().setStateBytes(byteCount));

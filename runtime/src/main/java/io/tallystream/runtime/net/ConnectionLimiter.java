@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** Keeps the peers of a node from exhausting its file descriptors or its heap. */
 final class ConnectionLimiter {
@@ -25,6 +26,8 @@ final class ConnectionLimiter {
   /** An accepted connection's share of the heap, TLS state included, with a wide margin. */
   private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
 
+  private static final long STALL_MILLIS = 2_000;
+
   private final Set<SocketConnection> accepted = new LinkedHashSet<>();
 
   /** The accepted connections that have not yet delivered a message, the oldest first. */
@@ -33,6 +36,10 @@ final class ConnectionLimiter {
   /** The site connections that hold an incomplete message, the oldest message first. */
   private final Map<SocketConnection, Integer> incompleteBytes = new LinkedHashMap<>();
 
+  /** When each of those last received bytes, the earliest first. */
+  private final Map<SocketConnection, Long> receiveMillis = new LinkedHashMap<>();
+
+  private final LongSupplier monotonicMillis;
   private final long maxHeapBytes;
   private final Metric acceptedGauge;
   private final Metric refusedConnections;
@@ -40,7 +47,8 @@ final class ConnectionLimiter {
   private long totalIncompleteBytes;
   private long connectionLimit;
 
-  ConnectionLimiter(Metrics metrics, long maxHeapBytes) {
+  ConnectionLimiter(Metrics metrics, long maxHeapBytes, LongSupplier monotonicMillis) {
+    this.monotonicMillis = monotonicMillis;
     this.maxHeapBytes = maxHeapBytes;
     acceptedGauge = metrics.getMetric("network_accepted_connections", "Open accepted connections");
     refusedConnections =
@@ -74,8 +82,8 @@ final class ConnectionLimiter {
   }
 
   /**
-   * Records the memory that a site's incomplete message holds. Over the limit, the connections that
-   * have taken longest over a message are closed.
+   * Records the memory that a site's incomplete message holds. Over the limit, stalled connections
+   * are closed, and then the one with the newest message, so that older ones finish.
    */
   void setIncompleteBytes(SocketConnection connection, int byteCount) {
     Integer previous =
@@ -83,15 +91,24 @@ final class ConnectionLimiter {
             ? incompleteBytes.remove(connection)
             : incompleteBytes.put(connection, byteCount);
     totalIncompleteBytes += byteCount - Objects.requireNonNullElse(previous, 0);
+    receiveMillis.remove(connection);
+    if (byteCount > 0) {
+      receiveMillis.put(connection, monotonicMillis.getAsLong());
+    }
     long limit = Math.max(2L * Audience.SITES.getMaxMessageBytes(), maxHeapBytes / 8);
     while (totalIncompleteBytes > limit) {
-      evictConnection(incompleteBytes.keySet().iterator().next());
+      Map.Entry<SocketConnection, Long> earliest = receiveMillis.entrySet().iterator().next();
+      evictConnection(
+          monotonicMillis.getAsLong() - earliest.getValue() >= STALL_MILLIS
+              ? earliest.getKey()
+              : incompleteBytes.keySet().stream().reduce((older, newer) -> newer).orElseThrow());
     }
   }
 
   void removeConnection(SocketConnection connection) {
     totalIncompleteBytes -= Objects.requireNonNullElse(incompleteBytes.remove(connection), 0);
     silent.remove(connection);
+    receiveMillis.remove(connection);
     accepted.remove(connection);
     acceptedGauge.set(accepted.size());
   }

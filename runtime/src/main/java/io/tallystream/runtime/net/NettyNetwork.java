@@ -60,7 +60,11 @@ public final class NettyNetwork implements Network {
     this.loop = loop;
     this.environment = environment;
     tls = environment.getTlsContext();
-    limiter = new ConnectionLimiter(environment.getMetrics(), Runtime.getRuntime().maxMemory());
+    limiter =
+        new ConnectionLimiter(
+            environment.getMetrics(),
+            Runtime.getRuntime().maxMemory(),
+            environment.getEventLoop()::getMonotonicMillis);
     tlsWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     handshakeScheduler = new HandshakeScheduler(environment.getEventLoop());
     siteReads = new SiteReadQueue(environment.getEventLoop(), environment.getMetrics());

@@ -294,7 +294,7 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     while (!closed && input.hasRemaining() && checkCredential()) {
       int bufferedBefore = decoder.getBufferedBytes();
       ByteSlice message = decoder.decodeMessage(input);
-      if (audience == Audience.SITES && decoder.getBufferedBytes() != bufferedBefore) {
+      if (audience == Audience.SITES && decoder.getBufferedBytes() + bufferedBefore > 0) {
         network.getLimiter().setIncompleteBytes(this, decoder.getBufferedBytes());
       }
       if (message != null) {

@@ -14,7 +14,9 @@ class ConnectionLimiterTest {
   private static final int SITE_LIMIT = 512;
 
   private final ProcessEnvironment environment = ProcessEnvironment.createForClient("limiter");
-  private final ConnectionLimiter limiter = new ConnectionLimiter(new Metrics(), 16 << 20);
+  private long nowMillis;
+  private final ConnectionLimiter limiter =
+      new ConnectionLimiter(new Metrics(), 16 << 20, () -> nowMillis);
 
   @AfterEach
   void closeEnvironment() {
@@ -48,6 +50,7 @@ class ConnectionLimiterTest {
     SocketConnection newest = createConnection();
     limiter.setIncompleteBytes(finished, 4 << 20);
     limiter.setIncompleteBytes(slowest, 4 << 20);
+    nowMillis += 2_000;
     limiter.setIncompleteBytes(finished, 0);
     limiter.setIncompleteBytes(second, 4 << 20);
 
@@ -56,6 +59,16 @@ class ConnectionLimiterTest {
     assertThat(List.of(slowest, finished, second, newest))
         .filteredOn(SocketConnection::isClosed)
         .containsExactly(slowest);
+  }
+
+  @Test
+  void newestMessageYieldsToThoseThatAdvance() {
+    List<SocketConnection> connections =
+        List.of(createConnection(), createConnection(), createConnection());
+    connections.forEach(connection -> limiter.setIncompleteBytes(connection, 4 << 20));
+    assertThat(connections)
+        .filteredOn(SocketConnection::isClosed)
+        .containsExactly(connections.get(2));
   }
 
   private SocketConnection createConnection() {

@@ -52,14 +52,7 @@ final class JobErrorTracker {
       if (describeRecentError().isEmpty()) {
         failedBatches.clear();
       }
-      Throwable origin =
-          failure instanceof Error ? failure : Objects.requireNonNull(failure.getCause());
-      // The message may quote a record.
-      StackTraceElement[] frames = origin.getStackTrace();
-      description =
-          origin instanceof JobSandbox.LimitError
-              ? String.valueOf(origin.getMessage())
-              : origin.getClass().getName() + (frames.length == 0 ? "" : " at " + frames[0]);
+      description = describeFailure(failure);
       failureMillis = eventLoop.getMonotonicMillis();
     }
   }
@@ -72,6 +65,20 @@ final class JobErrorTracker {
         && failedBatches.size() > MAX_BATCH_COUNT) {
       failedBatches.remove(failedBatches.iterator().next());
     }
+  }
+
+  /** Returns a description of a task's failure that may be logged. */
+  static String describeFailure(Throwable failure) {
+    if (!isJobFailure(failure)) {
+      return failure.toString();
+    }
+    Throwable origin =
+        failure instanceof Error ? failure : Objects.requireNonNull(failure.getCause());
+    // The message may quote a record.
+    StackTraceElement[] frames = origin.getStackTrace();
+    return origin instanceof JobSandbox.LimitError
+        ? String.valueOf(origin.getMessage())
+        : origin.getClass().getName() + (frames.length == 0 ? "" : " at " + frames[0]);
   }
 
   List<Long> listRecentBatches() {

@@ -74,7 +74,10 @@ final class LookupServer {
           },
           failure -> {
             context.jobErrors().recordFailure(range.batch(), failure);
-            LOGGER.warn("A lookup of batch={} failed: {}", range.batch(), failure.toString());
+            LOGGER.warn(
+                "A lookup of batch={} failed: {}",
+                range.batch(),
+                JobErrorTracker.describeFailure(failure));
             finishTask(range);
           });
     }

@@ -156,7 +156,10 @@ final class MapRunner {
               screener.recordFailure(guard.getCurrentTask(), failure);
               startTasks();
               context.jobErrors().recordFailure(batch, failure);
-              LOGGER.warn("Map task of batch={} failed: {}", batch, failure.toString());
+              LOGGER.warn(
+                  "Map task of batch={} failed: {}",
+                  batch,
+                  JobErrorTracker.describeFailure(failure));
               context
                   .getMetric(
                       "map_task_failures_total",

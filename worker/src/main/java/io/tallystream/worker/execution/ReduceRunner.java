@@ -268,7 +268,9 @@ final class ReduceRunner {
             failure -> {
               context.jobErrors().recordFailure(failure);
               onFailure.accept(failure);
-              owners.forEach(attempt -> attempts.failAttempt(attempt, failure.toString()));
+              owners.forEach(
+                  attempt ->
+                      attempts.failAttempt(attempt, JobErrorTracker.describeFailure(failure)));
               onProgress.run();
             });
   }

@@ -171,7 +171,7 @@ final class StateFetcher {
               LOGGER.warn(
                   "Cannot load partition={} from the ledger: {}",
                   attempt.partition,
-                  failure.toString());
+                  JobErrorTracker.describeFailure(failure));
               context.jobErrors().recordFailure(failure);
               attempt.sourceFailed = true;
               onProgress.run();

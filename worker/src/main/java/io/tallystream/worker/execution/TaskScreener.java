@@ -220,7 +220,7 @@ final class TaskScreener {
             LOGGER.warn(
                 "A screening of batch={} failed: {}",
                 screening.header().getBatch(),
-                failure.toString());
+                JobErrorTracker.describeFailure(failure));
             finishScreening(screening, INCONCLUSIVE);
           });
     }

@@ -174,7 +174,7 @@ final class WarmStates {
               LOGGER.warn(
                   "Cannot update the warm state of partition={}: {}",
                   state.partition,
-                  failure.toString());
+                  JobErrorTracker.describeFailure(failure));
               state.base = null;
               finishUpdate(state);
             });

@@ -30,4 +30,11 @@ class JobErrorTrackerTest {
         .startsWith("java.lang.NumberFormatException at ")
         .doesNotContain("a record's value");
   }
+
+  @Test
+  void omitsTheMessageOfAnErrorFromTheLog() {
+    assertThat(JobErrorTracker.describeFailure(new Error("unknown plan of 26201")))
+        .startsWith("java.lang.Error at ")
+        .doesNotContain("26201");
+  }
 }

@@ -53,6 +53,10 @@ public final class Alarms {
     getSubjects(type.code()).remove(subject);
   }
 
+  public boolean isRaised(AlarmType type) {
+    return !getSubjects(type.code()).isEmpty();
+  }
+
   public List<AlarmStatus> listAlarms() {
     return List.copyOf(alarmsByCode.keySet()).stream()
         .flatMap(this::streamAlarms)

@@ -7,6 +7,7 @@ import io.tallystream.coordinator.leader.polling.WorkerPoller;
 import io.tallystream.coordinator.leader.replication.PlanMemoryGuard;
 import io.tallystream.coordinator.leader.resends.ResendVerifier;
 import io.tallystream.coordinator.leader.resends.VerdictQueue;
+import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.MetadataEntry;
@@ -143,7 +144,9 @@ public final class BatchPlanner {
     if (allocation.getRangesCount() == 0
         && allocation.getCommandsCount() == 0
         && allocation.getVerdictsCount() == 0
-        && !timePlanner.changesHeldJump(allocation)) {
+        && !timePlanner.changesHeldJump(allocation)
+        // Only a batch frees expired and final keys, and no input will cause one.
+        && !context.alarms.isRaised(MemoryGuard.MEMORY_FULL)) {
       onFinished.run();
       return;
     }

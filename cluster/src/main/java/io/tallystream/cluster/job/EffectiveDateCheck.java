@@ -1,0 +1,72 @@
+package io.tallystream.cluster.job;
+
+import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.metering.CycleDayChanges;
+import io.tallystream.metering.PeriodTotalsJob;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Refuses a dated cycle day that would apply to usage that is already billed. */
+final class EffectiveDateCheck {
+  private static final int SUBSCRIBER_ID = 0;
+  private static final int BILLING_PERIOD = 1;
+
+  private EffectiveDateCheck() {}
+
+  /**
+   * Throws {@link MalformedDataException} for a new change whose date is in or before a period with
+   * totals.
+   */
+  static void checkChanges(
+      JobClient client,
+      CycleDayUpload.TotalsReader totals,
+      Map<Long, NavigableMap<Long, Integer>> changesBySubscriber)
+      throws IOException {
+    long today =
+        LocalDate.ofInstant(
+                Instant.ofEpochMilli(client.getTimeStatus().planTimeMillis()),
+                PeriodTotalsJob.getTimeZone(new JobParameters(client.getStatus().parameters())))
+            .toEpochDay();
+    Map<Long, NavigableMap<Long, Integer>> pastChanges = new HashMap<>();
+    changesBySubscriber.forEach(
+        (subscriberId, changes) ->
+            pastChanges.put(subscriberId, new TreeMap<>(changes.headMap(today, true))));
+    CycleDayUpload.readChanges(
+        client.openTable(CycleDayChanges.TABLE.name()),
+        pastChanges,
+        (changes, loaded) -> changes.entrySet().removeAll(loaded.entrySet()));
+    pastChanges.values().removeIf(Map::isEmpty);
+    if (pastChanges.isEmpty()) {
+      return;
+    }
+    totals.readTotals(
+        rows -> {
+          for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+            NavigableMap<Long, Integer> changes =
+                pastChanges.get(rows.getLong(SUBSCRIBER_ID, rowIndex));
+            if (changes != null) {
+              checkPeriod(
+                  rows.getLong(SUBSCRIBER_ID, rowIndex),
+                  LocalDate.ofEpochDay(rows.getLong(BILLING_PERIOD, rowIndex)),
+                  LocalDate.ofEpochDay(changes.firstKey()));
+            }
+          }
+        });
+  }
+
+  private static void checkPeriod(
+      long subscriberId, LocalDate periodStart, LocalDate effectiveDate) {
+    if (effectiveDate.isBefore(PeriodTotalsJob.getLatestNextStart(periodStart))) {
+      throw new MalformedDataException(
+          "nothing was changed, because effective_date=%s of subscriber_id=%s has begun, and its totals of the period from %s may hold later usage; give a future date, or use --retroactive, which leaves billed usage in that period"
+              .formatted(effectiveDate, Digits.decodeDigits(subscriberId), periodStart));
+    }
+  }
+}
