@@ -3,6 +3,7 @@ package io.tallystream.cluster.node;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobFiles;
+import io.tallystream.cluster.job.ManifestLibraries;
 import io.tallystream.cluster.monitor.MetricsExporter;
 import io.tallystream.cluster.security.CertificateMonitor;
 import io.tallystream.cluster.security.CredentialStore;
@@ -90,7 +91,15 @@ public final class NodeMain {
         parsedConfig
             .withJob(JobFiles.copyJarsForNode(parsedConfig.job(), dataDirectory))
             .withJobDefinition();
-    String identity = config.spec().formatIdentity(JobFiles.formatIdentity(config.job()));
+    String version1Identity =
+        config
+            .spec()
+            .formatIdentity(
+                JobFiles.formatIdentity(ManifestLibraries.removeLibraries(parsedConfig.job())));
+    String identity =
+        DirectoryIdentity.hasIdentity(environment.getDisk(), version1Identity, node.name())
+            ? version1Identity
+            : config.spec().formatIdentity(JobFiles.formatIdentity(config.job()));
     try {
       MembershipFile.claimDirectory(environment.getDisk(), identity, node.name());
     } catch (DirectoryIdentity.MismatchException mismatch) {

@@ -107,6 +107,28 @@ class LeaderCommandsTest {
         .containsExactly(JobCommands.createLoadAbort("rates", "load", 0));
   }
 
+  @Test
+  void plansNoRecordWhileTimeOptionIsInvalid() {
+    JobVersion.Builder version =
+        JobVersion.newBuilder()
+            .setNumber(1)
+            .addParameters(
+                JobVersion.Parameter.newBuilder().setName("max_future_time").setValue("600"));
+    submitCommands(
+        JobCommands.createUpgrade("invalid", JobUpgrade.newBuilder().setVersion(version).build()));
+    cluster.writeBlock(10);
+    cluster.simulator.runFor(5_000);
+    assertThat(cluster.listAlarmCodes()).containsExactly("time_option_invalid");
+    assertThat(cluster.getMetadata().getLastHeader().getRangeCount()).isZero();
+
+    submitCommands(
+        JobCommands.createUpgrade(
+            "valid",
+            JobUpgrade.newBuilder().setVersion(version.setNumber(2).clearParameters()).build()));
+    cluster.simulator.runFor(5_000);
+    assertThat(cluster.getMetadata().getPlan(3).getManifest().getRecordCount()).isEqualTo(10);
+  }
+
   /** Stalls batch 2, reports an error in {@code failedBatch}, and returns the upgrade's batch. */
   private OptionalLong upgradeAfterJobError(long failedBatch) {
     cluster.setStalled(true);

@@ -69,6 +69,14 @@ public final class DirectoryIdentity {
     disk.syncDirectory();
   }
 
+  /** Returns whether {@link #claimDirectory} would find this identity. */
+  public static boolean hasIdentity(Disk disk, String clusterId, String nodeName)
+      throws IOException {
+    String owner = formatOwner(clusterId, nodeName);
+    return disk.hasFile(formatName(FORMAT_VERSION, owner))
+        || disk.hasFile(formatName(PREVIOUS_FORMAT_VERSION, owner));
+  }
+
   /** Marks a directory again whose identity file was deleted while its node ran. */
   public static void restoreIfMissing(Disk disk, String clusterId, String nodeName)
       throws IOException {

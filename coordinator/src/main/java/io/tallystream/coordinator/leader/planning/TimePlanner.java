@@ -41,6 +41,9 @@ import java.util.TreeMap;
 public final class TimePlanner {
 
   private static final String CONFIGURED_OPTION_PREFIX = "job_options.";
+  private static final AlarmType INVALID_OPTION =
+      new AlarmType(
+          "time_option_invalid", "Correct or rename the option with `tally job upgrade`.");
 
   private final LeaderContext context;
   private final ClusterState state;
@@ -126,7 +129,7 @@ public final class TimePlanner {
                 .anyMatch(command -> command.getType().equals(JobCommands.ACCEPT_CLOCKS));
     JobVersion version = context.metadata.predictJobVersion(commands);
     JobParameters parameters = getParameters(version);
-    TimeOptions options = TimeOptions.parseOptions(parameters);
+    TimeOptions options = parseOptions(parameters);
     BatchAllocation.Builder allocation =
         BatchTimeRules.createAllocation(
             previous,
@@ -177,10 +180,11 @@ public final class TimePlanner {
   }
 
   /**
-   * Returns whether {@code ranges} must wait, because the clocks behind {@code times} are wrong.
+   * Returns whether {@code ranges} must wait, because the clocks or options behind {@code times}
+   * are wrong.
    */
   boolean defersRanges(List<AllocatedRange> ranges, BatchTimes times) {
-    return workerClocks.contradictsTimes(ranges, times);
+    return workerClocks.contradictsTimes(ranges, times) || context.alarms.isRaised(INVALID_OPTION);
   }
 
   public TimeStatus getStatus() {
@@ -277,6 +281,19 @@ public final class TimePlanner {
     raisedAlarms.forEach(context.alarms::raiseAlarm);
     workerClocks.compareClocks(reading);
     return reading;
+  }
+
+  /** A job of release 0.1 may have an option of its own under one of these names. */
+  private TimeOptions parseOptions(JobParameters parameters) {
+    try {
+      TimeOptions options = TimeOptions.parseOptions(parameters);
+      context.alarms.clearAlarm(INVALID_OPTION, "");
+      return options;
+    } catch (IllegalArgumentException invalid) {
+      context.alarms.raiseAlarm(
+          INVALID_OPTION, "", "No record is planned, because %s.".formatted(invalid.getMessage()));
+      return TimeOptions.DEFAULTS;
+    }
   }
 
   private JobParameters getParameters(JobVersion version) {
