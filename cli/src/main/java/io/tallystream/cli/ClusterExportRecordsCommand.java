@@ -4,6 +4,7 @@ import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.LocalClusterStatus;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +30,8 @@ final class ClusterExportRecordsCommand implements Callable<Integer> {
           "the cluster is running; stop it first with: tally cluster stop --directory "
               + directoryOption.directory);
     }
-    exportOptions.exportRecords(cluster.getConfig(), command.commandLine().getErr());
+    exportOptions.exportRecords(
+        cluster.getConfig(), Optional.empty(), command.commandLine().getErr());
     return ExitCode.SUCCESS;
   }
 }

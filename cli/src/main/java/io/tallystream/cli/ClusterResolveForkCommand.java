@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import java.util.Optional;
 import io.tallystream.cluster.ClusterRecovery;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.HistoryStatus;
@@ -40,7 +41,7 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
         "The totals will return to batch %d of the metadata log, and later records must be sent again. Abandon these copies?"
             .formatted(fork.batch()),
         progress);
-    exportOptions.exportRecords(config, progress);
+    exportOptions.exportRecords(config, Optional.of(fork), progress);
     recovery.resolveFork(fork.historyNumber());
     progress.println("The fork is resolved. Send the exported records; each id is billed once.");
     return ExitCode.SUCCESS;

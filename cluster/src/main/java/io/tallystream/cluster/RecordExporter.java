@@ -1,5 +1,16 @@
 package io.tallystream.cluster;
 
+import io.tallystream.worker.context.HistoryWitness;
+import io.tallystream.protocol.proto.HistoryUpdate;
+import java.util.stream.Stream;
+import io.tallystream.protocol.config.MembershipFile;
+import io.tallystream.protocol.config.Members;
+import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.proto.WorkerMember;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.time.Instant;
+import java.util.Optional;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
@@ -45,153 +56,168 @@ public final class RecordExporter {
   public static final String RECORDS_FILE = "records.csv";
   public static final String REJECTS_FILE = "abandoned-rejects.csv";
   public static final String IDS_FILE = "abandoned-ids.csv";
+  public static final String EXCLUDED_FILE = "excluded-records.csv";
 
   /**
    * What was written.
    *
    * @param publishedBatch the last batch whose records are left out
-   * @param abandonedIdCount the records of abandoned batches, whether or not a worker still has
-   *     them
+   * @param publishedTime the plan time of that batch, if it is known
+   * @param abandonedIdCount the records of abandoned batches, whether or not a worker still has them
+   * @param unlistedBatches the abandoned batches that no audit trail has, so that their ids are unknown
    */
-  public record Summary(
-      long publishedBatch, long recordCount, long rejectCount, long abandonedIdCount) {}
+  public record Summary(long publishedBatch, Optional<Instant> publishedTime, long recordCount, long excludedCount, long rejectCount, long abandonedIdCount, List<IntervalSet.Interval> unlistedBatches) {}
 
   private final ClusterConfig config;
   private final JobSchemas schemas;
-  private long recordCount;
-  private long rejectCount;
-  private long abandonedIdCount;
+  private final Metadata metadata;
+  private final AbandonedBatches abandoned;
 
-  public RecordExporter(ClusterConfig config) {
+  /** Those of the configuration file, of the log and of an abandoned history. */
+  private final Map<String, WorkerMember> workersByName = new LinkedHashMap<>();
+
+  /**
+   * Reads the log of {@code leaderHistory} or, if that is empty, the most recent one.
+   */
+  public RecordExporter(ClusterConfig config, Optional<HistoryStatus> leaderHistory) throws IOException {
     this.config = config;
     schemas = JobLoader.loadJob(config.job()).getSchemas();
+    abandoned = new AbandonedBatches(schemas.getRejectSchema());
+    metadata = readMetadata(config, leaderHistory);
+    workersByName.putAll(Members.mergeWorkers(config.spec(), metadata.getMembership()));
+    for (Path directory : listDirectories(config, config.spec().nodes().stream().map(NodeSpec::name))) {
+      try (OverlayDisk disk = new OverlayDisk(directory)) {
+        MembershipFile.readMembership(disk).getWorkersList().forEach(worker -> workersByName.putIfAbsent(worker.getName(), worker));
+      }
+    }
   }
 
-  /** Returns the nodes whose data directories are not on this machine. */
+  /** Returns the members whose data directories are not on this machine. */
   public List<String> listMissingNodes() {
-    return config.spec().nodes().stream()
-        .map(NodeSpec::name)
+    return Stream.concat(
+            config.spec().nodes().stream().map(NodeSpec::name),
+            workersByName.values().stream().filter(worker -> worker.getState() != WorkerMember.State.REMOVED).map(WorkerMember::getName))
+        .distinct()
         .filter(name -> !Files.isDirectory(config.getDataDirectory(name)))
         .toList();
   }
 
-  /** Creates {@code outputDirectory} with the three files, and syncs them. Call it once. */
+  /** Creates {@code outputDirectory} with the four files, and syncs them. Call it once. */
   public Summary exportRecords(Path outputDirectory) throws IOException {
     if (Files.exists(outputDirectory)) {
-      throw new ConfigurationException(
-          "output=%s exists; choose a new directory".formatted(outputDirectory));
+      throw new ConfigurationException("output=%s exists; choose a new directory".formatted(outputDirectory));
     }
     OwnerOnlyFiles.createDirectories(outputDirectory);
-    return Resources.openWith(
-        resources -> {
-          try (resources) {
-            List<OverlayDisk> coordinators = openDisks(Role.COORDINATOR, resources);
-            Metadata metadata = StoredMetadata.readLatest(coordinators);
-            List<OverlayDisk> auditDisks = new ArrayList<>(openDisks(Role.LEDGER, resources));
-            auditDisks.addAll(coordinators);
-            long publishedBatch = exportAbandonedBatches(metadata, auditDisks, outputDirectory);
-            exportBlocks(
-                listPublishedBlocks(metadata, publishedBatch),
-                openDisks(Role.WORKER, resources),
-                outputDirectory);
-            for (String name : List.of(RECORDS_FILE, REJECTS_FILE, IDS_FILE, ".")) {
-              try (FileChannel channel = FileChannel.open(outputDirectory.resolve(name))) {
-                channel.force(true);
+    long publishedBatch = readAuditTrails(outputDirectory);
+    BlockExporter blocks = exportBlocks(publishedBatch, outputDirectory);
+    abandoned.removeCorrectedIds(blocks::isCorrected);
+    try (OutputStream file = Files.newOutputStream(outputDirectory.resolve(IDS_FILE))) {
+      RowWriter ids = TextFormat.CSV.openWriter(file, AuditSchemas.RUNS);
+      ids.writeRows(abandoned.getIds().listRuns());
+      ids.flush();
+    }
+    for (String name : List.of(RECORDS_FILE, EXCLUDED_FILE, REJECTS_FILE, IDS_FILE, ".")) {
+      try (FileChannel channel = FileChannel.open(outputDirectory.resolve(name))) {
+        channel.force(true);
+      }
+    }
+    List<HistoryUpdate> updates = readAbandonedUpdates();
+    // Without a stored release, any batch that the worker saw may have been released.
+    long releasedBatch = updates.stream().mapToLong(update -> update.hasReleasedBatch() ? update.getReleasedBatch() : update.getMark().getBatch()).max().orElse(0);
+    return new Summary(
+        publishedBatch,
+        Optional.of(publishedBatch).filter(metadata::hasPlan).map(batch -> Instant.ofEpochMilli(metadata.getHeader(batch).getCutTimeMillis())),
+        blocks.getRecordCount(), blocks.getExcludedCount(), abandoned.getRejectCount(), abandoned.getIds().countIds(),
+        abandoned.listUnlistedBatches(metadata.getIntentBatch(), releasedBatch));
+  }
+
+  private static Metadata readMetadata(ClusterConfig config, Optional<HistoryStatus> leaderHistory) throws IOException {
+    Optional<Metadata> stored =
+        Resources.openWith(
+            resources -> {
+              try (resources) {
+                List<OverlayDisk> disks = new ArrayList<>();
+                for (Path directory : listDirectories(config, streamNames(config, Role.COORDINATOR))) {
+                  disks.add(resources.addResource(new OverlayDisk(directory)));
+                }
+                return StoredMetadata.readLatest(disks, log -> leaderHistory.map(status -> isLogOf(status, log)).orElse(true));
               }
-            }
-            return new Summary(publishedBatch, recordCount, rejectCount, abandonedIdCount);
-          }
-        });
+            });
+    if (stored.isEmpty() && leaderHistory.isPresent()) {
+      throw new ClusterException(
+          "no coordinator's data directory in %s has the leader's log, which ends at batch=%d; copy the leader's directory there"
+              .formatted(config.dataRoot(), leaderHistory.get().batch()));
+    }
+    return stored.orElseGet(Metadata::new);
+  }
+
+  private static boolean isLogOf(HistoryStatus status, Metadata log) {
+    return log.getHistory().getResolution().getHistoryNumber() == status.historyNumber()
+        && log.getPlannedBatch() == status.batch()
+        && log.getLastHeader().getBranchId() == status.branchId();
   }
 
   /** Returns the last batch of the log's history that every shard is known to have published. */
-  private long exportAbandonedBatches(
-      Metadata metadata, List<OverlayDisk> disks, Path outputDirectory) throws IOException {
-    try (OutputStream rejectsFile = Files.newOutputStream(outputDirectory.resolve(REJECTS_FILE));
-        OutputStream idsFile = Files.newOutputStream(outputDirectory.resolve(IDS_FILE))) {
-      RowWriter rejects = TextFormat.CSV.openWriter(rejectsFile, schemas.getRejectSchema());
-      RowWriter ids = TextFormat.CSV.openWriter(idsFile, AuditSchemas.RUNS);
-      Set<HistoryMark> marksWithIds = new HashSet<>();
+  private long readAuditTrails(Path outputDirectory) throws IOException {
+    List<Path> directories = listDirectories(config, Stream.concat(streamNames(config, Role.LEDGER), streamNames(config, Role.COORDINATOR)));
+    try (OutputStream file = Files.newOutputStream(outputDirectory.resolve(REJECTS_FILE))) {
+      RowWriter rejects = TextFormat.CSV.openWriter(file, schemas.getRejectSchema());
       long publishedBatch = metadata.getIntentBatch();
       for (int shardIndex = 0; shardIndex < config.spec().getShardCount(); shardIndex++) {
-        Set<HistoryMark> marksWithRejects = new HashSet<>();
-        StoredAudit.Visitor visitor =
-            (mark, runs, entries) -> {
-              if (marksWithIds.add(mark)) {
-                ids.writeRows(runs);
-                abandonedIdCount +=
-                    Arrays.stream(
-                            runs.getColumn(AuditSchemas.RUNS.findFieldIndex("count")),
-                            0,
-                            runs.getRowCount())
-                        .sum();
-              }
-              for (PartitionRows entry :
-                  marksWithRejects.add(mark) ? entries : List.<PartitionRows>of()) {
-                rejects.writeRows(
-                    EncodedRowsCodec.decodeRows(entry.getRows(), schemas.getRejectSchema()));
-                rejectCount += entry.getRows().getRowCount();
-              }
-            };
-        long shardBatch = Math.max(0, metadata.getIntentBatch() - 1);
-        for (OverlayDisk disk : disks) {
-          shardBatch =
-              Math.max(
-                  shardBatch,
-                  StoredAudit.visitAbandonedBatches(
-                      disk,
-                      shardIndex,
-                      new HistoryView(metadata)::containsPublishedBatch,
-                      visitor));
+        StoredAudit.Visitor visitor = abandoned.createVisitor(rejects);
+        long shardBatch = Math.max(metadata.getLatestReleasedCheckpointBatch(), metadata.getIntentBatch() - 1);
+        for (Path directory : directories) {
+          try (OverlayDisk disk = new OverlayDisk(directory)) {
+            shardBatch = Math.max(shardBatch, StoredAudit.visitAbandonedBatches(disk, shardIndex, new HistoryView(metadata)::containsPublishedBatch, visitor));
+          }
         }
         publishedBatch = Math.min(publishedBatch, shardBatch);
       }
       rejects.flush();
-      ids.flush();
       return publishedBatch;
     }
   }
 
-  private void exportBlocks(SegmentBlocks skipped, List<OverlayDisk> disks, Path outputDirectory)
-      throws IOException {
+  private BlockExporter exportBlocks(long publishedBatch, Path outputDirectory) throws IOException {
+    BlockExporter exporter = new BlockExporter(schemas, new PublishedInput(metadata, publishedBatch), abandoned, this::visitBlocks);
     List<Field> fields = schemas.getRejectSchema().fields();
-    try (OutputStream file = Files.newOutputStream(outputDirectory.resolve(RECORDS_FILE))) {
-      RowWriter writer =
-          TextFormat.CSV.openRoundTripWriter(
-              file, new Schema(fields.subList(0, fields.size() - 1)));
-      for (OverlayDisk disk : disks) {
-        StoredBlocks.visitBlocks(
-            disk,
-            (segment, index, block) -> {
-              if (!skipped.getBlocks(segment).containsInterval(index, index + 1)) {
-                skipped.addBlocks(
-                    new IntervalSet.Interval(index, index + 1).toBlockInterval(segment));
-                Columns records = BlockRecords.decodeRecords(block, schemas);
-                writer.writeRows(records);
-                recordCount += records.getRowCount();
-              }
-            });
+    try (OutputStream recordsFile = Files.newOutputStream(outputDirectory.resolve(RECORDS_FILE));
+        OutputStream excludedFile = Files.newOutputStream(outputDirectory.resolve(EXCLUDED_FILE))) {
+      RowWriter records = TextFormat.CSV.openRoundTripWriter(recordsFile, new Schema(fields.subList(0, fields.size() - 1)));
+      RowWriter excluded = TextFormat.CSV.openRoundTripWriter(excludedFile, schemas.getRejectSchema());
+      exporter.exportRecords(records, excluded);
+      records.flush();
+      excluded.flush();
+    }
+    return exporter;
+  }
+
+  private void visitBlocks(StoredBlocks.Visitor visitor) throws IOException {
+    for (Path directory : listDirectories(config, workersByName.keySet().stream())) {
+      try (OverlayDisk disk = new OverlayDisk(directory)) {
+        StoredBlocks.visitBlocks(disk, visitor);
       }
-      writer.flush();
     }
   }
 
-  private static SegmentBlocks listPublishedBlocks(Metadata metadata, long publishedBatch) {
-    SegmentBlocks blocks = metadata.getReleasedBlocks();
-    for (long batch = metadata.getReleasedBatch() + 1; batch <= publishedBatch; batch++) {
-      metadata.getPlan(batch).getRangesList().forEach(range -> blocks.addBlocks(range.getBlocks()));
-    }
-    return blocks;
-  }
-
-  private List<OverlayDisk> openDisks(Role role, Resources resources) throws IOException {
-    List<OverlayDisk> disks = new ArrayList<>();
-    for (NodeSpec node : config.spec().getNodes(role)) {
-      Path directory = config.getDataDirectory(node.name());
-      if (Files.isDirectory(directory)) {
-        disks.add(resources.addResource(new OverlayDisk(directory)));
+  /** Returns what each worker that disagrees with the log last learned of its history. */
+  private List<HistoryUpdate> readAbandonedUpdates() throws IOException {
+    HistoryView history = new HistoryView(metadata);
+    List<HistoryUpdate> updates = new ArrayList<>();
+    for (Path directory : listDirectories(config, workersByName.keySet().stream())) {
+      try (OverlayDisk disk = new OverlayDisk(directory)) {
+        updates.add(HistoryWitness.readStoredUpdate(disk));
       }
     }
-    return disks;
+    updates.removeIf(update -> history.precedesResolution(update.getMark()) || history.containsEntry(update.getMark()));
+    return updates;
+  }
+
+  private static Stream<String> streamNames(ClusterConfig config, Role role) {
+    return config.spec().getNodes(role).stream().map(NodeSpec::name);
+  }
+
+  private static List<Path> listDirectories(ClusterConfig config, Stream<String> nodeNames) {
+    return nodeNames.map(config::getDataDirectory).filter(Files::isDirectory).toList();
   }
 }

@@ -3,25 +3,33 @@ package io.tallystream.engine;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Decodes a block outside a task. */
-public final class BlockRecords {
-  private BlockRecords() {}
+/**
+ * A block that is decoded outside a task.
+ *
+ * @param rows in the reject schema, with an empty reason and no placeholders
+ * @param recordIndexes the index of each row in the block
+ */
+public record BlockRecords(Columns rows, List<Integer> recordIndexes) {
 
-  /** Returns the block's records in the reject schema, with an empty reason and no placeholders. */
-  public static Columns decodeRecords(ByteSlice block, JobSchemas schemas) {
+  public static BlockRecords decodeRecords(ByteSlice block, JobSchemas schemas) {
     RangeReader reader = new RangeReader();
     reader.openRange(List.of(block));
     Columns chunk = new Columns(schemas.inputSchema(), 0);
     Columns records = new Columns(schemas.getRejectSchema(), 0);
+    List<Integer> recordIndexes = new ArrayList<>();
+    int firstIndex = 0;
     while (reader.readRecords(chunk)) {
       for (int row = 0; row < chunk.getRowCount(); row++) {
         if (!reader.getPlaceholderRows().get(row)) {
           reader.appendReject(chunk, row, "", records);
+          recordIndexes.add(firstIndex + row);
         }
       }
+      firstIndex += chunk.getRowCount();
     }
-    return records;
+    return new BlockRecords(records, recordIndexes);
   }
 }

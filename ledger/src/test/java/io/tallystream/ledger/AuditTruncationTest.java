@@ -46,7 +46,7 @@ class AuditTruncationTest {
                     environment.getDisk(),
                     0,
                     mark -> mark.getBatch() <= loggedBatch,
-                    (mark, runs, rejects) ->
+                    (mark, summary, runs, rejects) ->
                         rejects.forEach(entry -> exported.add(entry.getBatch())));
                 lastBatches.add(truncateStore(environment.getDisk(), loggedBatch, kept));
               } catch (IOException failure) {

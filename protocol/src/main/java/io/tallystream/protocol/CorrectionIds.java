@@ -3,6 +3,7 @@ package io.tallystream.protocol;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.KeyHash;
+import java.util.List;
 
 /**
  * Derives the id under which a rejected record is sent again. The id depends only on the row of the
@@ -52,6 +53,15 @@ public final class CorrectionIds {
       KeyHash.hashRows(rejects, rejects.getSchema().getFieldCount() - 1, row, 1, TAG, hash);
       return new CorrectionId(toStreamId(hashStream(streamId, REUSED_ID_KIND)), hash[0] >>> 1);
     }
+    return deriveId(streamId, sequence, planVersion);
+  }
+
+  /** Returns the ids that the correction of an accepted record has under any plan version. */
+  public static List<CorrectionId> listPossibleIds(long streamId, long sequence) {
+    return List.of(deriveId(streamId, sequence, 0), deriveId(streamId, sequence, 2));
+  }
+
+  private static CorrectionId deriveId(long streamId, long sequence, int planVersion) {
     if (planVersion == 0) {
       return new CorrectionId(toStreamId(hashStream(streamId, VERSION_1_KIND)), sequence);
     }

@@ -1,5 +1,9 @@
 package io.tallystream.coordinator.log;
 
+import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.Comparator;
+import io.tallystream.protocol.proto.RaftPosition;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.ByteStrings;
@@ -10,27 +14,38 @@ import java.util.List;
 
 /** Reads the metadata from coordinators' disks without running them. */
 public final class StoredMetadata {
+  private record StoredLog(Metadata metadata, RaftPosition lastEntry) {}
+
+  /** Raft positions order only the logs of one history. The log that has found a fork continues. */
+  private static final Comparator<StoredLog> LOG_ORDER =
+      Comparator.<StoredLog>comparingInt(log -> log.metadata().getHistory().getResolution().getHistoryNumber())
+          .thenComparing(log -> log.metadata().getHistory().toProto().getEvidence().getDisagreementsByNodeCount() > 0)
+          .thenComparingInt(log -> log.lastEntry().getTerm())
+          .thenComparingLong(log -> log.lastEntry().getIndex());
+
   private StoredMetadata() {}
 
-  /** Applies the most recent of the logs, whose last entries may be uncommitted. */
-  public static Metadata readLatest(List<? extends Disk> disks) throws IOException {
-    LogStore.Recovered latest = null;
+  /** Returns the most recent of the logs that {@code filter} accepts. Its last entries may be uncommitted. */
+  public static Optional<Metadata> readLatest(List<? extends Disk> disks, Predicate<Metadata> filter) throws IOException {
+    StoredLog latest = null;
     for (Disk disk : disks) {
       LogStore.Recovered stored = LogStore.recoverStore(disk, Long.MAX_VALUE, true, 0);
-      if (latest == null || Positions.isBefore(latest.getLastEntry(), stored.getLastEntry())) {
-        latest = stored;
+      StoredLog log = new StoredLog(applyLog(stored), stored.getLastEntry());
+      if (filter.test(log.metadata()) && (latest == null || LOG_ORDER.compare(latest, log) < 0)) {
+        latest = log;
       }
     }
-    if (latest == null) {
-      return new Metadata();
-    }
-    List<ByteSlice> chunks = latest.snapshot().chunks().stream().map(ByteStrings::toSlice).toList();
+    return Optional.ofNullable(latest).map(StoredLog::metadata);
+  }
+
+  private static Metadata applyLog(LogStore.Recovered stored) {
+    List<ByteSlice> chunks = stored.snapshot().chunks().stream().map(ByteStrings::toSlice).toList();
     // The last chunk is the terminator.
     Metadata metadata =
         chunks.isEmpty()
             ? new Metadata()
             : Metadata.readSnapshot(chunks.subList(0, chunks.size() - 1));
-    latest.entries().stream()
+    stored.entries().stream()
         .filter(RaftEntry::hasPayload)
         .forEach(entry -> metadata.applyEntry(ByteStrings.toSlice(entry.getPayload())));
     return metadata;

@@ -2,12 +2,14 @@ package io.tallystream.ledger.audit;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Reads one copy of a shard's audit trail without running its node. */
@@ -16,8 +18,11 @@ public final class StoredAudit {
   public interface Visitor {
     /**
      * Receives rows of {@link AuditSchemas#RUNS}, and the batch's rejects, carried ones included.
+     * An expired batch has neither a summary nor runs.
      */
-    void visitBatch(HistoryMark mark, Columns runs, List<PartitionRows> rejects) throws IOException;
+    void visitBatch(
+        HistoryMark mark, Optional<BatchSummary> summary, Columns runs, List<PartitionRows> rejects)
+        throws IOException;
   }
 
   private StoredAudit() {}
@@ -49,6 +54,7 @@ public final class StoredAudit {
             batch = store.findRejectBatch(batch + 1)) {
           visitor.visitBatch(
               HistoryMark.newBuilder().setBatch(batch).build(),
+              Optional.empty(),
               new Columns(AuditSchemas.RUNS, 0),
               store.readRejects(batch, true, true));
         }
@@ -56,8 +62,13 @@ public final class StoredAudit {
       AuditState state = AuditTrail.seekState(store, new AuditState(0), commonBatch);
       Columns runs = new Columns(AuditSchemas.RUNS, 0);
       for (long batch = commonBatch + 1; batch <= lastBatch; batch++) {
-        state.applySummary(AuditTrail.readSummary(store, batch), runs);
-        visitor.visitBatch(store.findMark(batch), runs, store.readRejects(batch, true, true));
+        BatchSummary summary = AuditTrail.readSummary(store, batch);
+        state.applySummary(summary, runs);
+        visitor.visitBatch(
+            store.findMark(batch),
+            Optional.of(summary),
+            runs,
+            store.readRejects(batch, true, true));
       }
       return isPublished.test(store.findMark(commonBatch)) ? commonBatch : 0;
     }

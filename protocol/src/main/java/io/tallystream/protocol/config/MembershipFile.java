@@ -62,7 +62,7 @@ public final class MembershipFile {
   }
 
   /** Returns the stored membership, or an empty one if there is none or it is damaged. */
-  static Membership readMembership(Disk disk) {
+  public static Membership readMembership(Disk disk) {
     try {
       return DiskReads.readOrReportBadSector(disk, () -> AtomicFiles.readFile(disk, FILE_NAME))
           .map(content -> ByteStrings.parseMessage(Membership.parser(), content))

@@ -1,5 +1,6 @@
 package io.tallystream.worker.context;
 
+import io.tallystream.runtime.Disk;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryMark;
@@ -32,7 +33,7 @@ public final class HistoryWitness {
   private final TaskExecutor writeExecutor;
   private final long writeIntervalMillis;
 
-  // Only the mark and the forked flag are set.
+  // Only the mark, the released batch and the forked flag are set.
   private HistoryUpdate current;
   private HistoryUpdate stored;
   private boolean writing;
@@ -43,11 +44,16 @@ public final class HistoryWitness {
         Math.max(MIN_WRITE_INTERVAL_MILLIS, 1_000L * hostWorkerCount / MAX_HOST_WRITES_PER_SECOND);
     writeExecutor = environment.createSerialExecutor("history");
     file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
-    stored = readFile();
+    stored = readFile(file);
     current = stored;
   }
 
-  public HistoryMark getMark() {
+  /** Returns what a worker has stored on {@code disk}, without running it. */
+public static HistoryUpdate readStoredUpdate(Disk disk) {
+return readFile(new TwoSlotFile(disk, FILE_NAME));
+}
+
+public HistoryMark getMark() {
     return current.getMark();
   }
 
@@ -65,9 +71,9 @@ public final class HistoryWitness {
             && next.getEntryCount() >= previous.getEntryCount()
             && next.getBatch() >= previous.getBatch();
     if (update.getForked()) {
-      setState(previous, true);
+      setState(current.toBuilder().setForked(true));
     } else if (extendsBranch || update.getComparedMark().equals(previous)) {
-      setState(next, false);
+      setState(HistoryUpdate.newBuilder().setMark(next).setReleasedBatch(update.getReleasedBatch()));
     }
     return getMark().getHistoryNumber() != previous.getHistoryNumber();
   }
@@ -75,7 +81,7 @@ public final class HistoryWitness {
   /** Receives the update of a poll of a lower epoch, which is what a restored log sends. */
   public void applyIgnoredUpdate(HistoryUpdate update) {
     if (update.getForked() && update.getComparedMark().equals(getMark())) {
-      setState(getMark(), true);
+      setState(current.toBuilder().setForked(true));
     }
   }
 
@@ -95,11 +101,7 @@ public final class HistoryWitness {
     return allowed.build();
   }
 
-  private void setState(HistoryMark mark, boolean forked) {
-    if (forked != isForked() || !mark.equals(getMark())) {
-      current = HistoryUpdate.newBuilder().setMark(mark).setForked(forked).build();
-      writeIfChanged();
-    }
+  private void setState(HistoryUpdate.Builder state) { current = state.build(); writeIfChanged();
   }
 
   private void writeIfChanged() {
@@ -126,7 +128,7 @@ public final class HistoryWitness {
         });
   }
 
-  private HistoryUpdate readFile() {
+  private static HistoryUpdate readFile(TwoSlotFile file) {
     try {
       return file.recoverValue()
           .map(content -> ByteStrings.parseMessage(HistoryUpdate.parser(), content))

@@ -1,0 +1,101 @@
+package io.tallystream.cluster;
+
+import io.tallystream.cluster.RecordIdSet.StreamKey;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.protocol.CorrectionIds;
+import java.util.function.BiPredicate;
+import java.util.List;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.HistoryMark;
+import java.util.HashSet;
+import java.util.Set;
+import io.tallystream.formats.RowWriter;
+import io.tallystream.ledger.audit.StoredAudit;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.IntervalSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import io.tallystream.api.data.Schema;
+/** Collects what the audit trails say about the batches that the metadata log lacks. */
+final class AbandonedBatches {
+  private final Schema rejectSchema;
+  private final RecordIdSet ids = new RecordIdSet();
+  private final RecordIdSet rejectedIds = new RecordIdSet();
+  private final LongSet conflictHashes = new LongOpenHashSet();
+  private final IntervalSet listedBatches = new IntervalSet();
+  private long lastBatch;
+  private long rejectCount;
+
+  AbandonedBatches(Schema rejectSchema) {
+    this.rejectSchema = rejectSchema;
+  }
+
+  /** Hashes the id and the values of a row of the reject schema. */
+  static long hashRecord(Columns rows, int row) {
+    long[] hash = new long[1];
+    KeyHash.hashRows(rows, rows.getSchema().getFieldCount() - 1, row, 1, KeyHash.PARTITION_SEED, hash);
+    return hash[0];
+  }
+
+  /** Returns a visitor for all copies of one shard's audit trail, which writes each batch's rejects once. */
+  StoredAudit.Visitor createVisitor(RowWriter rejectWriter) {
+    Set<HistoryMark> visitedMarks = new HashSet<>();
+    return (mark, summary, runs, entries) -> {
+      if (summary.isPresent()) {
+        ids.addRuns(runs);
+        listedBatches.addInterval(mark.getBatch(), mark.getBatch() + 1);
+        lastBatch = Math.max(lastBatch, mark.getBatch());
+      }
+      if (visitedMarks.add(mark)) {
+        for (PartitionRows entry : entries) {
+          Columns rejects = EncodedRowsCodec.decodeRows(entry.getRows(), rejectSchema);
+          rejectWriter.writeRows(rejects);
+          addRejects(rejects);
+        }
+      }
+    };
+  }
+
+  RecordIdSet getIds() {
+    return ids;
+  }
+
+  long getRejectCount() {
+    return rejectCount;
+  }
+
+  /** Returns whether a batch rejected this record because another one had its id. */
+  boolean isConflict(Columns rows, int row) {
+    return !conflictHashes.isEmpty() && conflictHashes.contains(hashRecord(rows, row));
+  }
+
+  /** Returns the batches after {@code loggedBatch} whose ids are unknown, up to at least {@code releasedBatch}. */
+  List<IntervalSet.Interval> listUnlistedBatches(long loggedBatch, long releasedBatch) {
+    return listedBatches.listAbsent(loggedBatch + 1, Math.max(loggedBatch, Math.max(lastBatch, releasedBatch)) + 1);
+  }
+
+  /** Removes the ids that senders must not resend, because a correction has replaced the record. */
+  void removeCorrectedIds(BiPredicate<StreamKey, Long> isCorrected) {
+    // A correction may be corrected in turn, so no id is removed until all are tested.
+    RecordIdSet correctedIds = new RecordIdSet();
+    rejectedIds.visitIds((stream, sequence) -> {
+      if (isCorrected.test(stream, sequence)) {
+        correctedIds.addIds(stream, sequence, 1);
+      }
+    });
+    correctedIds.visitIds(ids::removeId);
+  }
+
+  private void addRejects(Columns rejects) {
+    rejectCount += rejects.getRowCount();
+    for (int row = 0; row < rejects.getRowCount(); row++) {
+      if (CorrectionIds.getReason(rejects, row).equals(JobSchemas.CONFLICT_REASON)) {
+        conflictHashes.add(hashRecord(rejects, row));
+      } else {
+        rejectedIds.addIds(StreamKey.fromRow(rejects, row), rejects.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
+      }
+    }
+  }
+}

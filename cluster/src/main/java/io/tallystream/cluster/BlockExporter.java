@@ -1,0 +1,172 @@
+package io.tallystream.cluster;
+
+import io.tallystream.cluster.RecordIdSet.StreamKey;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.engine.BlockRecords;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.api.data.Columns;
+import io.tallystream.formats.RowWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.HashMap;
+import java.util.Map;
+import io.tallystream.api.data.JobSchemas;
+import java.io.IOException;
+import io.tallystream.worker.storage.StoredBlocks;
+/**
+ * Exports the unpublished records of the workers' blocks, so that sending them bills each usage once.
+ * A record whose id belongs to another one, or whose correction exists, is written separately.
+ */
+final class BlockExporter {
+  private static final String CORRECTED_REASON = "corrected";
+
+  // A candidate for a repeated id is the record's hash, with one of these ranks in its low bits.
+  private static final int REJECTED_RANK = 0;
+  private static final int UNDECIDED_RANK = 1;
+  private static final int ACCEPTED_RANK = 2;
+  private static final long RANK_MASK = 3;
+
+  /** Passes all stored blocks to a visitor. It is called several times. */
+  interface BlockSource {
+    void visitBlocks(StoredBlocks.Visitor visitor) throws IOException;
+  }
+
+  private final JobSchemas schemas;
+  private final PublishedInput published;
+  private final AbandonedBatches abandoned;
+  private final BlockSource source;
+  private final RecordIdSet storedIds = new RecordIdSet();
+  private final RecordIdSet repeatedIds = new RecordIdSet();
+  private final RecordIdSet writtenRepeatedIds = new RecordIdSet();
+  private final Map<StreamKey, Long2LongMap> candidatesByStream = new HashMap<>();
+  private long recordCount;
+  private long excludedCount;
+
+  BlockExporter(JobSchemas schemas, PublishedInput published, AbandonedBatches abandoned, BlockSource source) {
+    this.schemas = schemas;
+    this.published = published;
+    this.abandoned = abandoned;
+    this.source = source;
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  long getExcludedCount() {
+    return excludedCount;
+  }
+
+  /** Passes rows of the reject schema to both writers. Call it once. */
+  void exportRecords(RowWriter recordWriter, RowWriter excludedWriter) throws IOException {
+    visitDistinctBlocks(false, (segment, index, block) -> collectIds(block));
+    if (!repeatedIds.isEmpty()) {
+      visitDistinctBlocks(true, this::rankCandidates);
+    }
+    visitDistinctBlocks(false, (segment, index, block) -> writeBlock(block, recordWriter, excludedWriter));
+  }
+
+  /** Returns whether the record with this id was sent again as a correction. */
+  boolean isCorrected(StreamKey stream, long sequence) { return CorrectionIds.listPossibleIds(stream.streamId(), sequence).stream().anyMatch(id -> isKnownId(new StreamKey(stream.siteId(), id.streamId()), id.sequence()));
+  }
+
+  private boolean isKnownId(StreamKey stream, long sequence) { return storedIds.containsId(stream, sequence) || abandoned.getIds().containsId(stream, sequence) || published.containsId(stream, sequence);
+  }
+
+  private void visitDistinctBlocks(boolean includesPublished, StoredBlocks.Visitor visitor) throws IOException {
+    SegmentBlocks visited = new SegmentBlocks();
+    source.visitBlocks(
+        (segment, index, block) -> {
+          if ((includesPublished || !published.containsBlock(segment, index))
+              && !visited.getBlocks(segment).containsInterval(index, index + 1)) {
+            visited.addBlocks(new IntervalSet.Interval(index, index + 1).toBlockInterval(segment));
+            visitor.visitBlock(segment, index, block);
+          }
+        });
+  }
+
+  private void collectIds(ByteSlice block) {
+    Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(rows, row);
+      long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      if (storedIds.containsId(stream, sequence) || published.containsId(stream, sequence)) {
+        repeatedIds.addIds(stream, sequence, 1);
+      }
+      storedIds.addIds(stream, sequence, 1);
+    }
+  }
+
+  private void rankCandidates(SegmentId segment, long index, ByteSlice block) {
+    BlockRecords records = BlockRecords.decodeRecords(block, schemas);
+    Columns rows = records.rows();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(rows, row);
+      long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      if (!repeatedIds.containsId(stream, sequence)) {
+        continue;
+      }
+      int rank = UNDECIDED_RANK;
+      if (published.isOriginal(new FrameRange(segment, index, records.recordIndexes().get(row), 1, stream.siteId(), stream.streamId(), sequence))) {
+        rank = ACCEPTED_RANK;
+      } else if (published.containsId(stream, sequence) || abandoned.isConflict(rows, row)) {
+        rank = REJECTED_RANK;
+      }
+      Long2LongMap candidates = getCandidates(stream);
+      if (rank > (candidates.get(sequence) & RANK_MASK)) {
+        candidates.put(sequence, (AbandonedBatches.hashRecord(rows, row) & ~RANK_MASK) | rank);
+      }
+    }
+  }
+
+  private void writeBlock(ByteSlice block, RowWriter recordWriter, RowWriter excludedWriter) throws IOException {
+    Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
+    Columns records = new Columns(rows.getSchema(), rows.getRowCount());
+    Columns excluded = new Columns(rows.getSchema(), 0);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(rows, row);
+      long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      String reason = "";
+      if (repeatedIds.containsId(stream, sequence)) {
+        reason = compareWithCandidate(rows, row, getCandidates(stream).get(sequence));
+        if (reason.isEmpty()) {
+          if (published.containsId(stream, sequence) || writtenRepeatedIds.containsId(stream, sequence)) {
+            continue;
+          }
+          writtenRepeatedIds.addIds(stream, sequence, 1);
+        }
+      } else if (abandoned.isConflict(rows, row)) {
+        reason = JobSchemas.CONFLICT_REASON;
+      }
+      if (reason.isEmpty() && isCorrected(stream, sequence)) {
+        reason = CORRECTED_REASON;
+      }
+      if (reason.isEmpty()) {
+        records.appendRow(rows, row);
+      } else {
+        excluded.appendRow(rows, row);
+        excluded.setString(rows.getSchema().getFieldCount() - 1, excluded.getRowCount() - 1, reason);
+      }
+    }
+    recordWriter.writeRows(records);
+    excludedWriter.writeRows(excluded);
+    recordCount += records.getRowCount();
+    excludedCount += excluded.getRowCount();
+  }
+
+  /** Returns the reason to exclude a row, which is empty if it equals the record that has its id. */
+  private String compareWithCandidate(Columns rows, int row, long candidate) {
+    if ((candidate & RANK_MASK) == REJECTED_RANK) {
+      return abandoned.isConflict(rows, row) ? JobSchemas.CONFLICT_REASON : JobSchemas.UNVERIFIED_REASON;
+    }
+    return ((candidate ^ AbandonedBatches.hashRecord(rows, row)) & ~RANK_MASK) == 0 ? "" : JobSchemas.CONFLICT_REASON;
+  }
+
+  private Long2LongMap getCandidates(StreamKey stream) {
+    return candidatesByStream.computeIfAbsent(stream, absent -> new Long2LongOpenHashMap());
+  }
+}
