@@ -15,6 +15,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.worker.context.HistoryWitness;
 import io.tallystream.worker.context.WorkerMembership;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -310,7 +311,8 @@ public final class LocalCluster {
                 answer.isOk()
                     || (node.role() == Role.WORKER
                         && answer.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE
-                        && !answer.body().contains(WorkerMembership.UNCONFIRMED)))
+                        && !answer.body().contains(WorkerMembership.UNCONFIRMED)
+                        && !answer.body().contains(HistoryWitness.UNVERIFIED)))
         .isPresent();
   }
 

@@ -49,7 +49,7 @@ class ForkResolutionTest {
   }
 
   @SeededTest
-  void endsLoggedForkWhenTheLedgerIsRestoredFromTheSameBackup(long seed) {
+  void requiresResolutionAlthoughTheLedgerIsRestoredFromTheSameBackup(long seed) {
     startCluster(seed, 1_000);
     int backupCount = produceRecords();
     var backup =
@@ -60,6 +60,7 @@ class ForkResolutionTest {
     restoreDisks(backup);
     faults.killNodes(List.of(waitForFork())).endFault();
     restoreDisks(ledgerBackup);
+resolveFork();
     assertBilled(produceRecords() - abandonedCount);
   }
 

@@ -7,6 +7,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.runtime.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,56 @@ class ForkTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void answersNoReadWhileOnlyOneRestoredWorkerRuns(long seed) {
+    startCluster(seed);
+    assertNoReadUntilOthersStart(List.of(getWorker(0)));
+  }
+
+  @SeededTest
+  void answersNoReadWhileAllWorkersStayDown(long seed) {
+    startCluster(seed);
+    assertNoReadUntilOthersStart(List.of());
+  }
+
+  @SeededTest
+  void staysStoppedWhenTheOnlyDisagreeingNodeIsEmptied(long seed) {
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(listCoordinatorsAndWorkers());
+    run.waitForBatches(30);
+    restoreDisks(backup, cluster.listNodes());
+    waitForAlarm(ALARM);
+    simulator.runFor(1_000);
+
+    wipeNodes(cluster.listNodes(Role.LEDGER));
+    simulator.runFor(3_000);
+    faults.killNodes(List.of(getLeader())).endFault();
+    assertStopped("ledger-0 is ahead");
+  }
+
+  @SeededTest
+  void acknowledgesNothingOnRestoredWorkersBeforeTheLedgerIsCompared(long seed) {
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(listCoordinatorsAndWorkers());
+    run.waitForBatches(30);
+    ActiveFault lateLedger = faults.killNodes(cluster.listNodes(Role.LEDGER));
+    ActiveFault outage = faults.killNodes(listCoordinatorsAndWorkers());
+    simulator.runFor(1_000);
+    int acknowledgedCount = getAcknowledgedCount();
+    Map<SimulatedNode, SimulatedDisk.Image> original = copyDisks(listCoordinatorsAndWorkers());
+    restoreDisks(backup, List.of());
+    outage.endFault();
+    simulator.runFor(5_000);
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    assertThat(waitForAlarm("Started nodes refuse")).contains("ledger-0");
+    lateLedger.endFault();
+    assertStopped("ledger-0 is ahead");
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+
+    restoreDisks(original, cluster.listNodes());
+    run.finishRun();
+  }
+
+  @SeededTest
   void stopsOnCopyOfRunningCluster(long seed) {
     startCluster(seed);
     Map<SimulatedNode, SimulatedDisk.Image> copy = new LinkedHashMap<>();
@@ -137,6 +188,29 @@ class ForkTest extends ScenarioTestBase {
     simulator.runFor(1_000);
     resumeWithoutLastCoordinator();
     assertStopped("ledger-0");
+  }
+
+  private void assertNoReadUntilOthersStart(List<SimulatedNode> restoredWorkers) {
+    List<SimulatedNode> restored = new ArrayList<>(listCoordinatorsAndShards());
+    restored.addAll(restoredWorkers);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(restored);
+    run.waitForBatches(30);
+    ActiveFault slowStart =
+        faults.killNodes(
+            cluster.listNodes().stream().filter(node -> !restored.contains(node)).toList());
+    restoreDisks(backup, restored);
+    simulator.runFor(100);
+    long readCount = getCount("ledger_read_status_200");
+    simulator.runFor(60_000);
+    assertThat(getCount("ledger_read_status_200")).isEqualTo(readCount);
+    assertThat(waitForAlarm("Started nodes refuse")).contains("worker-1");
+
+    slowStart.endFault();
+    assertStopped("worker-");
+  }
+
+  private List<SimulatedNode> listCoordinatorsAndWorkers() {
+    return cluster.listNodes().stream().filter(node -> !node.hasRole(Role.LEDGER)).toList();
   }
 
   private void assertStopped(String witness) {

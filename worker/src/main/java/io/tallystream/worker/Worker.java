@@ -7,6 +7,7 @@ import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.worker.context.PeerVerification;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.execution.Executor;
 import io.tallystream.worker.ingest.HttpIngest;
@@ -47,6 +48,7 @@ public final class Worker {
     context
         .roster()
         .start(() -> storage.applyCommands(StorageCommands.getDefaultInstance()).getBlocksList());
+    PeerVerification.start(context);
     Receiver receiver = new Receiver(context, storage.getBlockLog(), job::expandsRecords);
     WorkerHealth health = storage.startHealthReports();
     SiteRedirector steering = new SiteRedirector(context, health::isDegraded);

@@ -57,6 +57,7 @@ public final class TestWorker {
                   environment, cluster, node.name(), faults.wrapMessenger(host, messenger));
           inputLimiter = context.inputLimiter();
           history = context.history();
+          history.markVerified();
           StorageService service = StorageService.start(context);
           MembershipTracker tracker = context.roster().getTracker();
           tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));

@@ -108,7 +108,7 @@ public final class Leader {
             context.epoch,
             context.environment.getMetrics(),
             context.getMonotonicMillis());
-    forks = new ForkDetector(context);
+    forks = new ForkDetector(context, state);
     context.setHaltCondition(forks::isHalted);
     shardRegistry = new ShardRegistry(context, state, forks);
     publisher = new Publisher(context, state);

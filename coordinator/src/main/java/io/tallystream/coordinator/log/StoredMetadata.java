@@ -1,16 +1,16 @@
 package io.tallystream.coordinator.log;
 
-import java.util.function.Predicate;
-import java.util.Optional;
-import java.util.Comparator;
-import io.tallystream.protocol.proto.RaftPosition;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.RaftEntry;
+import io.tallystream.protocol.proto.RaftPosition;
 import io.tallystream.runtime.Disk;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Reads the metadata from coordinators' disks without running them. */
 public final class StoredMetadata {
@@ -18,15 +18,21 @@ public final class StoredMetadata {
 
   /** Raft positions order only the logs of one history. The log that has found a fork continues. */
   private static final Comparator<StoredLog> LOG_ORDER =
-      Comparator.<StoredLog>comparingInt(log -> log.metadata().getHistory().getResolution().getHistoryNumber())
-          .thenComparing(log -> log.metadata().getHistory().toProto().getEvidence().getDisagreementsByNodeCount() > 0)
+      Comparator.<StoredLog>comparingInt(
+              log -> log.metadata().getHistory().getResolution().getHistoryNumber())
+          .thenComparing(
+              log -> log.metadata().getHistory().getEvidence().getDisagreementsByNodeCount() > 0)
           .thenComparingInt(log -> log.lastEntry().getTerm())
           .thenComparingLong(log -> log.lastEntry().getIndex());
 
   private StoredMetadata() {}
 
-  /** Returns the most recent of the logs that {@code filter} accepts. Its last entries may be uncommitted. */
-  public static Optional<Metadata> readLatest(List<? extends Disk> disks, Predicate<Metadata> filter) throws IOException {
+  /**
+   * Returns the most recent of the logs that {@code filter} accepts. Its last entries may be
+   * uncommitted.
+   */
+  public static Optional<Metadata> readLatest(
+      List<? extends Disk> disks, Predicate<Metadata> filter) throws IOException {
     StoredLog latest = null;
     for (Disk disk : disks) {
       LogStore.Recovered stored = LogStore.recoverStore(disk, Long.MAX_VALUE, true, 0);

@@ -33,9 +33,8 @@ public final class HistoryChain {
     return resolution;
   }
 
-  /** Returns by node the disagreements that a leader has logged and that have not ended. */
-  public Map<String, String> getDisagreements() {
-    return evidence.getDisagreementsByNodeMap();
+  /** Returns the disagreements that a leader has logged and that have not ended. */
+public ForkEvidence getEvidence() { return evidence;
   }
 
   /** Returns whether this replica applied entries that the log has since lost. */

@@ -46,7 +46,13 @@ public record HistoryView(Metadata metadata) {
     return false;
   }
 
-  /** Returns whether the log has the publish intent of the batch of an audit trail's mark. */
+  /** Returns whether a mark from {@link #getMark} proves that the log has lost a batch. */
+public boolean lacksBatch(HistoryMark mark) {
+  return mark.getBatch() > metadata.getPlannedBatch()
+      || hasOtherPlan(mark.getBatch(), mark.getPlanHash(), HistoryMarks::getFirstPlanHash);
+}
+
+/** Returns whether the log has the publish intent of the batch of an audit trail's mark. */
   public boolean containsPublishedBatch(HistoryMark mark) {
     return containsPublishedPlan(mark.getBatch(), mark.getPlanHash())
         && HistoryMarks.containsBatch(

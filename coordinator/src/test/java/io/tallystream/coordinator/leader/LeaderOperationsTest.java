@@ -207,6 +207,21 @@ class LeaderOperationsTest {
     assertThat(cluster.getWorker(0).lastPoll.getHistory().getForked()).isTrue();
     assertThat(cluster.ledger.fences.get(cluster.ledger.fences.size() - 1).getForked()).isTrue();
     cluster.getWorker(1).reportChange = report -> {};
+    cluster.simulator.runFor(5_000);
+    assertThat(readHistory().forked()).as("after the worker has forgotten batch 50").isTrue();
+    resolveFork();
+    cluster.waitUntil("publication", () -> cluster.ledger.getPublishedBatch() == 3);
+  }
+
+  @Test
+  void continuesOnceWorkerAgreesIfNoBatchWasLost() {
+    cluster.getWorker(1).reportChange =
+        report -> report.setHistoryMark(report.getHistoryMark().toBuilder().setEntryCount(500));
+    cluster.waitForAlarm("history_forked");
+    cluster.writeBlock(10);
+    cluster.simulator.runFor(5_000);
+    assertThat(cluster.getMetadata().getPlannedBatch()).isEqualTo(2);
+    cluster.getWorker(1).reportChange = report -> {};
     cluster.waitUntil("publication", () -> cluster.ledger.getPublishedBatch() == 3);
   }
 

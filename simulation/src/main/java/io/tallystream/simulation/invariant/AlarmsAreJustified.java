@@ -94,6 +94,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
           .anyMatch(
               node -> node.getHost().getMaxClockErrorMillis() > PlanClock.TOLERANCE_MILLIS / 2);
     }
+    if (alarm.startsWith("Started nodes refuse")) {
+      return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS) || cluster.hasHadFileError();
+    }
     if (alarm.contains("has no hot copy")) {
       return cluster.getSpec().getNodes(Role.LEDGER).size() > 1
           && (hasOccurred(LINK_FAULTS)

@@ -20,7 +20,10 @@ import org.slf4j.LoggerFactory;
  * lost entries is found out. The mark is replaced only by a leader that has compared it.
  */
 public final class HistoryWitness {
-  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryWitness.class);
+  /** Why a worker refuses input until it {@link #isVerified}. */
+public static final String UNVERIFIED = "this worker's data directory is not verified yet; that needs a leader that has reached the ledger and the other workers, or another running worker";
+
+private static final Logger LOGGER = LoggerFactory.getLogger(HistoryWitness.class);
   private static final String FILE_NAME = "history";
 
   /** Each write takes a sync, so the workers of one host make at most this many per second. */
@@ -36,7 +39,10 @@ public final class HistoryWitness {
   // Only the mark, the released batch and the forked flag are set.
   private HistoryUpdate current;
   private HistoryUpdate stored;
-  private boolean writing;
+  private long previousStoredBatch;
+private long settledBatch;
+private boolean writing;
+private boolean verified;
 
   HistoryWitness(NodeEnvironment environment, int hostWorkerCount) {
     this.environment = environment;
@@ -46,6 +52,8 @@ public final class HistoryWitness {
     file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
     stored = readFile(file);
     current = stored;
+previousStoredBatch = getMark().getBatch();
+settledBatch = previousStoredBatch;
   }
 
   /** Returns what a worker has stored on {@code disk}, without running it. */
@@ -62,7 +70,19 @@ public HistoryMark getMark() {
     return current.getForked();
   }
 
-  /** Receives the update of a poll, and returns whether it shows that a fork was resolved. */
+  /** Returns whether a partial restore has been ruled out since this worker started. */
+public boolean isVerified() {
+return verified;
+}
+
+/** Returns the batch of two writes ago, which every worker that ran beside this one has stored. */
+long getSettledBatch() { return settledBatch; }
+
+public void markVerified() {
+verified = true;
+}
+
+/** Receives the update of a poll, and returns whether it shows that a fork was resolved. */
   public boolean applyUpdate(HistoryUpdate update) {
     HistoryMark previous = getMark();
     HistoryMark next = update.getMark();
@@ -74,6 +94,7 @@ public HistoryMark getMark() {
       setState(current.toBuilder().setForked(true));
     } else if (extendsBranch || update.getComparedMark().equals(previous)) {
       setState(HistoryUpdate.newBuilder().setMark(next).setReleasedBatch(update.getReleasedBatch()));
+verified |= update.getVerified();
     }
     return getMark().getHistoryNumber() != previous.getHistoryNumber();
   }
@@ -116,7 +137,9 @@ public HistoryMark getMark() {
           return state;
         },
         written -> {
-          stored = written;
+          settledBatch = previousStoredBatch;
+previousStoredBatch = stored.getMark().getBatch();
+stored = written;
           environment
               .getEventLoop()
               .schedule(

@@ -327,6 +327,7 @@ public final class Executor {
     WorkerReport.Builder report =
         WorkerReport.newBuilder()
             .setReportNumber(++reportNumber)
+            .setHistoryVerified(worker.history().isVerified())
             .setHistoryMark(worker.history().getMark())
             .setStorage(context.storage().applyCommands(commands))
             .setAssignmentVersion(assignmentVersion)

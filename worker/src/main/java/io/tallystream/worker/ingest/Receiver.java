@@ -98,6 +98,9 @@ public final class Receiver {
     if (context.history().isForked()) {
       return Deferral.FORKED;
     }
+    if (!context.history().isVerified()) {
+      return Deferral.UNVERIFIED;
+    }
     if (context.admission().isStateMemoryFull()) {
       return Deferral.STATE_MEMORY_FULL;
     }

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.history;
 
+import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HistoryView;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares every node's copy of history with the metadata log, and stops the cluster while one
  * disagrees. The disagreeing nodes are logged, so that a later leader stays stopped while they are
- * down. The fork ends when each of them agrees again, or with a resolution.
+ * down. A resolution ends the fork. So does the agreement of each of them, unless one has shown
+ * that the log lost a batch: an emptied node agrees with every log.
  */
 public final class ForkDetector {
   private static final AlarmType HISTORY_FORKED =
@@ -36,33 +38,29 @@ public final class ForkDetector {
           "Put back the data directories that belong together, or abandon the copies that disagree with `tally cluster resolve-fork`.");
   private static final int MAX_LISTED_DISAGREEMENTS = 5;
 
-  /**
-   * How long a started shard refuses reads because no worker has been compared yet. A restore
-   * restarts every worker, and the recovery of a long log exceeds an ordinary restart.
-   */
-  private static final long WITNESS_TIMEOUT_MILLIS = 3 * Timeouts.LOSS_MILLIS;
 
   private final LeaderContext context;
   private final HistoryView history;
   private final HistoryComparison comparison;
-  private final Map<String, String> disagreementsByNode = new TreeMap<>();
+  private final Map<String, Disagreement> disagreementsByNode = new TreeMap<>();
 
   /** The nodes whose disagreement awaits the confirmation of this leader's quorum. */
   private final Set<String> suspectedNodes = new HashSet<>();
 
   private final Map<String, WorkerReport> reportsByWorker = new TreeMap<>();
-  private final long startMillis;
+  private final StartVerifier verifier;
   private boolean resolving;
   private boolean loggingEvidence;
 
-  public ForkDetector(LeaderContext context) {
+  public ForkDetector(LeaderContext context, ClusterState state) {
     this.context = context;
     history = new HistoryView(context.metadata);
-    startMillis = context.getMonotonicMillis();
+    verifier = new StartVerifier(context, state);
     comparison = new HistoryComparison(history, context.epoch);
-    disagreementsByNode.putAll(getLoggedDisagreements());
+    ForkEvidence logged = getLoggedEvidence();
+logged.getDisagreementsByNodeMap().forEach((node, description) -> disagreementsByNode.put(node, new Disagreement(description, logged.getNodesWithLostBatchesList().contains(node))));
     // A leader is compared with the log by applying it, and sends itself no report.
-    context.getLogStatus().leader().ifPresent(disagreementsByNode::remove);
+    context.getLogStatus().leader().ifPresent(this::forgetCopy);
   }
 
   public HistoryComparison getComparison() {
@@ -73,7 +71,7 @@ public final class ForkDetector {
     return resolving
         || !disagreementsByNode.isEmpty()
         || loggingEvidence
-        || !getLoggedDisagreements().isEmpty()
+        || getLoggedEvidence().getDisagreementsByNodeCount() > 0
         || context.metadata.getHistory().isDiverged();
   }
 
@@ -85,14 +83,14 @@ public final class ForkDetector {
   /** Returns whether a shard that was restored together with the log would have been found out. */
   public boolean canFenceStartedShard() {
     return !isHalted()
-        && (!reportsByWorker.isEmpty()
-            || context.getMonotonicMillis() - startMillis > WITNESS_TIMEOUT_MILLIS);
+        && verifier.hasComparedWorkers();
   }
 
   /** Returns by node how its copy disagrees with the log. */
   Map<String, String> getDisagreements() {
-    return disagreementsByNode;
-  }
+    Map<String, String> descriptions = new TreeMap<>();
+disagreementsByNode.forEach((node, disagreement) -> descriptions.put(node, disagreement.description()));
+return descriptions; }
 
   /** Returns each worker's latest full report, whether or not it was accepted. */
   Collection<WorkerReport> getWorkerReports() {
@@ -109,7 +107,8 @@ public final class ForkDetector {
   /** Brings the logged evidence and the alarm up to date. */
   public void reportFork() {
     logEvidenceIfChanged();
-    if (isForked()) {
+verifier.updateAlarm(isForked());
+ if (isForked()) {
       context.alarms.raiseAlarm(HISTORY_FORKED, "", describeFork());
     } else {
       context.alarms.clearAlarm(HISTORY_FORKED, "");
@@ -129,7 +128,8 @@ public final class ForkDetector {
         || history.precedesResolution(report.getHistoryMark())) {
       return null;
     }
-    List<CheckpointRef> checkpoints = report.getStorage().getCheckpointsList();
+    verifier.recordAgreement(worker, report);
+List<CheckpointRef> checkpoints = report.getStorage().getCheckpointsList();
     if (checkpoints.stream().allMatch(history::containsCheckpoint)) {
       return report;
     }
@@ -163,18 +163,16 @@ public final class ForkDetector {
         && comparison.streamForeignCopies(status).findAny().isEmpty();
   }
 
-  /**
-   * Notes that the copy of a shard that {@link #checkShard} knows as {@code name} does not exist.
-   */
+  /** Notes that the copy {@code name} agrees or does not exist. Evidence of lost batches remains. */
   public void forgetCopy(String name) {
-    disagreementsByNode.remove(name);
+    disagreementsByNode.computeIfPresent(name, (node, known) -> known.hasLostBatches() ? known : null);
   }
 
   public HistoryUpdate.Builder createUpdate(WorkerView worker) {
     HistoryUpdate.Builder update =
         HistoryUpdate.newBuilder()
             .setMark(history.getMark())
-            .setForked(isForked())
+            .setForked(isForked()).setVerified(!isHalted() && verifier.isVerified())
             .setReleasedBatch(context.metadata.getLatestReleasedCheckpointBatch());
     WorkerReport report = reportsByWorker.get(worker.name);
     if (report != null && !suspectedNodes.contains(worker.name)) {
@@ -183,51 +181,56 @@ public final class ForkDetector {
     return update;
   }
 
-  private Map<String, String> getLoggedDisagreements() {
-    return context.metadata.getHistory().getDisagreements();
+  private ForkEvidence getLoggedEvidence() { return context.metadata.getHistory().getEvidence();
   }
 
   /** A diverged leader logs nothing, because no other replica could apply its entry. */
   private void logEvidenceIfChanged() {
+List<String> nodesWithLostBatches = disagreementsByNode.entrySet().stream().filter(entry -> entry.getValue().hasLostBatches()).map(Map.Entry::getKey).toList();
+ForkEvidence logged = getLoggedEvidence();
     if (!resolving
         && !loggingEvidence
         && !context.metadata.getHistory().isDiverged()
-        && !disagreementsByNode.keySet().equals(getLoggedDisagreements().keySet())) {
+        && !(disagreementsByNode.keySet().equals(logged.getDisagreementsByNodeMap().keySet()) && nodesWithLostBatches.equals(logged.getNodesWithLostBatchesList()))) {
       loggingEvidence = true;
       context.appendEntryAtFork(
           MetadataEntry.newBuilder()
               .setForkEvidence(
-                  ForkEvidence.newBuilder().putAllDisagreementsByNode(disagreementsByNode)),
+                  ForkEvidence.newBuilder().putAllDisagreementsByNode(getDisagreements()).addAllNodesWithLostBatches(nodesWithLostBatches)),
           () -> loggingEvidence = false);
     }
   }
 
   /** Returns whether {@code compare} finds no disagreement now. */
-  private boolean checkCopy(String node, Supplier<Optional<String>> compare) {
-    Optional<String> disagreement = compare.get();
+  private boolean checkCopy(String node, Supplier<Optional<Disagreement>> compare) {
+    Optional<Disagreement> disagreement = compare.get();
     if (disagreement.isEmpty()) {
-      disagreementsByNode.remove(node);
+      forgetCopy(node);
       return true;
     }
     if (disagreementsByNode.containsKey(node)) {
-      disagreementsByNode.put(node, disagreement.get());
+      recordDisagreement(node, disagreement.get());
     } else if (suspectedNodes.add(node)) {
       // A deposed leader also sees copies that are ahead of it, but cannot confirm its quorum.
       context.confirmLeadership(
           leading -> {
             suspectedNodes.remove(node);
             if (leading) {
-              compare.get().ifPresent(found -> disagreementsByNode.put(node, found));
+              compare.get().ifPresent(found -> recordDisagreement(node, found));
             }
           });
     }
     return false;
   }
 
-  private String describeFork() {
+  private void recordDisagreement(String node, Disagreement disagreement) {
+disagreementsByNode.merge(node, disagreement, (known, found) -> known.hasLostBatches() ? known : found);
+}
+
+private String describeFork() {
     List<String> listed =
         new ArrayList<>(
-            disagreementsByNode.values().stream().limit(MAX_LISTED_DISAGREEMENTS).toList());
+            getDisagreements().values().stream().limit(MAX_LISTED_DISAGREEMENTS).toList());
     if (disagreementsByNode.size() > listed.size()) {
       listed.add("%d more nodes disagree".formatted(disagreementsByNode.size() - listed.size()));
     }

@@ -17,13 +17,14 @@ import java.util.stream.Stream;
  */
 public record HistoryComparison(HistoryView history, long epoch) {
   /** Compares a worker's mark and checkpoints. Those of an abandoned history do not disagree. */
-  Optional<String> compareWorker(String name, WorkerReport report) {
+  Optional<Disagreement> compareWorker(String name, WorkerReport report) {
     HistoryMark mark = report.getHistoryMark();
     if (!history.precedesResolution(mark) && !history.containsEntry(mark)) {
       return Optional.of(describeLostEntries(name, mark));
     }
     if (report.getEpoch() > epoch) {
-      return Optional.of("%s follows epoch=%d".formatted(name, report.getEpoch()));
+      return Optional.of(
+          new Disagreement("%s follows epoch=%d".formatted(name, report.getEpoch()), false));
     }
     // A deleted checkpoint can reappear at a restart, so after a resolution only marks count.
     return report.getStorage().getCheckpointsList().stream()
@@ -34,18 +35,20 @@ public record HistoryComparison(HistoryView history, long epoch) {
         .findFirst()
         .map(
             checkpoint ->
-                "%s has a checkpoint of batch=%d that the log did not publish"
-                    .formatted(name, checkpoint.getBatch()));
+                new Disagreement(
+                    "%s has a checkpoint of batch=%d that the log did not publish"
+                        .formatted(name, checkpoint.getBatch()),
+                    true));
   }
 
-  Optional<String> compareCoordinator(String name, HistoryMark mark) {
+  Optional<Disagreement> compareCoordinator(String name, HistoryMark mark) {
     return history.containsEntry(mark)
         ? Optional.empty()
         : Optional.of(describeLostEntries(name, mark));
   }
 
   /** Compares a shard's totals and commits, and the copies of its audit trail. */
-  public Optional<String> compareShard(String name, ShardStatus status) {
+  public Optional<Disagreement> compareShard(String name, ShardStatus status) {
     long committedBatch =
         status.getCommittedBatchesList().stream().mapToLong(Long::longValue).max().orElse(0);
     if (!precedesResolution(status)
@@ -56,16 +59,20 @@ public record HistoryComparison(HistoryView history, long epoch) {
             || !containsTotals(status)
             || committedBatch > history.metadata().getPlannedBatch())) {
       return Optional.of(
-          "%s is ahead of the metadata log or has other plans, with epoch=%d, published batch=%d and committed batch=%d"
-              .formatted(name, status.getEpoch(), status.getPublishedBatch(), committedBatch));
+          new Disagreement(
+              "%s is ahead of the metadata log or has other plans, with epoch=%d, published batch=%d and committed batch=%d"
+                  .formatted(name, status.getEpoch(), status.getPublishedBatch(), committedBatch),
+              !containsTotals(status)));
     }
     return streamForeignCopies(status)
         .filter(copy -> !history.precedesResolution(copy.getLastMark()))
         .findFirst()
         .map(
             copy ->
-                "the audit trail of %s on %s has a batch=%d that the log did not publish"
-                    .formatted(name, copy.getNode(), copy.getLastMark().getBatch()));
+                new Disagreement(
+                    "the audit trail of %s on %s has a batch=%d that the log did not publish"
+                        .formatted(name, copy.getNode(), copy.getLastMark().getBatch()),
+                    true));
   }
 
   boolean containsTotals(ShardStatus status) {
@@ -105,8 +112,9 @@ public record HistoryComparison(HistoryView history, long epoch) {
         .filter(copy -> !history.containsPublishedBatch(copy.getLastMark()));
   }
 
-  private static String describeLostEntries(String name, HistoryMark mark) {
-    return "%s has seen entries that the log lacks, up to batch=%d"
-        .formatted(name, mark.getBatch());
+  private Disagreement describeLostEntries(String name, HistoryMark mark) {
+    return new Disagreement(
+        "%s has seen entries that the log lacks, up to batch=%d".formatted(name, mark.getBatch()),
+        history.lacksBatch(mark));
   }
 }
