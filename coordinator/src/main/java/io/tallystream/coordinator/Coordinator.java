@@ -1,5 +1,6 @@
 package io.tallystream.coordinator;
 
+import io.tallystream.coordinator.log.LogHistory;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.context.LeaderContext;
@@ -291,6 +292,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   @Override
+public LogHistory createLogHistory() {
+return new MetadataHistory(() -> metadata, (name, mark) -> getLeader().ifPresent(current -> current.handleCommittedMark(name, mark)));
+}
+
+@Override
   public void stopLeading() {
     if (leader != null) {
       LOGGER.info("Stopped leading at plannedBatch={}", metadata.getPlannedBatch());

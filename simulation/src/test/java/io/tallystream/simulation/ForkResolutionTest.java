@@ -107,7 +107,68 @@ resolveFork();
     assertThat(statuses.get(0).obstacle()).contains("no worker has the checkpoint");
   }
 
-  private void startCluster(long seed, long checkpointIntervalMillis) {
+  @SeededTest
+void keepsTheTrueLogWhenItIsPutBackOneCoordinatorAtATime(long seed) {
+  startCluster(seed, 3_600_000);
+  List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+  produceRecords();
+  var backup = ForkTest.copyDisks(coordinators);
+  produceRecords();
+  var original = ForkTest.copyDisks(coordinators);
+  restoreDisks(backup);
+  raiseTerm();
+  waitForFork();
+
+  for (SimulatedNode node : coordinators) {
+    restoreDisks(Map.of(node, original.get(node)));
+    simulator.runFor(5_000);
+  }
+  assertBilled(produceRecords());
+}
+
+@SeededTest
+void discardsAbandonedLogWithHigherTermAtRestartOfAllNodes(long seed) {
+  startCluster(seed, 3_600_000);
+  var abandoned = resolveForkOfCoordinators(this::raiseTerm);
+  ActiveFault outage = faults.killNodes(cluster.listNodes());
+  abandoned.forEach((node, image) -> node.getHost().getDisk().restoreImage(image));
+  outage.endFault();
+
+  assertBilled(produceRecords());
+  assertThat(cluster.isFullyReplicated()).isTrue();
+}
+
+@SeededTest
+void discardsAbandonedLogWithReusedTermBesideRunningLeader(long seed) {
+  startCluster(seed, 3_600_000);
+  restoreDisks(resolveForkOfCoordinators(() -> faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault()));
+
+  assertBilled(produceRecords());
+  assertThat(cluster.isFullyReplicated()).isTrue();
+}
+
+/** Returns one coordinator's disk of the abandoned history. */
+private Map<SimulatedNode, SimulatedDisk.Image> resolveForkOfCoordinators(Runnable afterBackup) {
+  List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+  produceRecords();
+  var backup = ForkTest.copyDisks(coordinators);
+  afterBackup.run();
+  produceRecords();
+  var abandoned = ForkTest.copyDisks(coordinators.subList(2, 3));
+  restoreDisks(backup);
+  resolveFork();
+  produceRecords();
+  return abandoned;
+}
+
+private void raiseTerm() {
+  for (int index = 0; index < 8; index++) {
+    faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault();
+    simulator.runFor(3_000);
+  }
+}
+
+private void startCluster(long seed, long checkpointIntervalMillis) {
     simulator = new Simulator(seed);
     shape.putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, checkpointIntervalMillis);
     cluster = new SimulatedCluster(simulator, shape.createSpec(), new UsageTotalsModel());

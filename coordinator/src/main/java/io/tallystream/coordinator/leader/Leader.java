@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.MembershipResult;
@@ -228,7 +229,11 @@ public final class Leader {
     new ForkResolver(context, state.shards, forks).resolveFork(historyNumber);
   }
 
-  public void handleHistoryReport(String sender, WorkerReport report) {
+  public void handleCommittedMark(String coordinatorName, HistoryMark mark) {
+forks.checkCommittedMark(coordinatorName, mark);
+}
+
+public void handleHistoryReport(String sender, WorkerReport report) {
     WorkerView worker = state.workers.findWorker(sender);
     if (worker != null) {
       forks.checkIgnoredPoll(worker, report);

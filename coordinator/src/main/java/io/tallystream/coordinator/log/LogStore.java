@@ -107,6 +107,16 @@ final class LogStore implements RaftStore {
         store, store.termState, snapshot, entries.orElse(List.of()), damaged, readFailure);
   }
 
+  /** Renames the files of the log and of its snapshots, so that the next recovery finds none. */
+  static void abandonFiles(Disk disk) throws IOException {
+    for (String name : disk.listFiles()) {
+      if (name.startsWith("metadata-")) {
+        disk.renameFile(name, "abandoned-" + name);
+      }
+    }
+    disk.syncDirectory();
+  }
+
   SnapshotStore getSnapshotStore() {
     return snapshots;
   }

@@ -44,6 +44,10 @@ public interface MetadataLog {
 
     /** A heartbeat of the leader is overdue, so an election may follow. Called once per silence. */
     default void handleLeaderSilence() {}
+
+    default LogHistory createLogHistory() {
+      return new LogHistory() {};
+    }
   }
 
   /**

@@ -17,7 +17,9 @@ import io.tallystream.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -52,6 +54,8 @@ public final class RaftMetadataLog implements MetadataLog {
   private final Set<String> peersAwaitingBarrier = new HashSet<>();
   private ReplicaView view = new ReplicaView(0, Optional.empty(), Positions.ZERO, 0, 0);
   private @Nullable StateMachineDriver driver;
+  private @Nullable LogHistory history;
+  private @Nullable HistoryGuard guard;
 
   /** Set from the start until the gate opens. */
   private LogStore.@Nullable Recovered recovered;
@@ -82,18 +86,8 @@ public final class RaftMetadataLog implements MetadataLog {
   @Override
   public void start(StateMachine stateMachine) {
     driver = new StateMachineDriver(stateMachine, metrics);
-    LogStore.Recovered stored = recoverStore();
-    if (stored.damaged()) {
-      metrics.damagedRecoveries.increment();
-      LOGGER.warn("The metadata log is damaged; the leader will send the lost entries");
-    }
-    recovered = stored;
-    stored
-        .readFailure()
-        .ifPresent(
-            failure -> loop.schedule(UNREADABLE_LOG_TIMEOUT_MILLIS, () -> haltUnlessOpen(failure)));
-    int term = gate.raiseTermState(stored.termState(), stored.getLastEntry()).getTerm();
-    view = new ReplicaView(term, Optional.empty(), stored.getLastEntry(), 0, 0);
+    history = stateMachine.createLogHistory();
+    openLog();
     messenger.setHandler(
         Envelope.BodyCase.RAFT, (sender, envelope) -> handleMessage(sender, envelope.getRaft()));
     messenger.addDisconnectListener(this::handleDisconnect);
@@ -110,6 +104,7 @@ public final class RaftMetadataLog implements MetadataLog {
       loop.execute(() -> onResult.accept(false));
       return;
     }
+    getGuard().recordEntry(entry);
     Consumer<Boolean> request = getDriver().registerRequest(onResult);
     replica.appendOperation(
         getDriver().getLeadingEpoch(),
@@ -166,6 +161,46 @@ public final class RaftMetadataLog implements MetadataLog {
     return Objects.requireNonNull(driver, "start was not called");
   }
 
+  private HistoryGuard getGuard() {
+    return Objects.requireNonNull(guard, "start was not called");
+  }
+
+  private void openLog() {
+    LogStore.Recovered stored = recoverStore();
+    if (stored.damaged()) {
+      metrics.damagedRecoveries.increment();
+      LOGGER.warn("The metadata log is damaged; the leader will send the lost entries");
+    }
+    recovered = stored;
+    stored
+        .readFailure()
+        .ifPresent(
+            failure -> loop.schedule(UNREADABLE_LOG_TIMEOUT_MILLIS, () -> haltUnlessOpen(failure)));
+    int term = gate.raiseTermState(stored.termState(), stored.getLastEntry()).getTerm();
+    view = new ReplicaView(term, Optional.empty(), stored.getLastEntry(), 0, 0);
+    guard =
+        new HistoryGuard(
+            group, Objects.requireNonNull(history), stored, environment.getRandom().nextLong());
+  }
+
+  private void abandonLog(int historyNumber) {
+    String reason =
+        "The other coordinators continue history_number=%d, which this metadata log lacks"
+            .formatted(historyNumber);
+    if (replica != null) {
+      environment.haltNode(
+          new IllegalStateException(reason + "; start this node again, and it joins them"));
+      return;
+    }
+    LOGGER.warn("{}; its files are renamed to abandoned-*, and can be deleted", reason);
+    try {
+      LogStore.abandonFiles(environment.getDisk());
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot rename the abandoned metadata log", failure);
+    }
+    openLog();
+  }
+
   private LogStore.Recovered recoverStore() {
     try {
       return LogStore.recoverStore(
@@ -207,10 +242,7 @@ public final class RaftMetadataLog implements MetadataLog {
   }
 
   private void runHeartbeat() {
-    RaftProbe probe = gate.createProbe();
-    for (String peerName : gate.listProbeTargets()) {
-      sendMessage(peerName, createMessage().setProbe(probe).build());
-    }
+    sendProbes();
     if (replica != null && checkStartMillis == null) {
       checkStartMillis = loop.getMonotonicMillis();
       replica.checkResponsiveness(() -> checkStartMillis = null);
@@ -229,6 +261,22 @@ public final class RaftMetadataLog implements MetadataLog {
     for (String peerName : group.listPeerNames()) {
       sendMessage(peerName, createMessage().setPing(view.commitIndex()).build());
     }
+  }
+
+  private void sendProbes() {
+    RaftProbe gateProbe = gate.createProbe();
+    Map<String, RaftProbe> probesByPeer = new LinkedHashMap<>();
+    gate.listProbeTargets().forEach(name -> probesByPeer.put(name, gateProbe));
+    getGuard()
+        .listProbeTargets()
+        .forEach(name -> probesByPeer.putIfAbsent(name, RaftProbe.getDefaultInstance()));
+    probesByPeer.forEach(
+        (name, probe) ->
+            sendMessage(
+                name,
+                createMessage()
+                    .setProbe(probe.toBuilder().setMark(getGuard().getCommittedMark()))
+                    .build()));
   }
 
   /** A member whose Raft loop is blocked for a whole timeout stops its pings and pongs. */
@@ -250,13 +298,22 @@ public final class RaftMetadataLog implements MetadataLog {
         throw new MalformedDataException("the sender is not another coordinator");
       }
       RaftCodec.checkMessage(message);
+      if (!getGuard().admitMessage(sender, message)) {
+        return;
+      }
+      if (replica != null) {
+        message
+            .getAppend()
+            .getEntriesList()
+            .forEach(entry -> getGuard().recordEntry(ByteStrings.toSlice(entry.getPayload())));
+      }
     } catch (MalformedDataException failure) {
       metrics.droppedMessages.increment();
       LOGGER.warn("Dropped a Raft message from {}: {}", sender, failure.getMessage());
       return;
     }
     switch (message.getBodyCase()) {
-      case PROBE -> handleProbe(sender, message.getProbe());
+      case PROBE -> handleProbe(sender, message);
       case PROBE_RESPONSE -> handleProbeResponse(sender, message);
       case PING -> handlePing(sender, message);
       case PONG -> handlePong(sender, message);
@@ -264,9 +321,12 @@ public final class RaftMetadataLog implements MetadataLog {
     }
   }
 
-  private void handleProbe(String sender, RaftProbe probe) {
-    peerMonitor.markLagging(sender);
-    sendProbeResponse(sender, probe, false, view.lastEntry());
+  private void handleProbe(String sender, RaftMessage message) {
+    RaftProbe probe = message.getProbe();
+    if (probe.getNonce() != 0) {
+      peerMonitor.markLagging(sender);
+    }
+    sendProbeResponse(sender, message, false, view.lastEntry());
     int epoch = view.leadingEpoch();
     if (replica != null && probe.getBarrier() && epoch > 0 && peersAwaitingBarrier.add(sender)) {
       replica.appendOperation(
@@ -275,23 +335,34 @@ public final class RaftMetadataLog implements MetadataLog {
           index -> {
             peersAwaitingBarrier.remove(sender);
             if (index != null) {
-              sendProbeResponse(sender, probe, true, Positions.createPosition(epoch, index));
+              sendProbeResponse(sender, message, true, Positions.createPosition(epoch, index));
             }
           });
     }
   }
 
   private void sendProbeResponse(
-      String peerName, RaftProbe probe, boolean barrier, RaftPosition position) {
+      String peerName, RaftMessage probe, boolean barrier, RaftPosition position) {
     RaftProbeResponse.Builder response =
-        RaftProbeResponse.newBuilder()
-            .setNonce(probe.getNonce())
+        getGuard()
+            .answerProbe(peerName, probe)
+            .setLeading(getDriver().getLeadingEpoch() > 0)
+            .setNonce(probe.getProbe().getNonce())
             .setBarrier(barrier)
             .setPosition(position);
     sendMessage(peerName, createMessage().setProbeResponse(response).build());
   }
 
   private void handleProbeResponse(String sender, RaftMessage message) {
+    RaftProbeResponse response = message.getProbeResponse();
+    if (response.getProbeStartNonce() != getGuard().getStartNonce()) {
+      return;
+    }
+    if (getGuard().handleResponse(sender, message, replica != null)
+        && view.lastEntry().getIndex() > 0) {
+      abandonLog(response.getHistoryNumber());
+      return;
+    }
     // Unreadable entries are given up only once a quorum of the other members has replaced them.
     if (recovered != null
         && recovered.readFailure().isPresent()
@@ -299,7 +370,11 @@ public final class RaftMetadataLog implements MetadataLog {
       return;
     }
     boolean wasOpen = gate.isOpen();
-    gate.handleResponse(sender, message.getTerm(), message.getProbeResponse());
+    // A log that lacks this member's committed entries is behind it or of another history.
+    gate.handleResponse(
+        sender,
+        message.getTerm(),
+        response.getContainsMark() ? response : response.toBuilder().clearPosition().build());
     if (!wasOpen && gate.isOpen() && message.getProbeResponse().getBarrier()) {
       metrics.barriers.increment();
     }
@@ -356,7 +431,9 @@ public final class RaftMetadataLog implements MetadataLog {
     messenger.sendMessage(
         peerName,
         bulk ? Priority.SPARE_COPY : Priority.CONTROL,
-        Envelope.newBuilder().setRaft(message).build());
+        Envelope.newBuilder()
+            .setRaft(message.toBuilder().setStartNonce(getGuard().getStartNonce()))
+            .build());
   }
 
   private final class ReplicaListener implements RaftReplica.Listener {

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.history;
 
+import java.util.TreeSet;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.WorkerView;
@@ -49,7 +50,10 @@ public final class ForkDetector {
 
   private final Map<String, WorkerReport> reportsByWorker = new TreeMap<>();
   private final StartVerifier verifier;
-  private boolean resolving;
+  private final Set<String> divergedFollowers = new TreeSet<>();
+private int maxCoordinatorHistoryNumber;
+private boolean needsEntryAfterResolution;
+private boolean resolving;
   private boolean loggingEvidence;
 
   public ForkDetector(LeaderContext context, ClusterState state) {
@@ -57,7 +61,8 @@ public final class ForkDetector {
     history = new HistoryView(context.metadata);
     verifier = new StartVerifier(context, state);
     comparison = new HistoryComparison(history, context.epoch);
-    ForkEvidence logged = getLoggedEvidence();
+    needsEntryAfterResolution = history.getResolution().getHistoryNumber() > context.metadata.getLastHeader().getHistoryNumber();
+ForkEvidence logged = getLoggedEvidence();
 logged.getDisagreementsByNodeMap().forEach((node, description) -> disagreementsByNode.put(node, new Disagreement(description, logged.getNodesWithLostBatchesList().contains(node))));
     // A leader is compared with the log by applying it, and sends itself no report.
     context.getLogStatus().leader().ifPresent(this::forgetCopy);
@@ -106,6 +111,11 @@ return descriptions; }
 
   /** Brings the logged evidence and the alarm up to date. */
   public void reportFork() {
+if (needsEntryAfterResolution) {
+// Only a later branch shows a restarted coordinator that the resolution is committed.
+needsEntryAfterResolution = false;
+context.appendEntryAtFork(MetadataEntry.newBuilder().setForkEvidence(getLoggedEvidence()), () -> {});
+}
     logEvidenceIfChanged();
 verifier.updateAlarm(isForked());
  if (isForked()) {
@@ -152,9 +162,35 @@ List<CheckpointRef> checkpoints = report.getStorage().getCheckpointsList();
     }
   }
 
-  public void checkCoordinator(String name, HistoryMark mark) {
-    checkCopy(name, () -> comparison.compareCoordinator(name, mark));
-  }
+  /** Receives the last entry that a follower has applied. */
+public void checkCoordinator(String name, HistoryMark mark) {
+if (checkCopy(name, () -> comparison.compareCoordinator(name, mark))) {
+divergedFollowers.remove(name);
+} else {
+divergedFollowers.add(name);
+}
+}
+
+/**
+ * Receives the mark of a coordinator that follows no leader who lacks it. After a resolution, that
+ * coordinator discards its log.
+ */
+public void checkCommittedMark(String name, HistoryMark mark) {
+if (!history.containsEntry(mark) && !history.precedesResolution(mark)) {
+divergedFollowers.remove(name);
+maxCoordinatorHistoryNumber = Math.max(maxCoordinatorHistoryNumber, mark.getHistoryNumber());
+checkCopy(name, () -> comparison.compareCoordinator(name, mark));
+}
+}
+
+/** Returns a follower that has applied entries of another history, and so applies no more. */
+Optional<String> findDivergedFollower() {
+return divergedFollowers.stream().findFirst();
+}
+
+int getMaxCoordinatorHistoryNumber() {
+return maxCoordinatorHistoryNumber;
+}
 
   /** Returns whether the shard agrees with the log, and holds nothing of an abandoned history. */
   public boolean checkShard(String name, ShardStatus status) {

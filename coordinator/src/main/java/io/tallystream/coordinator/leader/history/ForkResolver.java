@@ -54,7 +54,7 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
         || !forks.startResolution()) {
       return;
     }
-    int maxNumber = historyNumber;
+    int maxNumber = Math.max(historyNumber, forks.getMaxCoordinatorHistoryNumber());
     long maxEpoch = context.epoch;
     for (WorkerReport report : forks.getWorkerReports()) {
       maxNumber = Math.max(maxNumber, report.getHistoryMark().getHistoryNumber());
@@ -78,10 +78,7 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
 
   private Optional<String> findUnresolvableReason() {
     Optional<String> coordinator =
-        context.cluster.getNodes(Role.COORDINATOR).stream()
-            .map(NodeSpec::name)
-            .filter(forks.getDisagreements()::containsKey)
-            .findFirst()
+        forks.findDivergedFollower()
             .or(
                 () ->
                     context

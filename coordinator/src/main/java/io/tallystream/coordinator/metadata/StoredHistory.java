@@ -1,0 +1,72 @@
+package io.tallystream.coordinator.metadata;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.MetadataSnapshot;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a stored metadata log shows of its history before it is applied.
+ *
+ * @param committedMark the last entry that is certainly committed; its batch is a lower bound
+ * @param historyNumber that of the last resolution, committed or not
+ * @param entryCountsByBranch includes the entries that may be uncommitted
+ */
+public record StoredHistory(
+    HistoryMark committedMark, int historyNumber, Map<Integer, Long> entryCountsByBranch) {
+  /**
+   * The commit index is not stored, but a leader starts its branch only after committed entries,
+   * and logs a publish intent only for a committed allocation.
+   */
+  public static StoredHistory readHistory(List<ByteSlice> snapshotChunks, List<ByteSlice> entries) {
+    MetadataSnapshot snapshot =
+        snapshotChunks.isEmpty()
+            ? MetadataSnapshot.getDefaultInstance()
+            : ByteStrings.parseMessage(MetadataSnapshot.parser(), snapshotChunks.get(0));
+    HistoryChain chain = new HistoryChain();
+    chain.readSnapshot(snapshot.getHistory(), snapshot.getIntentBatch() + snapshot.getPlanCount());
+    // An upper bound, since allocations may be ignored. An intent then marks an earlier entry.
+    long plannedBatch = chain.getLastBranch().getLastBatch();
+    long intentBatch = snapshot.getIntentBatch();
+    HistoryMark committedMark = createMark(chain, intentBatch);
+    Map<Long, HistoryMark> marksByBatch = new HashMap<>();
+    for (ByteSlice encoded : entries) {
+      MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
+      HistoryMark previousMark = createMark(chain, intentBatch);
+      if (!chain.applyLink(entry)) {
+        break;
+      }
+      if (chain.getLastBranch().getId() != previousMark.getBranchId()) {
+        committedMark = previousMark;
+        marksByBatch.clear();
+      }
+      if (entry.hasAllocation()) {
+        marksByBatch.put(++plannedBatch, createMark(chain, intentBatch));
+      } else if (entry.hasPublishIntent() && entry.getPublishIntent() > intentBatch) {
+        intentBatch = entry.getPublishIntent();
+        committedMark = marksByBatch.getOrDefault(intentBatch, committedMark);
+      } else if (entry.hasForkResolution()) {
+        chain.applyResolution(entry.getForkResolution());
+      }
+    }
+    Map<Integer, Long> entryCountsByBranch = new HashMap<>();
+    chain
+        .getBranches()
+        .forEach(branch -> entryCountsByBranch.put(branch.getId(), branch.getEntryCount()));
+    return new StoredHistory(
+        committedMark, chain.getResolution().getHistoryNumber(), entryCountsByBranch);
+  }
+
+  private static HistoryMark createMark(HistoryChain chain, long batch) {
+    return HistoryMark.newBuilder()
+        .setHistoryNumber(chain.getResolution().getHistoryNumber())
+        .setBranchId(chain.getLastBranch().getId())
+        .setEntryCount(chain.getLastBranch().getEntryCount())
+        .setBatch(batch)
+        .build();
+  }
+}
