@@ -21,6 +21,7 @@ import picocli.CommandLine.Command;
       ClusterRemoveWorkerCommand.class,
       ClusterResumeCommand.class,
       ClusterResolveForkCommand.class,
+      ClusterEndHoldCommand.class,
       ClusterExportRecordsCommand.class,
     })
 final class ClusterCommand {}

@@ -1,11 +1,12 @@
 package io.tallystream.cli;
 
-import java.util.Optional;
 import io.tallystream.cluster.ClusterRecovery;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.proto.ForkResolution;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,15 +36,20 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
     HistoryStatus fork = recovery.waitForResolvableFork();
     fork.disagreements().forEach(disagreement -> progress.printf("%s.%n", disagreement));
     progress.printf(
-        "Job upgrades, lookup table loads, period closes and dismissals after batch %d are abandoned too, and the records that the workers still hold are billed without them.%n",
+        "Job upgrades, lookup table loads, period closes and dismissals after batch %d are abandoned too.%n",
         fork.batch());
     confirmation.requireConfirmation(
         "The totals will return to batch %d of the metadata log, and later records must be sent again. Abandon these copies?"
             .formatted(fork.batch()),
         progress);
-    exportOptions.exportRecords(config, Optional.of(fork), progress);
-    recovery.resolveFork(fork.historyNumber());
+    ForkResolution resolution =
+        exportOptions.exportRecords(config, Optional.of(fork), progress).resolution();
+    recovery.resolveFork(fork.historyNumber(), resolution);
     progress.println("The fork is resolved. Send the exported records; each id is billed once.");
+    if (resolution.hasHold()) {
+      progress.println(
+          "Billing is held. Repeat the abandoned commands, have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold.");
+    }
     return ExitCode.SUCCESS;
   }
 }

@@ -1,15 +1,15 @@
 package io.tallystream.cli;
 
-import io.tallystream.protocol.IntervalSet;
-import io.tallystream.protocol.HistoryStatus;
-import java.util.Optional;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.RecordExporter;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.IntervalSet;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The options and the output of the commands that export from data directories. */
@@ -26,7 +26,9 @@ final class ExportOptions {
       description = "Continue although some nodes' data directories are not on this machine.")
   private boolean skipMissing;
 
-  void exportRecords(ClusterConfig config, Optional<HistoryStatus> leaderHistory, PrintWriter progress) throws IOException {
+  RecordExporter.Summary exportRecords(
+      ClusterConfig config, Optional<HistoryStatus> leaderHistory, PrintWriter progress)
+      throws IOException {
     RecordExporter exporter = new RecordExporter(config, leaderHistory);
     List<String> missingNodes = exporter.listMissingNodes();
     if (!missingNodes.isEmpty() && !skipMissing) {
@@ -41,9 +43,11 @@ final class ExportOptions {
         summary.recordCount(),
         summary.publishedBatch());
     if (summary.excludedCount() > 0) {
-progress.printf("%s: %d records whose id another record has, or that a correction replaces; do not send them.%n", outputDirectory.resolve(RecordExporter.EXCLUDED_FILE), summary.excludedCount());
-}
-if (summary.abandonedIdCount() > 0 || summary.rejectCount() > 0) {
+      progress.printf(
+          "%s: %d records whose id another record has, or that a correction replaces; do not send them.%n",
+          outputDirectory.resolve(RecordExporter.EXCLUDED_FILE), summary.excludedCount());
+    }
+    if (summary.abandonedIdCount() > 0 || summary.rejectCount() > 0) {
       progress.printf(
           "%s: the ids of the %d records in abandoned batches; the senders must resend any that %s lacks.%n",
           outputDirectory.resolve(RecordExporter.IDS_FILE),
@@ -53,9 +57,16 @@ if (summary.abandonedIdCount() > 0 || summary.rejectCount() > 0) {
           "%s: %d rejects of abandoned batches.%n",
           outputDirectory.resolve(RecordExporter.REJECTS_FILE), summary.rejectCount());
     }
-for (IntervalSet.Interval batches : summary.unlistedBatches()) {
-progress.printf("The export may be incomplete: no audit trail lists the abandoned batches %d to %d, and workers may have deleted their records. Every sender must resend %s.%n",
- batches.start(), batches.end() - 1, summary.publishedTime().map(time -> "all records that were not yet billed at " + time).orElse("all records that are not billed"));
-}
+    for (IntervalSet.Interval batches : summary.unlistedBatches()) {
+      progress.printf(
+          "The export may be incomplete: no audit trail lists the abandoned batches %d to %d, and workers may have deleted their records. Every sender must resend %s.%n",
+          batches.start(),
+          batches.end() - 1,
+          summary
+              .publishedTime()
+              .map(time -> "all records that were not yet billed at " + time)
+              .orElse("all records that are not billed"));
+    }
+    return summary;
   }
 }

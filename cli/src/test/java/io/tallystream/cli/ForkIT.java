@@ -1,9 +1,9 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.Json;
 import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.cluster.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -86,42 +86,111 @@ class ForkIT {
   }
 
   @Test
-void exportsRelativeToTheContinuingLogAndNamesWhatIsMissing() throws Exception {
-  try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
-    cluster.createCluster("--workers", 3, "--set", "checkpoint_interval_millis=1000");
-    cluster.postCsvRows("worker-0", "1,1,0,01,2026-11-05T10:00:00Z,1,0\n");
-    cluster.waitForTotals("01", 1, 0, 1);
-    // Each start raises the term, so that this log stays more recent than a new one.
-    for (int index = 0; index < 2; index++) {
+  void exportsRelativeToTheContinuingLogAndNamesWhatIsMissing() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--workers", 3, "--set", "checkpoint_interval_millis=1000");
+      cluster.postCsvRows("worker-0", "1,1,0,01,2026-11-05T10:00:00Z,1,0\n");
+      cluster.waitForTotals("01", 1, 0, 1);
+      // Each start raises the term, so that this log stays more recent than a new one.
+      for (int index = 0; index < 2; index++) {
+        cluster.runClusterCommand("stop").requireSuccess();
+        cluster.runClusterCommand("start").requireSuccess();
+      }
+
+      cluster.postCsvRows("worker-0", "1,1,0,01,2026-11-05T10:00:00Z,777,0\n");
+      // Batch 2 excludes that record, and batch 3 rejects it.
+      ClusterFixture.waitUpToTimeout()
+          .until(
+              () ->
+                  Json.parseJson(cluster.getPath("coordinator-0", "/v1/status").body())
+                          .path("released_batch")
+                          .asLong()
+                      >= 3);
       cluster.runClusterCommand("stop").requireSuccess();
-      cluster.runClusterCommand("start").requireSuccess();
+
+      runShell(
+          cluster,
+          "mv data/coordinator-2 data/worker-2 . && mkdir data/coordinator-2 && rm data/coordinator-[01]/* data/ledger-*/* && sed -i.original /worker-2/d cluster.conf");
+      assertThat(
+              cluster
+                  .runClusterCommand("export-records", "--output", directory.resolve("rescued"))
+                  .errors())
+          .contains("lacks the data directories of [worker-2]");
+      runShell(cluster, "mv worker-2 data && mv cluster.conf.original cluster.conf");
+      assertThat(
+              cluster
+                  .runClusterCommand("export-records", "--output", directory.resolve("rescued"))
+                  .errors())
+          .contains("incomplete: no audit trail lists the abandoned batches 1 to");
+
+      runShell(cluster, "rmdir data/coordinator-2 && mv coordinator-2 data");
+      cluster.openCluster().getConfig().spec().nodes().stream()
+          .filter(node -> !node.name().equals("coordinator-2"))
+          .forEach(node -> cluster.openCluster().startNode(node.name()));
+      cluster.runClusterCommand("resume", "--without", "coordinator-2", "--yes").requireSuccess();
+      cluster
+          .runClusterCommand("resolve-fork", "--output", directory.resolve("abandoned"), "--yes")
+          .requireSuccess();
+      assertThat(Files.readAllLines(directory.resolve("abandoned/records.csv")).stream().skip(1))
+          .singleElement()
+          .asString()
+          .doesNotContain("777");
+      assertThat(Files.readString(directory.resolve("abandoned/excluded-records.csv")))
+          .contains(",777,0,sequence_conflict");
     }
-    
-    cluster.postCsvRows("worker-0", "1,1,0,01,2026-11-05T10:00:00Z,777,0\n");
-    // Batch 2 excludes that record, and batch 3 rejects it.
-ClusterFixture.waitUpToTimeout().until(() -> Json.parseJson(cluster.getPath("coordinator-0", "/v1/status").body()).path("released_batch").asLong() >= 3);
-    cluster.runClusterCommand("stop").requireSuccess();
-
-    runShell(cluster, "mv data/coordinator-2 data/worker-2 . && mkdir data/coordinator-2 && rm data/coordinator-[01]/* data/ledger-*/* && sed -i.original /worker-2/d cluster.conf");
-    assertThat(cluster.runClusterCommand("export-records", "--output", directory.resolve("rescued")).errors())
-        .contains("lacks the data directories of [worker-2]");
-    runShell(cluster, "mv worker-2 data && mv cluster.conf.original cluster.conf");
-    assertThat(cluster.runClusterCommand("export-records", "--output", directory.resolve("rescued")).errors())
-        .contains("incomplete: no audit trail lists the abandoned batches 1 to");
-
-    runShell(cluster, "rmdir data/coordinator-2 && mv coordinator-2 data");
-    cluster.openCluster().getConfig().spec().nodes().stream()
-        .filter(node -> !node.name().equals("coordinator-2"))
-        .forEach(node -> cluster.openCluster().startNode(node.name()));
-    cluster.runClusterCommand("resume", "--without", "coordinator-2", "--yes").requireSuccess();
-    cluster.runClusterCommand("resolve-fork", "--output", directory.resolve("abandoned"), "--yes").requireSuccess();
-    assertThat(Files.readAllLines(directory.resolve("abandoned/records.csv")).stream().skip(1))
-        .singleElement().asString().doesNotContain("777");
-    assertThat(Files.readString(directory.resolve("abandoned/excluded-records.csv"))).contains(",777,0,sequence_conflict");
   }
-}
 
-private static void runShell(ClusterFixture cluster, String script) {
+  @Test
+  void holdsBillingUntilTheExportIsSentAndStopsTheChangeFeed() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster(
+          "--workers", 2, "--job", "period-totals", "--set", "checkpoint_interval_millis=3600000");
+      cluster.runClusterCommand("stop").requireSuccess();
+      runShell(cluster, "cp -a data night");
+      cluster.runClusterCommand("start").requireSuccess();
+      Path cycleDays =
+          Files.writeString(directory.resolve("days.csv"), "subscriber_id,cycle_day\n200,15\n");
+      runTally("job", "load", "cycle_days", cycleDays, "-d", cluster.directory).requireSuccess();
+      cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,7,0\n");
+      assertThat(waitForRow(cluster)).contains("2024-03-15");
+      Object[] followCommand = {
+        "ledger",
+        "follow",
+        "--from-batch",
+        1,
+        "--to-batch",
+        2,
+        "--cursor",
+        directory.resolve("cursor"),
+        "-d",
+        cluster.directory
+      };
+      runTally(followCommand).requireSuccess();
+      cluster.runClusterCommand("stop").requireSuccess();
+
+      runShell(cluster, "rm -r data/coordinator-* && cp -a night/coordinator-* data");
+      assertThat(cluster.runClusterCommand("start").errors()).contains("has forked");
+      cluster
+          .runClusterCommand("resolve-fork", "--output", directory.resolve("abandoned"), "--yes")
+          .requireSuccess();
+      runTally("job", "load", "cycle_days", cycleDays, "-d", cluster.directory).requireSuccess();
+      assertThat(cluster.runClusterCommand("status").output()).contains("stored but not billed");
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRow(cluster)).contains("2024-03-15");
+      cluster.runClusterCommand("end-hold").requireSuccess();
+      assertThat(runTally(followCommand).errors()).contains("no longer in the ledger's history");
+    }
+  }
+
+  private static String waitForRow(ClusterFixture cluster) {
+    return ClusterFixture.waitUpToTimeout()
+        .until(
+            () -> cluster.getPath("ledger-0", "/v1/totals").body(),
+            body -> body.contains("subscriber_id"));
+  }
+
+  private static void runShell(ClusterFixture cluster, String script) {
     Tally.runProcess(new ProcessBuilder("sh", "-c", script).directory(cluster.directory.toFile()))
         .requireSuccess();
   }

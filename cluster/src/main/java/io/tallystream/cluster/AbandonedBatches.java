@@ -1,23 +1,31 @@
 package io.tallystream.cluster;
 
-import io.tallystream.cluster.RecordIdSet.StreamKey;
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
-import io.tallystream.protocol.CorrectionIds;
-import java.util.function.BiPredicate;
-import java.util.List;
-import io.tallystream.ledger.store.EncodedRowsCodec;
-import io.tallystream.protocol.proto.PartitionRows;
-import io.tallystream.protocol.proto.HistoryMark;
-import java.util.HashSet;
-import java.util.Set;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.Schema;
+import io.tallystream.cluster.RecordIdSet.StreamKey;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.ledger.audit.StoredAudit;
-import io.tallystream.api.data.KeyHash;
-import io.tallystream.api.data.Columns;
+import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.BillingHold;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.HistoryUpdate;
+import io.tallystream.protocol.proto.JobChanges;
+import io.tallystream.protocol.proto.PartitionRows;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import io.tallystream.api.data.Schema;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
 /** Collects what the audit trails say about the batches that the metadata log lacks. */
 final class AbandonedBatches {
   private final Schema rejectSchema;
@@ -25,6 +33,7 @@ final class AbandonedBatches {
   private final RecordIdSet rejectedIds = new RecordIdSet();
   private final LongSet conflictHashes = new LongOpenHashSet();
   private final IntervalSet listedBatches = new IntervalSet();
+  private final Set<Optional<JobChanges>> jobChanges = new HashSet<>();
   private long lastBatch;
   private long rejectCount;
 
@@ -35,16 +44,22 @@ final class AbandonedBatches {
   /** Hashes the id and the values of a row of the reject schema. */
   static long hashRecord(Columns rows, int row) {
     long[] hash = new long[1];
-    KeyHash.hashRows(rows, rows.getSchema().getFieldCount() - 1, row, 1, KeyHash.PARTITION_SEED, hash);
+    KeyHash.hashRows(
+        rows, rows.getSchema().getFieldCount() - 1, row, 1, KeyHash.PARTITION_SEED, hash);
     return hash[0];
   }
 
-  /** Returns a visitor for all copies of one shard's audit trail, which writes each batch's rejects once. */
+  /**
+   * Returns a visitor for all copies of one shard's audit trail, which writes each batch's rejects
+   * once.
+   */
   StoredAudit.Visitor createVisitor(RowWriter rejectWriter) {
     Set<HistoryMark> visitedMarks = new HashSet<>();
     return (mark, summary, runs, entries) -> {
       if (summary.isPresent()) {
         ids.addRuns(runs);
+        jobChanges.add(
+            summary.filter(BatchSummary::hasJobChanges).map(BatchSummary::getJobChanges));
         listedBatches.addInterval(mark.getBatch(), mark.getBatch() + 1);
         lastBatch = Math.max(lastBatch, mark.getBatch());
       }
@@ -56,6 +71,34 @@ final class AbandonedBatches {
         }
       }
     };
+  }
+
+  /** Adds what a worker last learned of the abandoned history. */
+  void addUpdate(HistoryUpdate update) {
+    jobChanges.add(
+        Optional.of(update).filter(HistoryUpdate::hasJobChanges).map(HistoryUpdate::getJobChanges));
+    // Without a stored release, any batch that the worker saw may have been released.
+    lastBatch =
+        Math.max(
+            lastBatch,
+            update.hasReleasedBatch() ? update.getReleasedBatch() : update.getMark().getBatch());
+  }
+
+  /** Returns a hold if these batches changed the job of {@code metadata}, or if that is unknown. */
+  Optional<BillingHold> findHold(Metadata metadata) {
+    if (!jobChanges.stream()
+        .allMatch(
+            changes ->
+                changes.isPresent()
+                    && changes.get().getTableLoadBatch() <= metadata.getIntentBatch())) {
+      return Optional.of(BillingHold.getDefaultInstance());
+    }
+    return jobChanges.stream()
+        .flatMap(Optional::stream)
+        .map(JobChanges::getVersionNumber)
+        .max(Comparator.naturalOrder())
+        .filter(number -> number > metadata.getJobRegistry().getVersion().getNumber())
+        .map(number -> BillingHold.newBuilder().setUntilJobVersionNumber(number).build());
   }
 
   RecordIdSet getIds() {
@@ -71,20 +114,21 @@ final class AbandonedBatches {
     return !conflictHashes.isEmpty() && conflictHashes.contains(hashRecord(rows, row));
   }
 
-  /** Returns the batches after {@code loggedBatch} whose ids are unknown, up to at least {@code releasedBatch}. */
-  List<IntervalSet.Interval> listUnlistedBatches(long loggedBatch, long releasedBatch) {
-    return listedBatches.listAbsent(loggedBatch + 1, Math.max(loggedBatch, Math.max(lastBatch, releasedBatch)) + 1);
+  /** Returns the batches after {@code loggedBatch} whose ids are unknown. */
+  List<IntervalSet.Interval> listUnlistedBatches(long loggedBatch) {
+    return listedBatches.listAbsent(loggedBatch + 1, Math.max(loggedBatch, lastBatch) + 1);
   }
 
   /** Removes the ids that senders must not resend, because a correction has replaced the record. */
   void removeCorrectedIds(BiPredicate<StreamKey, Long> isCorrected) {
     // A correction may be corrected in turn, so no id is removed until all are tested.
     RecordIdSet correctedIds = new RecordIdSet();
-    rejectedIds.visitIds((stream, sequence) -> {
-      if (isCorrected.test(stream, sequence)) {
-        correctedIds.addIds(stream, sequence, 1);
-      }
-    });
+    rejectedIds.visitIds(
+        (stream, sequence) -> {
+          if (isCorrected.test(stream, sequence)) {
+            correctedIds.addIds(stream, sequence, 1);
+          }
+        });
     correctedIds.visitIds(ids::removeId);
   }
 
@@ -94,7 +138,8 @@ final class AbandonedBatches {
       if (CorrectionIds.getReason(rejects, row).equals(JobSchemas.CONFLICT_REASON)) {
         conflictHashes.add(hashRecord(rejects, row));
       } else {
-        rejectedIds.addIds(StreamKey.fromRow(rejects, row), rejects.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
+        rejectedIds.addIds(
+            StreamKey.fromRow(rejects, row), rejects.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
       }
     }
   }

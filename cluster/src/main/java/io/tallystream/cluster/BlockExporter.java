@@ -1,25 +1,29 @@
 package io.tallystream.cluster;
 
-import io.tallystream.cluster.RecordIdSet.StreamKey;
-import io.tallystream.protocol.FrameRange;
-import io.tallystream.protocol.SegmentId;
-import io.tallystream.engine.BlockRecords;
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.IntervalSet;
-import io.tallystream.coordinator.metadata.SegmentBlocks;
-import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.api.data.Columns;
-import io.tallystream.formats.RowWriter;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import java.util.HashMap;
-import java.util.Map;
 import io.tallystream.api.data.JobSchemas;
-import java.io.IOException;
+import io.tallystream.cluster.RecordIdSet.StreamKey;
+import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.engine.BlockRecords;
+import io.tallystream.formats.RowWriter;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.worker.storage.StoredBlocks;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
- * Exports the unpublished records of the workers' blocks, so that sending them bills each usage once.
- * A record whose id belongs to another one, or whose correction exists, is written separately.
+ * Exports the unpublished records of the workers' blocks, so that sending them bills each usage
+ * once. A record whose id belongs to another one, or whose correction exists, is written
+ * separately.
  */
 final class BlockExporter {
   private static final String CORRECTED_REASON = "corrected";
@@ -43,10 +47,15 @@ final class BlockExporter {
   private final RecordIdSet repeatedIds = new RecordIdSet();
   private final RecordIdSet writtenRepeatedIds = new RecordIdSet();
   private final Map<StreamKey, Long2LongMap> candidatesByStream = new HashMap<>();
+  private final SegmentBlocks supersededBlocks = new SegmentBlocks();
   private long recordCount;
   private long excludedCount;
 
-  BlockExporter(JobSchemas schemas, PublishedInput published, AbandonedBatches abandoned, BlockSource source) {
+  BlockExporter(
+      JobSchemas schemas,
+      PublishedInput published,
+      AbandonedBatches abandoned,
+      BlockSource source) {
     this.schemas = schemas;
     this.published = published;
     this.abandoned = abandoned;
@@ -55,6 +64,11 @@ final class BlockExporter {
 
   long getRecordCount() {
     return recordCount;
+  }
+
+  /** Returns the blocks with a rejected record that could be billed if they were planned again. */
+  List<BlockInterval> listSupersededBlocks() {
+    return supersededBlocks.listBlocks();
   }
 
   long getExcludedCount() {
@@ -67,17 +81,30 @@ final class BlockExporter {
     if (!repeatedIds.isEmpty()) {
       visitDistinctBlocks(true, this::rankCandidates);
     }
-    visitDistinctBlocks(false, (segment, index, block) -> writeBlock(block, recordWriter, excludedWriter));
+    visitDistinctBlocks(
+        false,
+        (segment, index, block) ->
+            writeBlock(
+                new IntervalSet.Interval(index, index + 1).toBlockInterval(segment),
+                block,
+                recordWriter,
+                excludedWriter));
   }
 
   /** Returns whether the record with this id was sent again as a correction. */
-  boolean isCorrected(StreamKey stream, long sequence) { return CorrectionIds.listPossibleIds(stream.streamId(), sequence).stream().anyMatch(id -> isKnownId(new StreamKey(stream.siteId(), id.streamId()), id.sequence()));
+  boolean isCorrected(StreamKey stream, long sequence) {
+    return CorrectionIds.listPossibleIds(stream.streamId(), sequence).stream()
+        .anyMatch(id -> isKnownId(new StreamKey(stream.siteId(), id.streamId()), id.sequence()));
   }
 
-  private boolean isKnownId(StreamKey stream, long sequence) { return storedIds.containsId(stream, sequence) || abandoned.getIds().containsId(stream, sequence) || published.containsId(stream, sequence);
+  private boolean isKnownId(StreamKey stream, long sequence) {
+    return storedIds.containsId(stream, sequence)
+        || abandoned.getIds().containsId(stream, sequence)
+        || published.containsId(stream, sequence);
   }
 
-  private void visitDistinctBlocks(boolean includesPublished, StoredBlocks.Visitor visitor) throws IOException {
+  private void visitDistinctBlocks(boolean includesPublished, StoredBlocks.Visitor visitor)
+      throws IOException {
     SegmentBlocks visited = new SegmentBlocks();
     source.visitBlocks(
         (segment, index, block) -> {
@@ -111,7 +138,15 @@ final class BlockExporter {
         continue;
       }
       int rank = UNDECIDED_RANK;
-      if (published.isOriginal(new FrameRange(segment, index, records.recordIndexes().get(row), 1, stream.siteId(), stream.streamId(), sequence))) {
+      if (published.isOriginal(
+          new FrameRange(
+              segment,
+              index,
+              records.recordIndexes().get(row),
+              1,
+              stream.siteId(),
+              stream.streamId(),
+              sequence))) {
         rank = ACCEPTED_RANK;
       } else if (published.containsId(stream, sequence) || abandoned.isConflict(rows, row)) {
         rank = REJECTED_RANK;
@@ -123,7 +158,9 @@ final class BlockExporter {
     }
   }
 
-  private void writeBlock(ByteSlice block, RowWriter recordWriter, RowWriter excludedWriter) throws IOException {
+  private void writeBlock(
+      BlockInterval location, ByteSlice block, RowWriter recordWriter, RowWriter excludedWriter)
+      throws IOException {
     Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
     Columns records = new Columns(rows.getSchema(), rows.getRowCount());
     Columns excluded = new Columns(rows.getSchema(), 0);
@@ -134,7 +171,8 @@ final class BlockExporter {
       if (repeatedIds.containsId(stream, sequence)) {
         reason = compareWithCandidate(rows, row, getCandidates(stream).get(sequence));
         if (reason.isEmpty()) {
-          if (published.containsId(stream, sequence) || writtenRepeatedIds.containsId(stream, sequence)) {
+          if (published.containsId(stream, sequence)
+              || writtenRepeatedIds.containsId(stream, sequence)) {
             continue;
           }
           writtenRepeatedIds.addIds(stream, sequence, 1);
@@ -148,8 +186,13 @@ final class BlockExporter {
       if (reason.isEmpty()) {
         records.appendRow(rows, row);
       } else {
+        if (reason.equals(CORRECTED_REASON)
+            || (abandoned.isConflict(rows, row) && !published.containsId(stream, sequence))) {
+          supersededBlocks.addBlocks(location);
+        }
         excluded.appendRow(rows, row);
-        excluded.setString(rows.getSchema().getFieldCount() - 1, excluded.getRowCount() - 1, reason);
+        excluded.setString(
+            rows.getSchema().getFieldCount() - 1, excluded.getRowCount() - 1, reason);
       }
     }
     recordWriter.writeRows(records);
@@ -158,12 +201,18 @@ final class BlockExporter {
     excludedCount += excluded.getRowCount();
   }
 
-  /** Returns the reason to exclude a row, which is empty if it equals the record that has its id. */
+  /**
+   * Returns the reason to exclude a row, which is empty if it equals the record that has its id.
+   */
   private String compareWithCandidate(Columns rows, int row, long candidate) {
     if ((candidate & RANK_MASK) == REJECTED_RANK) {
-      return abandoned.isConflict(rows, row) ? JobSchemas.CONFLICT_REASON : JobSchemas.UNVERIFIED_REASON;
+      return abandoned.isConflict(rows, row)
+          ? JobSchemas.CONFLICT_REASON
+          : JobSchemas.UNVERIFIED_REASON;
     }
-    return ((candidate ^ AbandonedBatches.hashRecord(rows, row)) & ~RANK_MASK) == 0 ? "" : JobSchemas.CONFLICT_REASON;
+    return ((candidate ^ AbandonedBatches.hashRecord(rows, row)) & ~RANK_MASK) == 0
+        ? ""
+        : JobSchemas.CONFLICT_REASON;
   }
 
   private Long2LongMap getCandidates(StreamKey stream) {

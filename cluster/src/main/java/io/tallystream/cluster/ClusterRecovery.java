@@ -6,6 +6,7 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.runtime.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,11 +133,11 @@ public final class ClusterRecovery {
   }
 
   /** Returns once the end of history {@code historyNumber} is logged. */
-  public void resolveFork(int historyNumber) {
+  public void resolveFork(int historyNumber, ForkResolution request) {
     if (!Polling.waitUntil(
         TIMEOUT,
         () -> {
-          history.requestResolution(historyNumber);
+          history.requestResolution(historyNumber, request);
           return history
               .readHistory()
               .filter(status -> status.historyNumber() > historyNumber)
@@ -145,6 +146,15 @@ public final class ClusterRecovery {
       throw new ClusterException(
           "the fork is not resolved after %d s; see tally cluster status"
               .formatted(TIMEOUT.toSeconds()));
+    }
+  }
+
+  /** Returns once billing is not held. */
+  public void endHold() {
+    if (!Polling.waitUntil(REPORT_TIMEOUT, history::requestHoldEnd)) {
+      throw new ClusterException(
+          "no leader confirmed the end of the hold within %d s"
+              .formatted(REPORT_TIMEOUT.toSeconds()));
     }
   }
 

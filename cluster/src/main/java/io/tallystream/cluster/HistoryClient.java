@@ -4,8 +4,11 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.runtime.Principal;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Asks the coordinators about the cluster's history. */
@@ -23,6 +26,13 @@ public final class HistoryClient {
     this.client = client;
   }
 
+  /** Asks the leader to end a resolution's hold, and returns whether billing is no longer held. */
+  public boolean requestHoldEnd() {
+    return client.startUploads(coordinators, "/v1/history/hold-end", "{}").stream()
+        .flatMap(upload -> upload.join().stream())
+        .anyMatch(NodeHttpClient.Response::isOk);
+  }
+
   /** Returns the leader's answer, or empty if no leader can confirm its quorum now. */
   public Optional<HistoryStatus> readHistory() {
     return client.startQueries(coordinators, "/v1/history").stream()
@@ -34,10 +44,13 @@ public final class HistoryClient {
   /**
    * Asks the leader to resolve the fork of {@code historyNumber}; a later status shows the result.
    */
-  public void requestResolution(int historyNumber) {
+  public void requestResolution(int historyNumber, ForkResolution request) {
     for (var upload :
         client.startUploads(
-            coordinators, "/v1/history/%d/resolution".formatted(historyNumber), "{}")) {
+            coordinators,
+            "/v1/history/%d/resolution".formatted(historyNumber),
+            Json.formatJson(
+                Map.of("resolution", Base64.getEncoder().encodeToString(request.toByteArray()))))) {
       upload
           .join()
           .filter(answer -> !answer.isOk())

@@ -1,52 +1,46 @@
 package io.tallystream.cluster;
 
-import io.tallystream.worker.context.HistoryWitness;
-import io.tallystream.protocol.proto.HistoryUpdate;
-import java.util.stream.Stream;
-import io.tallystream.protocol.config.MembershipFile;
-import io.tallystream.protocol.config.Members;
-import io.tallystream.protocol.HistoryStatus;
-import io.tallystream.protocol.proto.WorkerMember;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.time.Instant;
-import java.util.Optional;
-import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Pipeline;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.coordinator.log.StoredMetadata;
 import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.coordinator.metadata.SegmentBlocks;
-import io.tallystream.engine.BlockRecords;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.ledger.audit.AuditSchemas;
 import io.tallystream.ledger.audit.StoredAudit;
-import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.Resources;
+import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.config.Members;
+import io.tallystream.protocol.config.MembershipFile;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.BillingHold;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.HistoryUpdate;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.process.OverlayDisk;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.worker.context.HistoryWitness;
 import io.tallystream.worker.storage.StoredBlocks;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Reads a cluster's data directories without changing them, and writes what they hold beyond the
@@ -63,40 +57,63 @@ public final class RecordExporter {
    *
    * @param publishedBatch the last batch whose records are left out
    * @param publishedTime the plan time of that batch, if it is known
-   * @param abandonedIdCount the records of abandoned batches, whether or not a worker still has them
-   * @param unlistedBatches the abandoned batches that no audit trail has, so that their ids are unknown
+   * @param abandonedIdCount the records of abandoned batches, whether or not a worker still has
+   *     them
+   * @param unlistedBatches the abandoned batches that no audit trail has, so that their ids are
+   *     unknown
+   * @param resolution the hold and the superseded blocks with which to resolve the fork
    */
-  public record Summary(long publishedBatch, Optional<Instant> publishedTime, long recordCount, long excludedCount, long rejectCount, long abandonedIdCount, List<IntervalSet.Interval> unlistedBatches) {}
+  public record Summary(
+      long publishedBatch,
+      Optional<Instant> publishedTime,
+      long recordCount,
+      long excludedCount,
+      long rejectCount,
+      long abandonedIdCount,
+      List<IntervalSet.Interval> unlistedBatches,
+      ForkResolution resolution) {}
 
   private final ClusterConfig config;
   private final JobSchemas schemas;
+  private final boolean hasWindows;
   private final Metadata metadata;
   private final AbandonedBatches abandoned;
 
   /** Those of the configuration file, of the log and of an abandoned history. */
   private final Map<String, WorkerMember> workersByName = new LinkedHashMap<>();
 
-  /**
-   * Reads the log of {@code leaderHistory} or, if that is empty, the most recent one.
-   */
-  public RecordExporter(ClusterConfig config, Optional<HistoryStatus> leaderHistory) throws IOException {
+  /** Reads the log of {@code leaderHistory} or, if that is empty, the most recent one. */
+  public RecordExporter(ClusterConfig config, Optional<HistoryStatus> leaderHistory)
+      throws IOException {
     this.config = config;
-    schemas = JobLoader.loadJob(config.job()).getSchemas();
+    Pipeline pipeline = JobLoader.loadJob(config.job()).pipeline();
+    schemas = pipeline.getSchemas();
+    hasWindows = pipeline.window().isPresent();
     abandoned = new AbandonedBatches(schemas.getRejectSchema());
     metadata = readMetadata(config, leaderHistory);
     workersByName.putAll(Members.mergeWorkers(config.spec(), metadata.getMembership()));
-    for (Path directory : listDirectories(config, config.spec().nodes().stream().map(NodeSpec::name))) {
+    for (Path directory :
+        listDirectories(config, config.spec().nodes().stream().map(NodeSpec::name))) {
       try (OverlayDisk disk = new OverlayDisk(directory)) {
-        MembershipFile.readMembership(disk).getWorkersList().forEach(worker -> workersByName.putIfAbsent(worker.getName(), worker));
+        MembershipFile.readMembership(disk)
+            .getWorkersList()
+            .forEach(worker -> workersByName.putIfAbsent(worker.getName(), worker));
       }
     }
+  }
+
+  /** Returns whether {@code file} is the {@link #RECORDS_FILE} of an export. */
+  public static boolean isRecordsFile(Path file) {
+    return file.endsWith(RECORDS_FILE) && Files.exists(file.resolveSibling(IDS_FILE));
   }
 
   /** Returns the members whose data directories are not on this machine. */
   public List<String> listMissingNodes() {
     return Stream.concat(
             config.spec().nodes().stream().map(NodeSpec::name),
-            workersByName.values().stream().filter(worker -> worker.getState() != WorkerMember.State.REMOVED).map(WorkerMember::getName))
+            workersByName.values().stream()
+                .filter(worker -> worker.getState() != WorkerMember.State.REMOVED)
+                .map(WorkerMember::getName))
         .distinct()
         .filter(name -> !Files.isDirectory(config.getDataDirectory(name)))
         .toList();
@@ -105,7 +122,8 @@ public final class RecordExporter {
   /** Creates {@code outputDirectory} with the four files, and syncs them. Call it once. */
   public Summary exportRecords(Path outputDirectory) throws IOException {
     if (Files.exists(outputDirectory)) {
-      throw new ConfigurationException("output=%s exists; choose a new directory".formatted(outputDirectory));
+      throw new ConfigurationException(
+          "output=%s exists; choose a new directory".formatted(outputDirectory));
     }
     OwnerOnlyFiles.createDirectories(outputDirectory);
     long publishedBatch = readAuditTrails(outputDirectory);
@@ -121,26 +139,38 @@ public final class RecordExporter {
         channel.force(true);
       }
     }
-    List<HistoryUpdate> updates = readAbandonedUpdates();
-    // Without a stored release, any batch that the worker saw may have been released.
-    long releasedBatch = updates.stream().mapToLong(update -> update.hasReleasedBatch() ? update.getReleasedBatch() : update.getMark().getBatch()).max().orElse(0);
+    readAbandonedUpdates().forEach(abandoned::addUpdate);
+    ForkResolution.Builder resolution =
+        ForkResolution.newBuilder().addAllSupersededBlocks(blocks.listSupersededBlocks());
+    // Current input would close the windows of the exported records.
+    (hasWindows ? Optional.of(BillingHold.getDefaultInstance()) : abandoned.findHold(metadata))
+        .ifPresent(resolution::setHold);
     return new Summary(
         publishedBatch,
-        Optional.of(publishedBatch).filter(metadata::hasPlan).map(batch -> Instant.ofEpochMilli(metadata.getHeader(batch).getCutTimeMillis())),
-        blocks.getRecordCount(), blocks.getExcludedCount(), abandoned.getRejectCount(), abandoned.getIds().countIds(),
-        abandoned.listUnlistedBatches(metadata.getIntentBatch(), releasedBatch));
+        Optional.of(publishedBatch)
+            .filter(metadata::hasPlan)
+            .map(batch -> Instant.ofEpochMilli(metadata.getHeader(batch).getCutTimeMillis())),
+        blocks.getRecordCount(),
+        blocks.getExcludedCount(),
+        abandoned.getRejectCount(),
+        abandoned.getIds().countIds(),
+        abandoned.listUnlistedBatches(metadata.getIntentBatch()),
+        resolution.build());
   }
 
-  private static Metadata readMetadata(ClusterConfig config, Optional<HistoryStatus> leaderHistory) throws IOException {
+  private static Metadata readMetadata(ClusterConfig config, Optional<HistoryStatus> leaderHistory)
+      throws IOException {
     Optional<Metadata> stored =
         Resources.openWith(
             resources -> {
               try (resources) {
                 List<OverlayDisk> disks = new ArrayList<>();
-                for (Path directory : listDirectories(config, streamNames(config, Role.COORDINATOR))) {
+                for (Path directory :
+                    listDirectories(config, streamNames(config, Role.COORDINATOR))) {
                   disks.add(resources.addResource(new OverlayDisk(directory)));
                 }
-                return StoredMetadata.readLatest(disks, log -> leaderHistory.map(status -> isLogOf(status, log)).orElse(true));
+                return StoredMetadata.readLatest(
+                    disks, log -> leaderHistory.map(status -> isLogOf(status, log)).orElse(true));
               }
             });
     if (stored.isEmpty() && leaderHistory.isPresent()) {
@@ -159,16 +189,27 @@ public final class RecordExporter {
 
   /** Returns the last batch of the log's history that every shard is known to have published. */
   private long readAuditTrails(Path outputDirectory) throws IOException {
-    List<Path> directories = listDirectories(config, Stream.concat(streamNames(config, Role.LEDGER), streamNames(config, Role.COORDINATOR)));
+    List<Path> directories =
+        listDirectories(
+            config,
+            Stream.concat(streamNames(config, Role.LEDGER), streamNames(config, Role.COORDINATOR)));
     try (OutputStream file = Files.newOutputStream(outputDirectory.resolve(REJECTS_FILE))) {
       RowWriter rejects = TextFormat.CSV.openWriter(file, schemas.getRejectSchema());
       long publishedBatch = metadata.getIntentBatch();
       for (int shardIndex = 0; shardIndex < config.spec().getShardCount(); shardIndex++) {
         StoredAudit.Visitor visitor = abandoned.createVisitor(rejects);
-        long shardBatch = Math.max(metadata.getLatestReleasedCheckpointBatch(), metadata.getIntentBatch() - 1);
+        long shardBatch =
+            Math.max(metadata.getLatestReleasedCheckpointBatch(), metadata.getIntentBatch() - 1);
         for (Path directory : directories) {
           try (OverlayDisk disk = new OverlayDisk(directory)) {
-            shardBatch = Math.max(shardBatch, StoredAudit.visitAbandonedBatches(disk, shardIndex, new HistoryView(metadata)::containsPublishedBatch, visitor));
+            shardBatch =
+                Math.max(
+                    shardBatch,
+                    StoredAudit.visitAbandonedBatches(
+                        disk,
+                        shardIndex,
+                        new HistoryView(metadata)::containsPublishedBatch,
+                        visitor));
           }
         }
         publishedBatch = Math.min(publishedBatch, shardBatch);
@@ -179,12 +220,17 @@ public final class RecordExporter {
   }
 
   private BlockExporter exportBlocks(long publishedBatch, Path outputDirectory) throws IOException {
-    BlockExporter exporter = new BlockExporter(schemas, new PublishedInput(metadata, publishedBatch), abandoned, this::visitBlocks);
+    BlockExporter exporter =
+        new BlockExporter(
+            schemas, new PublishedInput(metadata, publishedBatch), abandoned, this::visitBlocks);
     List<Field> fields = schemas.getRejectSchema().fields();
     try (OutputStream recordsFile = Files.newOutputStream(outputDirectory.resolve(RECORDS_FILE));
         OutputStream excludedFile = Files.newOutputStream(outputDirectory.resolve(EXCLUDED_FILE))) {
-      RowWriter records = TextFormat.CSV.openRoundTripWriter(recordsFile, new Schema(fields.subList(0, fields.size() - 1)));
-      RowWriter excluded = TextFormat.CSV.openRoundTripWriter(excludedFile, schemas.getRejectSchema());
+      RowWriter records =
+          TextFormat.CSV.openRoundTripWriter(
+              recordsFile, new Schema(fields.subList(0, fields.size() - 1)));
+      RowWriter excluded =
+          TextFormat.CSV.openRoundTripWriter(excludedFile, schemas.getRejectSchema());
       exporter.exportRecords(records, excluded);
       records.flush();
       excluded.flush();
@@ -209,7 +255,10 @@ public final class RecordExporter {
         updates.add(HistoryWitness.readStoredUpdate(disk));
       }
     }
-    updates.removeIf(update -> history.precedesResolution(update.getMark()) || history.containsEntry(update.getMark()));
+    updates.removeIf(
+        update ->
+            history.precedesResolution(update.getMark())
+                || history.containsEntry(update.getMark()));
     return updates;
   }
 

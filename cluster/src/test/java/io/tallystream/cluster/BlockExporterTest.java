@@ -1,47 +1,54 @@
 package io.tallystream.cluster;
 
-import java.nio.charset.StandardCharsets;
-import io.tallystream.formats.RowWriter;
-import java.io.ByteArrayOutputStream;
-import io.tallystream.protocol.RowCodec;
-import io.tallystream.protocol.proto.PartitionRows;
-import io.tallystream.ledger.audit.AuditSchemas;
-import java.util.Optional;
-import io.tallystream.protocol.proto.HistoryMark;
-import java.io.OutputStream;
-import io.tallystream.formats.TextFormat;
-import io.tallystream.engine.BlockRecords;
-import io.tallystream.protocol.proto.BatchAllocation;
-import io.tallystream.protocol.proto.MetadataEntry;
-import io.tallystream.protocol.IntervalSet;
-import io.tallystream.protocol.proto.AllocatedRange;
-import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.Block;
-import io.tallystream.api.data.ByteWriter;
-import io.tallystream.protocol.RunList;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tallystream.protocol.CorrectionIds;
-import io.tallystream.api.data.Columns;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
+
 import io.tallystream.api.data.ByteSlice;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
-import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.api.job.Aggregate;
-import io.tallystream.api.data.Schema;
-import io.tallystream.api.job.Pipeline;
-import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.engine.BlockRecords;
+import io.tallystream.formats.RowWriter;
+import io.tallystream.formats.TextFormat;
+import io.tallystream.ledger.audit.AuditSchemas;
+import io.tallystream.protocol.Block;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.AllocatedRange;
+import io.tallystream.protocol.proto.BatchAllocation;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.PartitionRows;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class BlockExporterTest {
   private static final SegmentId SEGMENT = new SegmentId(1, 1);
   private static final Field AMOUNT = Field.ofInteger("amount");
-  private static final JobSchemas SCHEMAS = Pipeline.readFrom(Schema.of(AMOUNT)).keyBy(AMOUNT).aggregate(Aggregate.count("record_count")).getSchemas();
+  private static final JobSchemas SCHEMAS =
+      Pipeline.readFrom(Schema.of(AMOUNT))
+          .keyBy(AMOUNT)
+          .aggregate(Aggregate.count("record_count"))
+          .getSchemas();
 
   private final Metadata metadata = new Metadata();
   private final AbandonedBatches abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema());
@@ -82,7 +89,10 @@ class BlockExporterTest {
   void prefersRecordThatAbandonedBatchAccepted() throws IOException {
     rejectBlock(addBlock(1, Long.MAX_VALUE, 77), JobSchemas.CONFLICT_REASON);
     addBlock(1, Long.MAX_VALUE, 10);
-    assertExport(0, List.of("1,1,%d,10,".formatted(Long.MAX_VALUE)), List.of("1,1,%d,77,sequence_conflict".formatted(Long.MAX_VALUE)));
+    assertExport(
+        0,
+        List.of("1,1,%d,10,".formatted(Long.MAX_VALUE)),
+        List.of("1,1,%d,77,sequence_conflict".formatted(Long.MAX_VALUE)));
   }
 
   @ParameterizedTest
@@ -92,8 +102,29 @@ class BlockExporterTest {
     abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, 1), 0, 1);
     CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, planVersion);
     addBlock(id.streamId(), id.sequence(), 10);
-    assertExport(0, List.of("1,%d,%d,10,".formatted(id.streamId(), id.sequence())), List.of("1,1,0,10,corrected"));
+    assertExport(
+        0,
+        List.of("1,%d,%d,10,".formatted(id.streamId(), id.sequence())),
+        List.of("1,1,0,10,corrected"));
     assertThat(abandoned.getIds().countIds()).isZero();
+  }
+
+  @Test
+  void resolutionKeepsBlockOfCorrectedRejectFromBeingPlanned() throws IOException {
+    Columns reject = rejectBlock(addBlock(1, 0, 10), "record_too_old");
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
+    abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, id.streamId()), id.sequence(), 1);
+    addBlock(1, 1, 11);
+    BlockExporter exporter = assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,corrected"));
+
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setForkResolution(
+                    ForkResolution.newBuilder()
+                        .addAllSupersededBlocks(exporter.listSupersededBlocks()))));
+    assertThat(metadata.getPlannedBlocks().getBlocks(SEGMENT).listIntervals())
+        .containsExactly(new IntervalSet.Interval(0, 1));
   }
 
   private int addBlock(long streamId, long firstSequence, long... amounts) {
@@ -110,31 +141,49 @@ class BlockExporterTest {
   }
 
   private void planBlock(int index) {
-    AllocatedRange.Builder range = AllocatedRange.newBuilder()
-        .setBlocks(new IntervalSet.Interval(index, index + 1).toBlockInterval(SEGMENT))
-        .addBlockRuns(ByteStrings.wrapSlice(Block.decodeBlock(blocks.get(index)).encodedRuns()));
-    metadata.applyEntry(Metadata.encodeEntry(MetadataEntry.newBuilder().setAllocation(
-        BatchAllocation.newBuilder().setPreviousPlanHash(metadata.getLastHeader().getPlanHash()).addRanges(range))));
+    AllocatedRange.Builder range =
+        AllocatedRange.newBuilder()
+            .setBlocks(new IntervalSet.Interval(index, index + 1).toBlockInterval(SEGMENT))
+            .addBlockRuns(
+                ByteStrings.wrapSlice(Block.decodeBlock(blocks.get(index)).encodedRuns()));
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setAllocation(
+                    BatchAllocation.newBuilder()
+                        .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
+                        .addRanges(range))));
   }
 
   private Columns rejectBlock(int index, String reason) throws IOException {
     Columns rejects = BlockRecords.decodeRecords(blocks.get(index), SCHEMAS).rows();
     rejects.setString(rejects.getSchema().getFieldCount() - 1, 0, reason);
-    abandoned.createVisitor(TextFormat.CSV.openWriter(OutputStream.nullOutputStream(), SCHEMAS.getRejectSchema()))
-        .visitBatch(HistoryMark.getDefaultInstance(), Optional.empty(), new Columns(AuditSchemas.RUNS, 0),
+    abandoned
+        .createVisitor(
+            TextFormat.CSV.openWriter(OutputStream.nullOutputStream(), SCHEMAS.getRejectSchema()))
+        .visitBatch(
+            HistoryMark.getDefaultInstance(),
+            Optional.empty(),
+            new Columns(AuditSchemas.RUNS, 0),
             List.of(PartitionRows.newBuilder().setRows(RowCodec.encodeRows(rejects)).build()));
     return rejects;
   }
 
-  private void assertExport(long publishedBatch, List<String> expectedRecords, List<String> expectedExcluded) throws IOException {
-    BlockExporter exporter = new BlockExporter(SCHEMAS, new PublishedInput(metadata, publishedBatch), abandoned,
-        visitor -> {
-          for (int index = 0; index < blocks.size(); index++) {
-            if (!deletedIndexes.contains(index)) {
-              visitor.visitBlock(SEGMENT, index, blocks.get(index));
-            }
-          }
-        });
+  private BlockExporter assertExport(
+      long publishedBatch, List<String> expectedRecords, List<String> expectedExcluded)
+      throws IOException {
+    BlockExporter exporter =
+        new BlockExporter(
+            SCHEMAS,
+            new PublishedInput(metadata, publishedBatch),
+            abandoned,
+            visitor -> {
+              for (int index = 0; index < blocks.size(); index++) {
+                if (!deletedIndexes.contains(index)) {
+                  visitor.visitBlock(SEGMENT, index, blocks.get(index));
+                }
+              }
+            });
     ByteArrayOutputStream records = new ByteArrayOutputStream();
     ByteArrayOutputStream excluded = new ByteArrayOutputStream();
     RowWriter recordWriter = TextFormat.CSV.openWriter(records, SCHEMAS.getRejectSchema());
@@ -143,7 +192,10 @@ class BlockExporterTest {
     abandoned.removeCorrectedIds(exporter::isCorrected);
     recordWriter.flush();
     excludedWriter.flush();
-    assertThat(records.toString(StandardCharsets.UTF_8).replace("\"", "").lines().skip(1)).containsExactlyElementsOf(expectedRecords);
-    assertThat(excluded.toString(StandardCharsets.UTF_8).lines().skip(1)).containsExactlyElementsOf(expectedExcluded);
+    assertThat(records.toString(StandardCharsets.UTF_8).replace("\"", "").lines().skip(1))
+        .containsExactlyElementsOf(expectedRecords);
+    assertThat(excluded.toString(StandardCharsets.UTF_8).lines().skip(1))
+        .containsExactlyElementsOf(expectedExcluded);
+    return exporter;
   }
 }

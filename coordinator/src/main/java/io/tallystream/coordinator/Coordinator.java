@@ -1,9 +1,9 @@
 package io.tallystream.coordinator;
 
-import io.tallystream.coordinator.log.LogHistory;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.log.LogHistory;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.log.RaftMetadataLog;
 import io.tallystream.coordinator.metadata.HistoryView;
@@ -20,6 +20,7 @@ import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.JobJar;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -226,7 +227,20 @@ public final class Coordinator implements MetadataLog.StateMachine {
    * historyNumber}.
    */
   public void resolveFork(int historyNumber) {
-    getLeader().ifPresent(current -> current.resolveFork(historyNumber));
+    resolveFork(historyNumber, ForkResolution.getDefaultInstance());
+  }
+
+  /** Like {@link #resolveFork(int)}, with the hold and the superseded blocks of {@code request}. */
+  public void resolveFork(int historyNumber, ForkResolution request) {
+    getLeader().ifPresent(current -> current.resolveFork(historyNumber, request));
+  }
+
+  /**
+   * Proposes the end of a resolution's hold. Returns whether this node leads and billing is not
+   * held.
+   */
+  public boolean endHold() {
+    return getLeader().map(Leader::endHold).orElse(false);
   }
 
   /** See {@link MetadataLog#resumeWithout}. */
@@ -292,11 +306,13 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   @Override
-public LogHistory createLogHistory() {
-return new MetadataHistory(() -> metadata, (name, mark) -> getLeader().ifPresent(current -> current.handleCommittedMark(name, mark)));
-}
+  public LogHistory createLogHistory() {
+    return new MetadataHistory(
+        () -> metadata,
+        (name, mark) -> getLeader().ifPresent(current -> current.handleCommittedMark(name, mark)));
+  }
 
-@Override
+  @Override
   public void stopLeading() {
     if (leader != null) {
       LOGGER.info("Stopped leading at plannedBatch={}", metadata.getPlannedBatch());

@@ -4,6 +4,7 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.HistoryBranch;
 import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.JobChanges;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -17,6 +18,16 @@ public final class HistoryMarks {
         .setBranchId(header.getBranchId())
         .setBatch(header.getBatch())
         .setPlanHash(header.getPlanHash())
+        .build();
+  }
+
+  public static JobChanges createJobChanges(BatchHeader header) {
+    boolean loadsTable =
+        header.getCommandsList().stream()
+            .anyMatch(command -> command.getType().equals(JobCommands.LOOKUP_TABLE));
+    return JobChanges.newBuilder()
+        .setVersionNumber(header.getJobVersion().getNumber())
+        .setTableLoadBatch(loadsTable ? header.getBatch() : 0)
         .build();
   }
 

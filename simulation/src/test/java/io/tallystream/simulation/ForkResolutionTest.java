@@ -6,6 +6,8 @@ import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.BillingHold;
+import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.cluster.LedgerReader;
@@ -60,7 +62,7 @@ class ForkResolutionTest {
     restoreDisks(backup);
     faults.killNodes(List.of(waitForFork())).endFault();
     restoreDisks(ledgerBackup);
-resolveFork();
+    resolveFork();
     assertBilled(produceRecords() - abandonedCount);
   }
 
@@ -108,67 +110,93 @@ resolveFork();
   }
 
   @SeededTest
-void keepsTheTrueLogWhenItIsPutBackOneCoordinatorAtATime(long seed) {
-  startCluster(seed, 3_600_000);
-  List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
-  produceRecords();
-  var backup = ForkTest.copyDisks(coordinators);
-  produceRecords();
-  var original = ForkTest.copyDisks(coordinators);
-  restoreDisks(backup);
-  raiseTerm();
-  waitForFork();
+  void keepsTheTrueLogWhenItIsPutBackOneCoordinatorAtATime(long seed) {
+    startCluster(seed, 3_600_000);
+    List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+    produceRecords();
+    var backup = ForkTest.copyDisks(coordinators);
+    produceRecords();
+    var original = ForkTest.copyDisks(coordinators);
+    restoreDisks(backup);
+    raiseTerm();
+    waitForFork();
 
-  for (SimulatedNode node : coordinators) {
-    restoreDisks(Map.of(node, original.get(node)));
-    simulator.runFor(5_000);
+    for (SimulatedNode node : coordinators) {
+      restoreDisks(Map.of(node, original.get(node)));
+      simulator.runFor(5_000);
+    }
+    assertBilled(produceRecords());
   }
-  assertBilled(produceRecords());
-}
 
-@SeededTest
-void discardsAbandonedLogWithHigherTermAtRestartOfAllNodes(long seed) {
-  startCluster(seed, 3_600_000);
-  var abandoned = resolveForkOfCoordinators(this::raiseTerm);
-  ActiveFault outage = faults.killNodes(cluster.listNodes());
-  abandoned.forEach((node, image) -> node.getHost().getDisk().restoreImage(image));
-  outage.endFault();
+  @SeededTest
+  void discardsAbandonedLogWithHigherTermAtRestartOfAllNodes(long seed) {
+    startCluster(seed, 3_600_000);
+    var abandoned = resolveForkOfCoordinators(this::raiseTerm);
+    ActiveFault outage = faults.killNodes(cluster.listNodes());
+    abandoned.forEach((node, image) -> node.getHost().getDisk().restoreImage(image));
+    outage.endFault();
 
-  assertBilled(produceRecords());
-  assertThat(cluster.isFullyReplicated()).isTrue();
-}
-
-@SeededTest
-void discardsAbandonedLogWithReusedTermBesideRunningLeader(long seed) {
-  startCluster(seed, 3_600_000);
-  restoreDisks(resolveForkOfCoordinators(() -> faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault()));
-
-  assertBilled(produceRecords());
-  assertThat(cluster.isFullyReplicated()).isTrue();
-}
-
-/** Returns one coordinator's disk of the abandoned history. */
-private Map<SimulatedNode, SimulatedDisk.Image> resolveForkOfCoordinators(Runnable afterBackup) {
-  List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
-  produceRecords();
-  var backup = ForkTest.copyDisks(coordinators);
-  afterBackup.run();
-  produceRecords();
-  var abandoned = ForkTest.copyDisks(coordinators.subList(2, 3));
-  restoreDisks(backup);
-  resolveFork();
-  produceRecords();
-  return abandoned;
-}
-
-private void raiseTerm() {
-  for (int index = 0; index < 8; index++) {
-    faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault();
-    simulator.runFor(3_000);
+    assertBilled(produceRecords());
+    assertThat(cluster.isFullyReplicated()).isTrue();
   }
-}
 
-private void startCluster(long seed, long checkpointIntervalMillis) {
+  @SeededTest
+  void discardsAbandonedLogWithReusedTermBesideRunningLeader(long seed) {
+    startCluster(seed, 3_600_000);
+    restoreDisks(
+        resolveForkOfCoordinators(
+            () -> faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault()));
+
+    assertBilled(produceRecords());
+    assertThat(cluster.isFullyReplicated()).isTrue();
+  }
+
+  @SeededTest
+  void acceptsButPlansNoInputUntilTheHoldEnds(long seed) {
+    startCluster(seed, 3_600_000);
+    produceRecords();
+    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
+    produceRecords();
+    restoreDisks(backup);
+    SimulatedNode forkedLeader = waitForFork();
+    long plannedBatch = forkedLeader.callCoordinator(role -> role.getMetadata().getPlannedBatch());
+    forkedLeader.runOnCoordinator(
+        role ->
+            role.resolveFork(
+                0, ForkResolution.newBuilder().setHold(BillingHold.getDefaultInstance()).build()));
+    produceRecords();
+    faults.killNodes(cluster.listNodes()).endFault();
+    int acknowledgedCount = produceRecords();
+
+    SimulatedNode leader = cluster.findLeader().orElseThrow().node();
+    assertThat(leader.<Long>callCoordinator(role -> role.getMetadata().getPlannedBatch()))
+        .isEqualTo(plannedBatch);
+    leader.runOnCoordinator(Coordinator::endHold);
+    assertBilled(acknowledgedCount);
+  }
+
+  /** Returns one coordinator's disk of the abandoned history. */
+  private Map<SimulatedNode, SimulatedDisk.Image> resolveForkOfCoordinators(Runnable afterBackup) {
+    List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+    produceRecords();
+    var backup = ForkTest.copyDisks(coordinators);
+    afterBackup.run();
+    produceRecords();
+    var abandoned = ForkTest.copyDisks(coordinators.subList(2, 3));
+    restoreDisks(backup);
+    resolveFork();
+    produceRecords();
+    return abandoned;
+  }
+
+  private void raiseTerm() {
+    for (int index = 0; index < 8; index++) {
+      faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault();
+      simulator.runFor(3_000);
+    }
+  }
+
+  private void startCluster(long seed, long checkpointIntervalMillis) {
     simulator = new Simulator(seed);
     shape.putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, checkpointIntervalMillis);
     cluster = new SimulatedCluster(simulator, shape.createSpec(), new UsageTotalsModel());

@@ -9,7 +9,9 @@ import io.tallystream.cli.SenderOptions;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.ClusterException;
+import io.tallystream.cluster.ClusterRecovery;
 import io.tallystream.cluster.Json;
+import io.tallystream.cluster.RecordExporter;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
@@ -95,6 +97,12 @@ public final class SendCommand implements Callable<Integer> {
       description = "Fail after this long without an acknowledgement. Default: 60s.")
   private Duration timeout = Duration.ofMinutes(1);
 
+  @Option(
+      names = "--keep-hold",
+      description =
+          "After an export's records.csv, do not end the hold on billing that resolve-fork began.")
+  private boolean keepHold;
+
   @Mixin private SenderOptions senderOptions;
 
   @Option(names = "--json", description = "Print one JSON object.")
@@ -120,6 +128,9 @@ public final class SendCommand implements Callable<Integer> {
         checkFile(schema, spool, LongSet.of());
       } else {
         duplicateCount = sendFile(config, pipeline, spool);
+        if (!keepHold && RecordExporter.isRecordsFile(file)) {
+          endHold(config);
+        }
       }
       printResult(
           spool.getRecordCount(), duplicateCount, Duration.ofNanos(System.nanoTime() - startNanos));
@@ -217,6 +228,18 @@ public final class SendCommand implements Callable<Integer> {
     return new ClusterException(
         "no leader answered within %d s whether it has this file (nothing was sent)"
             .formatted(timeout.toSeconds()));
+  }
+
+  /** The records are acknowledged, so a failure here is not the command's. */
+  private void endHold(ClusterConfig config) {
+    try {
+      new ClusterRecovery(config).endHold();
+    } catch (ClusterException | ConfigurationException failure) {
+      command
+          .commandLine()
+          .getErr()
+          .printf("If billing is held, run `tally cluster end-hold`: %s%n", failure.getMessage());
+    }
   }
 
   private MalformedDataException createRefusal(String reason, Exception cause) {

@@ -1,10 +1,16 @@
 package io.tallystream.cluster.node;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpResponse;
+import io.tallystream.protocol.proto.ForkResolution;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 
@@ -38,14 +44,25 @@ final class HistoryRoutes {
         (request, responder) -> {
           String number = request.getPathParameter("number");
           if (number.matches("[0-9]{1,9}")) {
-            coordinator.resolveFork(Integer.parseInt(number));
-            responder.sendResponse(createResponse(Map.of()));
+            responder.sendResponse(
+                resolveFork(coordinator, Integer.parseInt(number), request.body()));
           } else {
             responder.sendResponse(
                 HttpResponse.createError(
                     400, "number=%s is not a history number".formatted(number)));
           }
         });
+    addRoute(
+        context,
+        "PUT",
+        "/v1/history/hold-end",
+        Access.ADMIN,
+        (request, responder) ->
+            responder.sendResponse(
+                coordinator.endHold()
+                    ? createResponse(Map.of())
+                    : HttpResponse.createUnavailable(
+                        "this coordinator is not a leader that has ended the hold")));
     addRoute(
         context,
         "PUT",
@@ -57,6 +74,24 @@ final class HistoryRoutes {
                     .resumeWithout(List.of(request.getPathParameter("names").split(",", -1)))
                     .map(refusal -> HttpResponse.createError(400, refusal))
                     .orElseGet(() -> createResponse(Map.of()))));
+  }
+
+  private static HttpResponse resolveFork(
+      Coordinator coordinator, int historyNumber, ByteSlice body) {
+    try {
+      JsonNode encoded =
+          Json.parseJson(new String(body.toByteArray(), StandardCharsets.UTF_8)).path("resolution");
+      if (encoded.isMissingNode()) {
+        coordinator.resolveFork(historyNumber);
+      } else {
+        coordinator.resolveFork(
+            historyNumber, ForkResolution.parseFrom(Base64.getDecoder().decode(encoded.asText())));
+      }
+      return createResponse(Map.of());
+    } catch (IOException | IllegalArgumentException malformed) {
+      return HttpResponse.createError(
+          400, "the body must be a JSON object, whose resolution is a ForkResolution in Base64");
+    }
   }
 
   private static void addRoute(

@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader;
 
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.MembershipResult;
@@ -54,6 +53,8 @@ import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -225,15 +226,19 @@ public final class Leader {
     return forks.isForked();
   }
 
-  public void resolveFork(int historyNumber) {
-    new ForkResolver(context, state.shards, forks).resolveFork(historyNumber);
+  public boolean endHold() {
+    return new ForkResolver(context, state.shards, forks).endHold();
+  }
+
+  public void resolveFork(int historyNumber, ForkResolution request) {
+    new ForkResolver(context, state.shards, forks).resolveFork(historyNumber, request);
   }
 
   public void handleCommittedMark(String coordinatorName, HistoryMark mark) {
-forks.checkCommittedMark(coordinatorName, mark);
-}
+    forks.checkCommittedMark(coordinatorName, mark);
+  }
 
-public void handleHistoryReport(String sender, WorkerReport report) {
+  public void handleHistoryReport(String sender, WorkerReport report) {
     WorkerView worker = state.workers.findWorker(sender);
     if (worker != null) {
       forks.checkIgnoredPoll(worker, report);

@@ -144,6 +144,19 @@ public final class ExcludedRecords {
     }
   }
 
+  /**
+   * Makes those of {@code blocks} that no plan has count as planned and released, and as no
+   * originals.
+   */
+  void releaseUnplannedBlocks(BlockInterval blocks, SegmentBlocks releasedBlocks) {
+    SegmentId segment = SegmentId.fromProto(blocks.getSegment());
+    for (Interval unplanned :
+        plannedBlocks.getBlocks(segment).listAbsent(blocks.getStart(), blocks.getEnd())) {
+      List.of(plannedBlocks, untrustedBlocks, releasedBlocks)
+          .forEach(set -> set.addBlocks(unplanned.toBlockInterval(segment)));
+    }
+  }
+
   /** Returns the state apart from the pending records, which {@link #encodePending} encodes. */
   ExclusionSnapshot writeSnapshot() {
     return ExclusionSnapshot.newBuilder()

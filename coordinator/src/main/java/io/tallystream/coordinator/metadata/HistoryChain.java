@@ -9,7 +9,6 @@ import io.tallystream.protocol.proto.HistoryLink;
 import io.tallystream.protocol.proto.MetadataEntry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** The branches of the metadata log, and its latest fork resolution. See journal/forks.md. */
 public final class HistoryChain {
@@ -34,7 +33,8 @@ public final class HistoryChain {
   }
 
   /** Returns the disagreements that a leader has logged and that have not ended. */
-public ForkEvidence getEvidence() { return evidence;
+  public ForkEvidence getEvidence() {
+    return evidence;
   }
 
   /** Returns whether this replica applied entries that the log has since lost. */
@@ -87,8 +87,14 @@ public ForkEvidence getEvidence() { return evidence;
   }
 
   void applyResolution(ForkResolution next) {
-    resolution = next;
+    resolution = next.toBuilder().clearSupersededBlocks().build();
     evidence = ForkEvidence.getDefaultInstance();
+  }
+
+  void endHold(int historyNumber) {
+    if (historyNumber == resolution.getHistoryNumber()) {
+      resolution = resolution.toBuilder().clearHold().build();
+    }
   }
 
   void applyEvidence(ForkEvidence next) {

@@ -6,6 +6,8 @@ import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryBranch;
 import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.JobChanges;
+import io.tallystream.protocol.proto.LookupTableState;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.ToLongFunction;
@@ -25,6 +27,25 @@ public record HistoryView(Metadata metadata) {
 
   public ForkResolution getResolution() {
     return metadata.getHistory().getResolution();
+  }
+
+  public JobChanges getJobChanges() {
+    JobRegistry registry = metadata.getJobRegistry();
+    return JobChanges.newBuilder()
+        .setVersionNumber(registry.getVersion().getNumber())
+        .setTableLoadBatch(
+            registry.listLoadedTables().stream()
+                .mapToLong(LookupTableState::getVersionBatch)
+                .max()
+                .orElse(0))
+        .build();
+  }
+
+  /** Returns whether the latest resolution still keeps input from being planned. */
+  public boolean isBillingHeld() {
+    long untilNumber = getResolution().getHold().getUntilJobVersionNumber();
+    return getResolution().hasHold()
+        && (untilNumber == 0 || metadata.getJobRegistry().getVersion().getNumber() < untilNumber);
   }
 
   /** Returns whether {@code mark} was taken before the latest fork was resolved. */
@@ -47,12 +68,12 @@ public record HistoryView(Metadata metadata) {
   }
 
   /** Returns whether a mark from {@link #getMark} proves that the log has lost a batch. */
-public boolean lacksBatch(HistoryMark mark) {
-  return mark.getBatch() > metadata.getPlannedBatch()
-      || hasOtherPlan(mark.getBatch(), mark.getPlanHash(), HistoryMarks::getFirstPlanHash);
-}
+  public boolean lacksBatch(HistoryMark mark) {
+    return mark.getBatch() > metadata.getPlannedBatch()
+        || hasOtherPlan(mark.getBatch(), mark.getPlanHash(), HistoryMarks::getFirstPlanHash);
+  }
 
-/** Returns whether the log has the publish intent of the batch of an audit trail's mark. */
+  /** Returns whether the log has the publish intent of the batch of an audit trail's mark. */
   public boolean containsPublishedBatch(HistoryMark mark) {
     return containsPublishedPlan(mark.getBatch(), mark.getPlanHash())
         && HistoryMarks.containsBatch(

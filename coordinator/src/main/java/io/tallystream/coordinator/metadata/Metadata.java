@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LedgerView;
@@ -139,7 +140,8 @@ public final class Metadata {
       case MEMBERSHIP -> applyMembership(entry.getMembership());
       case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
       case SHARD_HOLDER -> ledgerView = LedgerViews.mergeHolder(ledgerView, entry.getShardHolder());
-      case FORK_RESOLUTION -> history.applyResolution(entry.getForkResolution());
+      case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());
+      case HOLD_END -> history.endHold(entry.getHoldEnd());
       case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
   }
@@ -526,6 +528,13 @@ public final class Metadata {
     long recordCount = plan.getManifest().getRecordCount() + plan.getManifest().getDuplicateCount();
     plans.put(
         batch, new RetainedPlan(plan, encoded, getCumulativeRecordCount(batch) + recordCount));
+  }
+
+  private void applyResolution(ForkResolution resolution) {
+    history.applyResolution(resolution);
+    resolution
+        .getSupersededBlocksList()
+        .forEach(blocks -> excludedRecords.releaseUnplannedBlocks(blocks, releasedBlocks));
   }
 
   private void applyMembership(Membership next) {

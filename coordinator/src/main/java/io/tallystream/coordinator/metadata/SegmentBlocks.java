@@ -24,7 +24,7 @@ public final class SegmentBlocks {
         .addInterval(blocks.getStart(), blocks.getEnd());
   }
 
-  List<BlockInterval> listBlocks() {
+  public List<BlockInterval> listBlocks() {
     List<BlockInterval> result = new ArrayList<>();
     blocksBySegment.forEach(
         (segment, blocks) ->

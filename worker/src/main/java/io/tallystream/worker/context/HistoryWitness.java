@@ -1,11 +1,11 @@
 package io.tallystream.worker.context;
 
-import io.tallystream.runtime.Disk;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.StorageCommands;
+import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.log.CorruptDataException;
@@ -21,9 +21,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class HistoryWitness {
   /** Why a worker refuses input until it {@link #isVerified}. */
-public static final String UNVERIFIED = "this worker's data directory is not verified yet; that needs a leader that has reached the ledger and the other workers, or another running worker";
+  public static final String UNVERIFIED =
+      "this worker's data directory is not verified yet; that needs a leader that has reached the ledger and the other workers, or another running worker";
 
-private static final Logger LOGGER = LoggerFactory.getLogger(HistoryWitness.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryWitness.class);
   private static final String FILE_NAME = "history";
 
   /** Each write takes a sync, so the workers of one host make at most this many per second. */
@@ -36,13 +37,13 @@ private static final Logger LOGGER = LoggerFactory.getLogger(HistoryWitness.clas
   private final TaskExecutor writeExecutor;
   private final long writeIntervalMillis;
 
-  // Only the mark, the released batch and the forked flag are set.
+  // Without the compared mark and the verified flag.
   private HistoryUpdate current;
   private HistoryUpdate stored;
   private long previousStoredBatch;
-private long settledBatch;
-private boolean writing;
-private boolean verified;
+  private long settledBatch;
+  private boolean writing;
+  private boolean verified;
 
   HistoryWitness(NodeEnvironment environment, int hostWorkerCount) {
     this.environment = environment;
@@ -52,16 +53,16 @@ private boolean verified;
     file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
     stored = readFile(file);
     current = stored;
-previousStoredBatch = getMark().getBatch();
-settledBatch = previousStoredBatch;
+    previousStoredBatch = getMark().getBatch();
+    settledBatch = previousStoredBatch;
   }
 
   /** Returns what a worker has stored on {@code disk}, without running it. */
-public static HistoryUpdate readStoredUpdate(Disk disk) {
-return readFile(new TwoSlotFile(disk, FILE_NAME));
-}
+  public static HistoryUpdate readStoredUpdate(Disk disk) {
+    return readFile(new TwoSlotFile(disk, FILE_NAME));
+  }
 
-public HistoryMark getMark() {
+  public HistoryMark getMark() {
     return current.getMark();
   }
 
@@ -71,18 +72,22 @@ public HistoryMark getMark() {
   }
 
   /** Returns whether a partial restore has been ruled out since this worker started. */
-public boolean isVerified() {
-return verified;
-}
+  public boolean isVerified() {
+    return verified;
+  }
 
-/** Returns the batch of two writes ago, which every worker that ran beside this one has stored. */
-long getSettledBatch() { return settledBatch; }
+  /**
+   * Returns the batch of two writes ago, which every worker that ran beside this one has stored.
+   */
+  long getSettledBatch() {
+    return settledBatch;
+  }
 
-public void markVerified() {
-verified = true;
-}
+  public void markVerified() {
+    verified = true;
+  }
 
-/** Receives the update of a poll, and returns whether it shows that a fork was resolved. */
+  /** Receives the update of a poll, and returns whether it shows that a fork was resolved. */
   public boolean applyUpdate(HistoryUpdate update) {
     HistoryMark previous = getMark();
     HistoryMark next = update.getMark();
@@ -93,8 +98,12 @@ verified = true;
     if (update.getForked()) {
       setState(current.toBuilder().setForked(true));
     } else if (extendsBranch || update.getComparedMark().equals(previous)) {
-      setState(HistoryUpdate.newBuilder().setMark(next).setReleasedBatch(update.getReleasedBatch()));
-verified |= update.getVerified();
+      setState(
+          HistoryUpdate.newBuilder()
+              .setMark(next)
+              .setReleasedBatch(update.getReleasedBatch())
+              .setJobChanges(update.getJobChanges()));
+      verified |= update.getVerified();
     }
     return getMark().getHistoryNumber() != previous.getHistoryNumber();
   }
@@ -122,7 +131,9 @@ verified |= update.getVerified();
     return allowed.build();
   }
 
-  private void setState(HistoryUpdate.Builder state) { current = state.build(); writeIfChanged();
+  private void setState(HistoryUpdate.Builder state) {
+    current = state.build();
+    writeIfChanged();
   }
 
   private void writeIfChanged() {
@@ -138,8 +149,8 @@ verified |= update.getVerified();
         },
         written -> {
           settledBatch = previousStoredBatch;
-previousStoredBatch = stored.getMark().getBatch();
-stored = written;
+          previousStoredBatch = stored.getMark().getBatch();
+          stored = written;
           environment
               .getEventLoop()
               .schedule(

@@ -1,12 +1,10 @@
 package io.tallystream.coordinator.leader.history;
 
-import java.util.TreeSet;
-import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.protocol.AlarmType;
-import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.HistoryMark;
@@ -23,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +36,11 @@ public final class ForkDetector {
       new AlarmType(
           "history_forked",
           "Put back the data directories that belong together, or abandon the copies that disagree with `tally cluster resolve-fork`.");
+  private static final AlarmType BILLING_HELD =
+      new AlarmType(
+          "billing_held",
+          "Repeat the abandoned upgrades, table loads and period closes, and then `tally send` the exported records.csv, or run `tally cluster end-hold`.");
   private static final int MAX_LISTED_DISAGREEMENTS = 5;
-
 
   private final LeaderContext context;
   private final HistoryView history;
@@ -51,9 +53,9 @@ public final class ForkDetector {
   private final Map<String, WorkerReport> reportsByWorker = new TreeMap<>();
   private final StartVerifier verifier;
   private final Set<String> divergedFollowers = new TreeSet<>();
-private int maxCoordinatorHistoryNumber;
-private boolean needsEntryAfterResolution;
-private boolean resolving;
+  private int maxCoordinatorHistoryNumber;
+  private boolean needsEntryAfterResolution;
+  private boolean resolving;
   private boolean loggingEvidence;
 
   public ForkDetector(LeaderContext context, ClusterState state) {
@@ -61,9 +63,18 @@ private boolean resolving;
     history = new HistoryView(context.metadata);
     verifier = new StartVerifier(context, state);
     comparison = new HistoryComparison(history, context.epoch);
-    needsEntryAfterResolution = history.getResolution().getHistoryNumber() > context.metadata.getLastHeader().getHistoryNumber();
-ForkEvidence logged = getLoggedEvidence();
-logged.getDisagreementsByNodeMap().forEach((node, description) -> disagreementsByNode.put(node, new Disagreement(description, logged.getNodesWithLostBatchesList().contains(node))));
+    needsEntryAfterResolution =
+        history.getResolution().getHistoryNumber()
+            > context.metadata.getLastHeader().getHistoryNumber();
+    ForkEvidence logged = getLoggedEvidence();
+    logged
+        .getDisagreementsByNodeMap()
+        .forEach(
+            (node, description) ->
+                disagreementsByNode.put(
+                    node,
+                    new Disagreement(
+                        description, logged.getNodesWithLostBatchesList().contains(node))));
     // A leader is compared with the log by applying it, and sends itself no report.
     context.getLogStatus().leader().ifPresent(this::forgetCopy);
   }
@@ -87,15 +98,16 @@ logged.getDisagreementsByNodeMap().forEach((node, description) -> disagreementsB
 
   /** Returns whether a shard that was restored together with the log would have been found out. */
   public boolean canFenceStartedShard() {
-    return !isHalted()
-        && verifier.hasComparedWorkers();
+    return !isHalted() && verifier.hasComparedWorkers();
   }
 
   /** Returns by node how its copy disagrees with the log. */
   Map<String, String> getDisagreements() {
     Map<String, String> descriptions = new TreeMap<>();
-disagreementsByNode.forEach((node, disagreement) -> descriptions.put(node, disagreement.description()));
-return descriptions; }
+    disagreementsByNode.forEach(
+        (node, disagreement) -> descriptions.put(node, disagreement.description()));
+    return descriptions;
+  }
 
   /** Returns each worker's latest full report, whether or not it was accepted. */
   Collection<WorkerReport> getWorkerReports() {
@@ -111,14 +123,21 @@ return descriptions; }
 
   /** Brings the logged evidence and the alarm up to date. */
   public void reportFork() {
-if (needsEntryAfterResolution) {
-// Only a later branch shows a restarted coordinator that the resolution is committed.
-needsEntryAfterResolution = false;
-context.appendEntryAtFork(MetadataEntry.newBuilder().setForkEvidence(getLoggedEvidence()), () -> {});
-}
+    if (needsEntryAfterResolution) {
+      // Only a later branch shows a restarted coordinator that the resolution is committed.
+      needsEntryAfterResolution = false;
+      context.appendEntryAtFork(
+          MetadataEntry.newBuilder().setForkEvidence(getLoggedEvidence()), () -> {});
+    }
     logEvidenceIfChanged();
-verifier.updateAlarm(isForked());
- if (isForked()) {
+    verifier.updateAlarm(isForked());
+    if (history.isBillingHeld()) {
+      context.alarms.raiseAlarm(
+          BILLING_HELD, "", "Since the fork was resolved, records are stored but not billed.");
+    } else {
+      context.alarms.clearAlarm(BILLING_HELD, "");
+    }
+    if (isForked()) {
       context.alarms.raiseAlarm(HISTORY_FORKED, "", describeFork());
     } else {
       context.alarms.clearAlarm(HISTORY_FORKED, "");
@@ -139,7 +158,7 @@ verifier.updateAlarm(isForked());
       return null;
     }
     verifier.recordAgreement(worker, report);
-List<CheckpointRef> checkpoints = report.getStorage().getCheckpointsList();
+    List<CheckpointRef> checkpoints = report.getStorage().getCheckpointsList();
     if (checkpoints.stream().allMatch(history::containsCheckpoint)) {
       return report;
     }
@@ -163,34 +182,34 @@ List<CheckpointRef> checkpoints = report.getStorage().getCheckpointsList();
   }
 
   /** Receives the last entry that a follower has applied. */
-public void checkCoordinator(String name, HistoryMark mark) {
-if (checkCopy(name, () -> comparison.compareCoordinator(name, mark))) {
-divergedFollowers.remove(name);
-} else {
-divergedFollowers.add(name);
-}
-}
+  public void checkCoordinator(String name, HistoryMark mark) {
+    if (checkCopy(name, () -> comparison.compareCoordinator(name, mark))) {
+      divergedFollowers.remove(name);
+    } else {
+      divergedFollowers.add(name);
+    }
+  }
 
-/**
- * Receives the mark of a coordinator that follows no leader who lacks it. After a resolution, that
- * coordinator discards its log.
- */
-public void checkCommittedMark(String name, HistoryMark mark) {
-if (!history.containsEntry(mark) && !history.precedesResolution(mark)) {
-divergedFollowers.remove(name);
-maxCoordinatorHistoryNumber = Math.max(maxCoordinatorHistoryNumber, mark.getHistoryNumber());
-checkCopy(name, () -> comparison.compareCoordinator(name, mark));
-}
-}
+  /**
+   * Receives the mark of a coordinator that follows no leader who lacks it. After a resolution,
+   * that coordinator discards its log.
+   */
+  public void checkCommittedMark(String name, HistoryMark mark) {
+    if (!history.containsEntry(mark) && !history.precedesResolution(mark)) {
+      divergedFollowers.remove(name);
+      maxCoordinatorHistoryNumber = Math.max(maxCoordinatorHistoryNumber, mark.getHistoryNumber());
+      checkCopy(name, () -> comparison.compareCoordinator(name, mark));
+    }
+  }
 
-/** Returns a follower that has applied entries of another history, and so applies no more. */
-Optional<String> findDivergedFollower() {
-return divergedFollowers.stream().findFirst();
-}
+  /** Returns a follower that has applied entries of another history, and so applies no more. */
+  Optional<String> findDivergedFollower() {
+    return divergedFollowers.stream().filter(disagreementsByNode::containsKey).findFirst();
+  }
 
-int getMaxCoordinatorHistoryNumber() {
-return maxCoordinatorHistoryNumber;
-}
+  int getMaxCoordinatorHistoryNumber() {
+    return maxCoordinatorHistoryNumber;
+  }
 
   /** Returns whether the shard agrees with the log, and holds nothing of an abandoned history. */
   public boolean checkShard(String name, ShardStatus status) {
@@ -199,16 +218,21 @@ return maxCoordinatorHistoryNumber;
         && comparison.streamForeignCopies(status).findAny().isEmpty();
   }
 
-  /** Notes that the copy {@code name} agrees or does not exist. Evidence of lost batches remains. */
+  /**
+   * Notes that the copy {@code name} agrees or does not exist. Evidence of lost batches remains.
+   */
   public void forgetCopy(String name) {
-    disagreementsByNode.computeIfPresent(name, (node, known) -> known.hasLostBatches() ? known : null);
+    disagreementsByNode.computeIfPresent(
+        name, (node, known) -> known.hasLostBatches() ? known : null);
   }
 
   public HistoryUpdate.Builder createUpdate(WorkerView worker) {
     HistoryUpdate.Builder update =
         HistoryUpdate.newBuilder()
             .setMark(history.getMark())
-            .setForked(isForked()).setVerified(!isHalted() && verifier.isVerified())
+            .setJobChanges(history.getJobChanges())
+            .setForked(isForked())
+            .setVerified(!isHalted() && verifier.isVerified())
             .setReleasedBatch(context.metadata.getLatestReleasedCheckpointBatch());
     WorkerReport report = reportsByWorker.get(worker.name);
     if (report != null && !suspectedNodes.contains(worker.name)) {
@@ -217,22 +241,30 @@ return maxCoordinatorHistoryNumber;
     return update;
   }
 
-  private ForkEvidence getLoggedEvidence() { return context.metadata.getHistory().getEvidence();
+  private ForkEvidence getLoggedEvidence() {
+    return context.metadata.getHistory().getEvidence();
   }
 
   /** A diverged leader logs nothing, because no other replica could apply its entry. */
   private void logEvidenceIfChanged() {
-List<String> nodesWithLostBatches = disagreementsByNode.entrySet().stream().filter(entry -> entry.getValue().hasLostBatches()).map(Map.Entry::getKey).toList();
-ForkEvidence logged = getLoggedEvidence();
+    List<String> nodesWithLostBatches =
+        disagreementsByNode.entrySet().stream()
+            .filter(entry -> entry.getValue().hasLostBatches())
+            .map(Map.Entry::getKey)
+            .toList();
+    ForkEvidence logged = getLoggedEvidence();
     if (!resolving
         && !loggingEvidence
         && !context.metadata.getHistory().isDiverged()
-        && !(disagreementsByNode.keySet().equals(logged.getDisagreementsByNodeMap().keySet()) && nodesWithLostBatches.equals(logged.getNodesWithLostBatchesList()))) {
+        && !(disagreementsByNode.keySet().equals(logged.getDisagreementsByNodeMap().keySet())
+            && nodesWithLostBatches.equals(logged.getNodesWithLostBatchesList()))) {
       loggingEvidence = true;
       context.appendEntryAtFork(
           MetadataEntry.newBuilder()
               .setForkEvidence(
-                  ForkEvidence.newBuilder().putAllDisagreementsByNode(getDisagreements()).addAllNodesWithLostBatches(nodesWithLostBatches)),
+                  ForkEvidence.newBuilder()
+                      .putAllDisagreementsByNode(getDisagreements())
+                      .addAllNodesWithLostBatches(nodesWithLostBatches)),
           () -> loggingEvidence = false);
     }
   }
@@ -260,10 +292,11 @@ ForkEvidence logged = getLoggedEvidence();
   }
 
   private void recordDisagreement(String node, Disagreement disagreement) {
-disagreementsByNode.merge(node, disagreement, (known, found) -> known.hasLostBatches() ? known : found);
-}
+    disagreementsByNode.merge(
+        node, disagreement, (known, found) -> known.hasLostBatches() ? known : found);
+  }
 
-private String describeFork() {
+  private String describeFork() {
     List<String> listed =
         new ArrayList<>(
             getDisagreements().values().stream().limit(MAX_LISTED_DISAGREEMENTS).toList());

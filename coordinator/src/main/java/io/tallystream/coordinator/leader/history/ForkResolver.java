@@ -3,12 +3,12 @@ package io.tallystream.coordinator.leader.history;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.IntervalSet;
-import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.AuditCopy;
+import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkResolution;
@@ -46,8 +46,24 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
             .toList());
   }
 
-  /** Logs the resolution if history {@code historyNumber} has forked and can continue. */
-  public void resolveFork(int historyNumber) {
+  /** Proposes the end of the hold, and returns whether it has already ended. */
+  public boolean endHold() {
+    HistoryView history = forks.getComparison().history();
+    if (!history.isBillingHeld()) {
+      return true;
+    }
+    context.appendEntry(
+        MetadataEntry.newBuilder().setHoldEnd(history.getResolution().getHistoryNumber()),
+        () -> {});
+    return false;
+  }
+
+  /**
+   * Logs the resolution if history {@code historyNumber} has forked and can continue.
+   *
+   * @param request has the hold and the superseded blocks
+   */
+  public void resolveFork(int historyNumber, ForkResolution request) {
     if (!forks.isForked()
         || historyNumber != context.metadata.getHistory().getResolution().getHistoryNumber()
         || findUnresolvableReason().isPresent()
@@ -66,19 +82,21 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
         maxNumber = Math.max(maxNumber, copy.getLastMark().getHistoryNumber());
       }
     }
+    ForkResolution.Builder resolution = request.toBuilder();
+    if (forks.getComparison().history().isBillingHeld()) {
+      resolution.setHold(BillingHold.getDefaultInstance());
+    }
     // Applying the entry ends this epoch.
     context.appendEntryAtFork(
         MetadataEntry.newBuilder()
-            .setForkResolution(
-                ForkResolution.newBuilder()
-                    .setHistoryNumber(maxNumber + 1)
-                    .setEpochOffset(maxEpoch)),
+            .setForkResolution(resolution.setHistoryNumber(maxNumber + 1).setEpochOffset(maxEpoch)),
         () -> {});
   }
 
   private Optional<String> findUnresolvableReason() {
     Optional<String> coordinator =
-        forks.findDivergedFollower()
+        forks
+            .findDivergedFollower()
             .or(
                 () ->
                     context
