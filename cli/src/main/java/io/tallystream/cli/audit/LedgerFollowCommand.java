@@ -1,12 +1,7 @@
 package io.tallystream.cli.audit;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.ExitCode;
-import io.tallystream.cluster.Json;
-import io.tallystream.runtime.process.OwnerOnlyFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -24,7 +19,7 @@ import picocli.CommandLine.Option;
     name = "follow",
     description = {
       "Print the totals that each batch changes, in batch order, as JSON Lines by default.",
-      "It never skips a batch: it fails if the next one is past the row history."
+      "It never skips a batch: it fails if the next one is past the row history, or a restore has replaced an earlier one."
     },
     footer = {
       "  tally ledger follow -d my-cluster",
@@ -44,8 +39,6 @@ final class LedgerFollowCommand extends ReadCommand {
   private interface PageWriter {
     void writePage(byte[] page, boolean firstOfBatch) throws IOException, InterruptedException;
   }
-
-  record Cursor(String clusterId, long nextBatch) {}
 
   @Option(
       names = "--from-batch",
@@ -72,16 +65,16 @@ final class LedgerFollowCommand extends ReadCommand {
 
   @Override
   int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
-    String clusterId = ledger.getConfig().spec().clusterId();
+
     long visibleBatch = ledger.waitForBatch(0);
-    long batch =
-        cursorFile != null && Files.exists(cursorFile)
-            ? readCursor(cursorFile, clusterId)
-            : fromBatch == null ? visibleBatch + 1 : fromBatch;
+    FeedCursor cursor =
+        new FeedCursor(ledger, cursorFile, fromBatch == null ? visibleBatch + 1 : fromBatch);
+    long batch = cursor.getNextBatch();
     if (batch < 1) {
       throw createUsageError("--from-batch=%d must be at least 1".formatted(batch));
     }
-    saveCursor(clusterId, batch);
+    cursor.checkHistory(visibleBatch);
+    cursor.saveNextBatch(batch);
     printNote("Following from batch " + batch + ".");
     int outputType = cursorFile == null ? 0 : findOutputType();
     if (outputType == SOCKET_TYPE) {
@@ -100,6 +93,7 @@ final class LedgerFollowCommand extends ReadCommand {
     for (; batch <= toBatch; batch++) {
       while (visibleBatch < batch) {
         visibleBatch = ledger.waitForBatch(batch);
+        cursor.checkHistory(visibleBatch);
       }
       long currentBatch = batch;
       boolean printed =
@@ -112,7 +106,7 @@ final class LedgerFollowCommand extends ReadCommand {
                   return;
                 }
                 if (pipe.startLines(page)) {
-                  saveCursor(clusterId, currentBatch);
+                  cursor.saveNextBatch(currentBatch);
                 }
                 pipe.writeRest();
               });
@@ -121,10 +115,11 @@ final class LedgerFollowCommand extends ReadCommand {
         FileDescriptor.out.sync();
       }
       if (!unconfirmed) {
-        saveCursor(clusterId, batch + 1);
+        cursor.saveNextBatch(batch + 1);
       }
     }
 
+    cursor.checkHistory(ledger.waitForBatch(0));
     return ExitCode.SUCCESS;
   }
 
@@ -170,27 +165,6 @@ final class LedgerFollowCommand extends ReadCommand {
       return (Integer) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK;
     } catch (IOException | UnsupportedOperationException unknown) {
       return 0;
-    }
-  }
-
-  private void saveCursor(String clusterId, long nextBatch) throws IOException {
-    if (cursorFile != null) {
-      OwnerOnlyFiles.writeText(
-          cursorFile, Json.formatJson(new Cursor(clusterId, nextBatch)) + "\n");
-    }
-  }
-
-  private static long readCursor(Path file, String clusterId) throws IOException {
-    String problem = "%s is not a cursor of cluster %s".formatted(file, clusterId);
-    try {
-      JsonNode cursor = Json.parseJson(Files.readString(file));
-      if (!cursor.path("cluster_id").asText().equals(clusterId)
-          || cursor.path("next_batch").asLong() < 1) {
-        throw new MalformedDataException(problem);
-      }
-      return cursor.path("next_batch").asLong();
-    } catch (JsonProcessingException invalid) {
-      throw new MalformedDataException(problem, invalid);
     }
   }
 }
