@@ -27,6 +27,7 @@ public final class SimulatedHost {
   private long clockOffsetMillis;
   private long maxClockErrorMillis;
   private long maxHeapBytes = DEFAULT_HEAP_BYTES;
+  private boolean heapLimited;
   private int slowdownFactor = 1;
   private boolean poweredOn = true;
   private int cpuUtilizationPercent;
@@ -50,7 +51,9 @@ public final class SimulatedHost {
   /** Sets the limit that the host's process reads. Exceeding it has no simulated effect. */
   public void setMaxHeapBytes(long byteCount) {
     maxHeapBytes = byteCount;
-  }
+heapLimited |= byteCount < DEFAULT_HEAP_BYTES; }
+
+public boolean wasHeapLimited() { return heapLimited; }
 
   public SimulatedDisk getDisk() {
     return disk;
