@@ -6,4 +6,6 @@ With a spool, `flush` waited for a moment with nothing in flight, which another 
 
 Threads took sequences under a lock and queued their frames outside it, so reordered frames used up the site's limit on gaps. The event loop now numbers the frames as it queues them, so a failed or interrupted send leaves no gap either.
 
-`SpoolTest.drainAwaitsOnlyEarlierFrames` and `TallyClientTest.interruptedSendUsesNoSequences` show it.
+`close` on an interrupted thread skipped the release of the spool's lock. It now clears the interrupt while it closes, and restores it.
+
+`SpoolAccidentTest.releasesTheLockWhenClosedOnAnInterruptedThread`, `SpoolTest.drainAwaitsOnlyEarlierFrames` and `TallyClientTest.interruptedSendUsesNoSequences` show it.

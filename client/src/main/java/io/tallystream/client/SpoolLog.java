@@ -1,5 +1,10 @@
 package io.tallystream.client;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Optional;
+import io.tallystream.runtime.log.DiskReads;
+import io.tallystream.runtime.log.UnreadableDataException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.client.SpoolState.SyncedFile;
 import io.tallystream.runtime.Disk;
@@ -26,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class SpoolLog implements Closeable {
   /** Covers an entry's header, and the end marker and the state of a file that it may begin. */
   static final int OVERHEAD_BYTES = 160;
+
+  private static final String UNREADABLE_FILE_PREFIX = "unreadable-";
+  private static final int PAGE_BYTES = 4096;
 
   /** The progress of one file. */
   static final class LogFile {
@@ -59,10 +67,12 @@ final class SpoolLog implements Closeable {
 
   private record LocatedEntry(RecordLocation location, SpoolEntry entry) {}
 
+  private final Disk disk;
   private final String prefix;
   private final SpoolCodec codec;
   private final Consumer<String> lossListener;
   private final NavigableMap<Long, LogFile> filesById = new TreeMap<>();
+  private final Set<Long> unreadableFileIds = new HashSet<>();
   private final RecordLog log;
 
   /** Recovers the files named {@code prefix}, and passes each entry to {@code entryListener}. */
@@ -75,6 +85,7 @@ final class SpoolLog implements Closeable {
       Consumer<SpoolEntry> entryListener,
       Consumer<String> lossListener)
       throws IOException {
+    this.disk = disk;
     this.prefix = options.prefix();
     this.codec = codec;
     this.lossListener = lossListener;
@@ -93,6 +104,12 @@ final class SpoolLog implements Closeable {
               file.recordCount = 0;
             }
             entryListener.accept(entry);
+          }
+
+          @Override
+          public void handleBadSector(long fileId, UnreadableDataException failure) {
+            filesById.computeIfAbsent(fileId, LogFile::new);
+            reportBadSector(fileId);
           }
 
           @Override
@@ -225,6 +242,13 @@ final class SpoolLog implements Closeable {
       if (fileId == log.getActiveFileId()) {
         log.startNewFile();
       }
+      if (unreadableFileIds.remove(fileId)) {
+        for (String name : disk.listFiles()) {
+          if (name.matches(prefix + "-v\\d+-0*" + fileId + "-.*")) {
+            disk.renameFile(name, UNREADABLE_FILE_PREFIX + name);
+          }
+        }
+      }
       log.deleteFile(fileId);
     }
   }
@@ -241,8 +265,26 @@ final class SpoolLog implements Closeable {
     return file;
   }
 
-  /** Returns the first intact entry from {@code startOffset} on, and reports any before it. */
+  /** As {@link #findIntactEntry}, and skips the pages that have a bad sector. */
   private @Nullable LocatedEntry findEntry(LogFile file, long startOffset) throws IOException {
+    for (long offset = startOffset; offset < file.endOffset; offset += PAGE_BYTES - offset % PAGE_BYTES) {
+      long searchOffset = offset;
+      try {
+        return DiskReads.readOrReportBadSector(disk, () -> Optional.ofNullable(findIntactEntry(file, searchOffset))).orElse(null);
+      } catch (CorruptDataException badSector) {
+        reportBadSector(file.id);
+      }
+    }
+    return null;
+  }
+
+  private void reportBadSector(long fileId) {
+    unreadableFileIds.add(fileId);
+    reportLoss(fileId, "partly unreadable, and is kept with the prefix " + UNREADABLE_FILE_PREFIX);
+  }
+
+  /** Returns the first intact entry from {@code startOffset} on, and reports any before it. */
+  private @Nullable LocatedEntry findIntactEntry(LogFile file, long startOffset) throws IOException {
     for (long offset = startOffset; offset < file.endOffset; ) {
       RecordLocation location = log.findRecord(file.id, offset);
       if (location == null || location.offset() != offset) {

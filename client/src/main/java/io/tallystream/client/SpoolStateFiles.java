@@ -27,9 +27,15 @@ final class SpoolStateFiles implements Closeable {
   /** Returns the newest intact state, which is then durable, or null if there is none. */
   @Nullable SpoolState recoverState() throws IOException {
     SpoolState recoveredState = null;
+    IOException readFailure = null;
     for (int index = 0; index < files.length; index++) {
       byte[] content = new byte[Math.toIntExact(files[index].getSize())];
-      files[index].readBytes(0, content, 0, content.length);
+      try {
+        files[index].readBytes(0, content, 0, content.length);
+      } catch (IOException failure) {
+        readFailure = failure;
+        continue;
+      }
       SpoolState state = SpoolCodec.decodeState(ByteSlice.wrap(content));
       if (state != null
           && (recoveredState == null || state.generation() > recoveredState.generation())) {
@@ -41,6 +47,8 @@ final class SpoolStateFiles implements Closeable {
       // After a failed sync, only writing the same bytes again gets them to the device.
       files[syncedIndex].writeBytes(0, SpoolCodec.encodeState(recoveredState));
       files[syncedIndex].sync();
+    } else if (readFailure != null) {
+      throw new IOException("cannot read the files %s: %s".formatted(NAMES, readFailure.getMessage()), readFailure);
     }
     return recoveredState;
   }

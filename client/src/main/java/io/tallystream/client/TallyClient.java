@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class TallyClient implements AutoCloseable {
   private static final String THREAD_NAME = "tally-client";
   private static final long POLL_MILLIS = 10;
+  private static final int MAX_CLOSE_ATTEMPTS = 100;
 
   private static final int MAX_CURSOR_LENGTH = 65_536;
 
@@ -247,7 +248,16 @@ public final class TallyClient implements AutoCloseable {
   /** Disconnects, and fails the futures of unacknowledged records. Call {@link #flush} first. */
   @Override
   public void close() {
-    environment.close();
+    // An interrupt ends the wait for the threads, before the spool's lock is released.
+    boolean interrupted = false;
+    int attemptCount = 0;
+    do {
+      interrupted |= Thread.interrupted();
+      environment.close();
+    } while (Thread.currentThread().isInterrupted() && ++attemptCount < MAX_CLOSE_ATTEMPTS);
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
     if (spool != null) {
       try {
         spool.close();

@@ -1,5 +1,6 @@
 package io.tallystream.client;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -180,6 +181,28 @@ class SpoolAccidentTest {
       assertThat(spool.getPendingRecordCount()).isEqualTo(SEND_COUNT);
     }
     assertThat(listFiles("")).isEqualTo(files);
+  }
+
+  @Test
+  void releasesTheLockWhenClosedOnAnInterruptedThread() throws Exception {
+    TallyClient interruptedClient = openClient();
+    sendRecords(interruptedClient);
+    Thread.currentThread().interrupt();
+    interruptedClient.close();
+    assertThat(Thread.interrupted()).isTrue();
+
+    try (TallyClient client = openClient()) {
+      assertThat(client.getStatus().pendingRecordCount()).isEqualTo(SEND_COUNT);
+    }
+  }
+
+  @Test
+  void createsOwnerOnlyFilesInAnExistingDirectory() throws Exception {
+    try (TallyClient client = openClient()) {
+      sendRecords(client);
+    }
+    assertThat(listFiles("s")).isNotEmpty().allSatisfy(
+        file -> assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------")));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tallystream.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -245,6 +246,25 @@ class SpoolTest {
 
     assertThat(drainSpool()).isCompleted();
     assertThat(listReceivedSequences()).containsExactly(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"spool-", "state-0"})
+  void deliversAroundABadSectorAndKeepsItsFile(String prefix) {
+    startHosts(1);
+    worker.killProcess();
+    storeFrames(40);
+    simulator.runUntil("all frames are stored", 60_000, () -> storedSequences.size() == 40);
+    site.killProcess();
+    String badFile = site.getDisk().listFiles().stream().filter(name -> name.startsWith(prefix)).findFirst().orElseThrow();
+    site.getDisk().setUnreadablePages((name, pageIndex) -> name.equals(badFile));
+    worker.restartProcess();
+    restartSite();
+
+    boolean hasRecords = prefix.equals("spool-");
+    assertThat(drainSpool().isCompletedExceptionally()).isEqualTo(hasRecords);
+    assertThat(site.getDisk().listFiles().contains("unreadable-" + badFile)).isEqualTo(hasRecords);
+    assertThat(listReceivedSequences()).hasSizeGreaterThanOrEqualTo(hasRecords ? 30 : 40);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tallystream.runtime.process;
 
+import java.util.Set;
+import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -193,7 +195,7 @@ public final class FileSystemDisk implements Disk, Closeable {
   }
 
   private FileChannel openChannel(String name, OpenOption... options) throws IOException {
-    FileChannel channel = FileChannel.open(resolveName(name), options);
+    FileChannel channel = FileChannel.open(resolveName(name), Set.of(options), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
       openFiles.put(channel, new OpenFile(name, readFileKey(resolveName(name))));
     } catch (IOException failure) {
