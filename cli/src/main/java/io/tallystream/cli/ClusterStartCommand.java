@@ -1,5 +1,7 @@
 package io.tallystream.cli;
 
+import java.io.IOException;
+import io.tallystream.cluster.config.ConfigVersion;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.LaunchOptions;
 import io.tallystream.cluster.LocalCluster;
@@ -50,12 +52,21 @@ final class ClusterStartCommand implements Runnable {
       cluster.startNode(nodeName);
       progress.printf("%s is running; its log is %s%n", nodeName, cluster.getLogFile(nodeName));
     }
+    addFormatVersion(cluster.getConfig(), progress);
     if (json || nodeName == null) {
       LocalClusterStatus status = cluster.getStatus();
       command
           .commandLine()
           .getOut()
           .println(json ? Json.formatJson(status) : StatusText.formatStatus(status));
+    }
+  }
+
+  private static void addFormatVersion(ClusterConfig config, PrintWriter progress) {
+    try {
+      ConfigVersion.addIfMissing(config.file());
+    } catch (IOException failure) {
+      progress.printf("Add '%s' to %s, so that an earlier tally cannot bill files twice (%s).%n", ConfigVersion.LINE, config.file(), failure);
     }
   }
 

@@ -134,6 +134,7 @@ public final class ClusterTemplate {
     lines.add("# Tallystream cluster configuration; see docs/configuration.md.");
     lines.add(
         "# cluster_id, job, job_options, partitions, coordinators and ledger shards cannot change.");
+    lines.add(ConfigVersion.LINE);
     lines.add(
         "cluster_id = "
             + quoteString(forTests ? ClusterConfig.TEST_CLUSTER_ID_PREFIX + clusterId : clusterId));

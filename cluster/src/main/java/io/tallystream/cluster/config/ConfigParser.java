@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class ConfigParser {
   private static final List<String> ROOT_KEYS =
       List.of(
+          ConfigVersion.KEY,
           "cluster_id",
           "job",
           "job_options",
@@ -79,6 +80,9 @@ final class ConfigParser {
   /** Parses {@code parsed}, resolving relative paths against the directory of {@code file}. */
   static ClusterConfig parseRoot(Path file, Config parsed) {
     Config root = parsed.resolve().withFallback(ConfigFactory.parseString(DEFAULTS));
+    if (root.hasPath(ConfigVersion.KEY)) {
+      getInteger(root, ConfigVersion.KEY, ConfigVersion.VERSION);
+    }
     checkKeys(root, ROOT_KEYS);
     ClusterSpec spec =
         new ClusterSpec(

@@ -1,5 +1,7 @@
 package io.tallystream.cluster.config;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import com.typesafe.config.ConfigFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,22 @@ class ClusterConfigTest {
     assertThat(config.spec().batchIntervalMillis()).isEqualTo(250);
     assertThat(config.getDataDirectory("worker-2")).isEqualTo(directory.resolve("data/worker-2"));
     assertThat(config.getNode("worker-2").sitePort()).isEqualTo(7400 + template.getPortCount() - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BODY", "BODY# comment", "{\nBODY}"})
+  void addsFormatVersionOnceAndRefusesALaterOne(String layout) throws IOException {
+    String generated = new ClusterTemplate().formatConfig();
+    ClusterConfig earlier = readConfig(layout.replace("BODY", generated.replace("format_version = 3\n", "")));
+
+    ConfigVersion.addIfMissing(earlier.file());
+    ConfigVersion.addIfMissing(earlier.file());
+
+    assertThat(Files.readString(earlier.file())).containsOnlyOnce("format_version");
+    assertThat(ConfigFactory.parseFile(earlier.file().toFile()).getInt("format_version")).isEqualTo(3);
+    assertThat(ClusterConfig.readFile(earlier.file())).isEqualTo(earlier);
+    assertThatThrownBy(() -> readConfig(generated.replace("format_version = 3", "format_version = 4")))
+        .hasMessageContaining("format_version=4");
   }
 
   @Test

@@ -1,0 +1,9 @@
+# Files and corrections were billed twice around the upgrade from 0.1
+
+Independent, model-run tests found three causes.
+
+A file that 0.1 had begun kept its stream only while its first rows were unchanged, so one correction billed all of it again. `send` now stores that stream under the file's name or first row, as two ids without records. `IdAssignerTest.keepsTheStreamOfVersionOneAfterACorrection` shows it. A file whose old rows change before this release first sends it is still not recognized.
+
+`send --assign-ids` asked the id index, which lacks acknowledged records that are not planned yet. It now waits until all earlier input is planned. That costs about two batch intervals per send, and the command fails while planning stands still. `AssignedIdsIT` shows it.
+
+The `tally` of 0.1 derives other ids for files and corrections, and the cluster cannot tell them from a user's. `cluster.conf` now has `format_version`, which earlier releases refuse as unknown, and `cluster start` adds it. A copy of the file without that key still lets an old `tally` bill twice. See `ClusterConfigTest.addsFormatVersionOnceAndRefusesALaterOne`.
