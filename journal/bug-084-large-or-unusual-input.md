@@ -6,4 +6,4 @@ Independent, model-run tests of billing and of the clients found three stops.
 
 `tally send` ran out of heap at 40 fields, because a chunk was bounded only in rows. It is now bounded in cells too; see `RecordReaderTest.boundsTheCellsOfAChunkOfWideRecords`.
 
-Without a locale, `FileAgent` could not build the claimed name of `köln.csv`, and never reached later files. That name now has only ASCII characters and a bounded length, and an unreadable file is skipped with a message.
+Without a locale, `FileAgent` could not build the claimed name of `köln.csv`, and never reached later files. That name now has only ASCII characters and a bounded length, and an unreadable file is skipped with a message. `SiteAgentIT` sends a file with a long name.

@@ -1,12 +1,12 @@
 package io.tallystream.cli;
 
-import java.io.IOException;
-import io.tallystream.cluster.config.ConfigVersion;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.LaunchOptions;
 import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.LocalClusterStatus;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigVersion;
+import java.io.IOException;
 import java.io.PrintWriter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -66,7 +66,9 @@ final class ClusterStartCommand implements Runnable {
     try {
       ConfigVersion.addIfMissing(config.file());
     } catch (IOException failure) {
-      progress.printf("Add '%s' to %s, so that an earlier tally cannot bill files twice (%s).%n", ConfigVersion.LINE, config.file(), failure);
+      progress.printf(
+          "Add '%s' to %s, so that an earlier tally cannot bill files twice (%s).%n",
+          ConfigVersion.LINE, config.file(), failure);
     }
   }
 

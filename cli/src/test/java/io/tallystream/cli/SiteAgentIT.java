@@ -83,6 +83,11 @@ class SiteAgentIT {
       cluster.waitForEmptyBacklog();
       long recordCount = 2L * STEP_COUNT * ROWS_PER_FILE;
       cluster.waitForTotals("0012", recordCount, 2 * recordCount, recordCount);
+
+      // This name is too long to take the claim's suffix.
+      Files.writeString(input.resolve("a".repeat(240) + ".csv"), content.replace("0012,", "0013,"));
+      runAgent(cluster, classpath, 0).requireSuccess();
+      cluster.waitForTotals("0013", ROWS_PER_FILE, 2L * ROWS_PER_FILE, ROWS_PER_FILE);
     }
   }
 

@@ -1,23 +1,23 @@
 package io.tallystream.client;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Optional;
-import io.tallystream.runtime.log.DiskReads;
-import io.tallystream.runtime.log.UnreadableDataException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.client.SpoolState.SyncedFile;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.log.CorruptDataException;
+import io.tallystream.runtime.log.DiskReads;
 import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
+import io.tallystream.runtime.log.UnreadableDataException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -267,10 +267,14 @@ final class SpoolLog implements Closeable {
 
   /** As {@link #findIntactEntry}, and skips the pages that have a bad sector. */
   private @Nullable LocatedEntry findEntry(LogFile file, long startOffset) throws IOException {
-    for (long offset = startOffset; offset < file.endOffset; offset += PAGE_BYTES - offset % PAGE_BYTES) {
+    for (long offset = startOffset;
+        offset < file.endOffset;
+        offset += PAGE_BYTES - offset % PAGE_BYTES) {
       long searchOffset = offset;
       try {
-        return DiskReads.readOrReportBadSector(disk, () -> Optional.ofNullable(findIntactEntry(file, searchOffset))).orElse(null);
+        return DiskReads.readOrReportBadSector(
+                disk, () -> Optional.ofNullable(findIntactEntry(file, searchOffset)))
+            .orElse(null);
       } catch (CorruptDataException badSector) {
         reportBadSector(file.id);
       }
@@ -284,7 +288,8 @@ final class SpoolLog implements Closeable {
   }
 
   /** Returns the first intact entry from {@code startOffset} on, and reports any before it. */
-  private @Nullable LocatedEntry findIntactEntry(LogFile file, long startOffset) throws IOException {
+  private @Nullable LocatedEntry findIntactEntry(LogFile file, long startOffset)
+      throws IOException {
     for (long offset = startOffset; offset < file.endOffset; ) {
       RecordLocation location = log.findRecord(file.id, offset);
       if (location == null || location.offset() != offset) {

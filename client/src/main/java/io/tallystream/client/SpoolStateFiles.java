@@ -48,7 +48,8 @@ final class SpoolStateFiles implements Closeable {
       files[syncedIndex].writeBytes(0, SpoolCodec.encodeState(recoveredState));
       files[syncedIndex].sync();
     } else if (readFailure != null) {
-      throw new IOException("cannot read the files %s: %s".formatted(NAMES, readFailure.getMessage()), readFailure);
+      throw new IOException(
+          "cannot read the files %s: %s".formatted(NAMES, readFailure.getMessage()), readFailure);
     }
     return recoveredState;
   }

@@ -1,6 +1,5 @@
 package io.tallystream.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -28,6 +27,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpoolTest {
   private static final Endpoint ENDPOINT = new Endpoint("worker", 7000);
@@ -256,7 +256,11 @@ class SpoolTest {
     storeFrames(40);
     simulator.runUntil("all frames are stored", 60_000, () -> storedSequences.size() == 40);
     site.killProcess();
-    String badFile = site.getDisk().listFiles().stream().filter(name -> name.startsWith(prefix)).findFirst().orElseThrow();
+    String badFile =
+        site.getDisk().listFiles().stream()
+            .filter(name -> name.startsWith(prefix))
+            .findFirst()
+            .orElseThrow();
     site.getDisk().setUnreadablePages((name, pageIndex) -> name.equals(badFile));
     worker.restartProcess();
     restartSite();

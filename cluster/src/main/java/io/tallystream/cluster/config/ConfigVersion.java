@@ -23,9 +23,12 @@ public final class ConfigVersion {
   /** Adds the key to a valid configuration file that lacks it. */
   public static void addIfMissing(Path file) throws IOException {
     ConfigDocument document =
-        ConfigDocumentFactory.parseString(Files.readString(file), ConfigParseOptions.defaults().setSyntax(ConfigSyntax.CONF));
+        ConfigDocumentFactory.parseString(
+            Files.readString(file), ConfigParseOptions.defaults().setSyntax(ConfigSyntax.CONF));
     if (!document.hasPath(KEY)) {
-      OwnerOnlyFiles.rewriteText(file, document.withValueText(KEY, Integer.toString(VERSION)).render().stripTrailing() + "\n");
+      OwnerOnlyFiles.rewriteText(
+          file,
+          document.withValueText(KEY, Integer.toString(VERSION)).render().stripTrailing() + "\n");
     }
   }
 }

@@ -1,10 +1,9 @@
 package io.tallystream.cluster.config;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import com.typesafe.config.ConfigFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.typesafe.config.ConfigFactory;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterConfigTest {
   @TempDir Path directory;
@@ -49,15 +49,18 @@ class ClusterConfigTest {
   @ValueSource(strings = {"BODY", "BODY# comment", "{\nBODY}"})
   void addsFormatVersionOnceAndRefusesALaterOne(String layout) throws IOException {
     String generated = new ClusterTemplate().formatConfig();
-    ClusterConfig earlier = readConfig(layout.replace("BODY", generated.replace("format_version = 3\n", "")));
+    ClusterConfig earlier =
+        readConfig(layout.replace("BODY", generated.replace("format_version = 3\n", "")));
 
     ConfigVersion.addIfMissing(earlier.file());
     ConfigVersion.addIfMissing(earlier.file());
 
     assertThat(Files.readString(earlier.file())).containsOnlyOnce("format_version");
-    assertThat(ConfigFactory.parseFile(earlier.file().toFile()).getInt("format_version")).isEqualTo(3);
+    assertThat(ConfigFactory.parseFile(earlier.file().toFile()).getInt("format_version"))
+        .isEqualTo(3);
     assertThat(ClusterConfig.readFile(earlier.file())).isEqualTo(earlier);
-    assertThatThrownBy(() -> readConfig(generated.replace("format_version = 3", "format_version = 4")))
+    assertThatThrownBy(
+            () -> readConfig(generated.replace("format_version = 3", "format_version = 4")))
         .hasMessageContaining("format_version=4");
   }
 

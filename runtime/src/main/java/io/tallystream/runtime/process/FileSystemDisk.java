@@ -1,7 +1,5 @@
 package io.tallystream.runtime.process;
 
-import java.util.Set;
-import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -20,10 +18,12 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -195,7 +195,11 @@ public final class FileSystemDisk implements Disk, Closeable {
   }
 
   private FileChannel openChannel(String name, OpenOption... options) throws IOException {
-    FileChannel channel = FileChannel.open(resolveName(name), Set.of(options), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    FileChannel channel =
+        FileChannel.open(
+            resolveName(name),
+            Set.of(options),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
       openFiles.put(channel, new OpenFile(name, readFileKey(resolveName(name))));
     } catch (IOException failure) {
