@@ -6,4 +6,6 @@ The restart waited for a full replication that only its own later steps could br
 
 A coordinator's pending edit now keeps its alarm but does not count against full replication, since it places no copy. The restart asks only the leader and the node that it has just restarted. It refuses to begin while a member is stopped or a coordinator does not answer at its address, and prints the alarms during a long wait. A process whose configuration file is in another existing directory is not this directory's; that also works for nodes of older releases.
 
-Tests: `ScalingIT.rollingRestartNamesStoppedNodeAndAppliesEdits` and `NodeProcessesTest`.
+Another test let certificates expire. `cluster status` then named no cause, and `cluster stop` in a second directory reported success while all nodes ran, because a failed query counted as a stopped node. The status now shows the error of every failed query, and `stop` fails for a node that neither answers nor refuses the connection.
+
+Tests: `ClusterStopIT`, `ScalingIT.rollingRestartNamesStoppedNodeAndAppliesEdits` and `NodeProcessesTest`.

@@ -3,6 +3,7 @@ package io.tallystream.cli;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.LocalClusterStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,14 +43,8 @@ final class ClusterStopCommand implements Runnable {
       cluster.stopNode(nodeName);
     }
     // A node that this directory started is now known to be stopped, without a query.
-    List<String> unmanaged =
-        hasLocalProcess && (nodeName != null || cluster.isStopped())
-            ? List.of()
-            : cluster.listUnmanagedNodes(names);
-    if (!unmanaged.isEmpty()) {
-      throw new ClusterException(
-          "still running, because they were not started from %s: %s; stop them on their hosts"
-              .formatted(directoryOption.directory, String.join(", ", unmanaged)));
+    if (!hasLocalProcess || (nodeName == null && !cluster.isStopped())) {
+      checkStopped(cluster, names);
     }
     command
         .commandLine()
@@ -57,6 +52,25 @@ final class ClusterStopCommand implements Runnable {
         .printf("Stopped %s.%n", nodeName == null ? "all nodes" : nodeName);
     if (json) {
       command.commandLine().getOut().println(Json.formatJson(cluster.getStatus()));
+    }
+  }
+
+  private void checkStopped(LocalCluster cluster, List<String> names) {
+    List<String> unmanaged = cluster.listUnmanagedNodes(names);
+    if (!unmanaged.isEmpty()) {
+      throw new ClusterException(
+          "still running, because they were not started from %s: %s; stop them on their hosts"
+              .formatted(directoryOption.directory, String.join(", ", unmanaged)));
+    }
+    List<LocalClusterStatus.Node> unknown =
+        cluster.getStatus().nodes().stream()
+            .filter(
+                node -> names.contains(node.name()) && (node.running() || node.problem() != null))
+            .toList();
+    if (!unknown.isEmpty()) {
+      throw new ClusterException(
+          "the nodes %s may still be running, because a query failed; see tally cluster status, and stop them on their hosts"
+              .formatted(unknown.stream().map(LocalClusterStatus.Node::name).toList()));
     }
   }
 }

@@ -27,8 +27,7 @@ public record LocalClusterStatus(
    *
    * @param domain a worker's logged domain if a leader answers, and otherwise the file's
    * @param running whether its process exists, even if paused
-   * @param problem why a node that is not known to run may run all the same: a timeout or a TLS
-   *     error
+   * @param problem why a query of the node failed although it may run: a timeout or a TLS error
    * @param siteAddress a worker's {@code host:port} for the site protocol
    */
   public record Node(

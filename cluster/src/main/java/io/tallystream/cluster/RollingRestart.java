@@ -63,8 +63,11 @@ public final class RollingRestart {
   private void checkAddress(NodeSpec coordinator) {
     if (!Polling.waitUntil(PROGRESS_DELAY, () -> isAnswering(coordinator))) {
       throw new ClusterException(
-          "%s does not answer at %s; to change a coordinator's address, stop and start the whole cluster"
-              .formatted(coordinator.name(), coordinator.getHttpEndpoint()));
+          "%s does not answer at %s (%s); to change a coordinator's address or expired certificate, stop and start the whole cluster"
+              .formatted(
+                  coordinator.name(),
+                  coordinator.getHttpEndpoint(),
+                  client.findProblem(coordinator).orElse("connection refused")));
     }
   }
 

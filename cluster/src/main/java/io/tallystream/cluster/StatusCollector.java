@@ -94,7 +94,7 @@ final class StatusCollector {
         domain,
         pid,
         pid != null,
-        pid == null ? httpClient.findProblem(node).orElse(null) : null,
+        httpClient.findProblem(node).orElse(null),
         config.getDataDirectory(node.name()).toString(),
         config.getHttpUrl(node),
         node.role() == Role.WORKER ? node.getSiteEndpoint().toString() : null);

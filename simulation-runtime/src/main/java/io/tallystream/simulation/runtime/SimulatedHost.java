@@ -51,9 +51,12 @@ public final class SimulatedHost {
   /** Sets the limit that the host's process reads. Exceeding it has no simulated effect. */
   public void setMaxHeapBytes(long byteCount) {
     maxHeapBytes = byteCount;
-heapLimited |= byteCount < DEFAULT_HEAP_BYTES; }
+    heapLimited |= byteCount < DEFAULT_HEAP_BYTES;
+  }
 
-public boolean wasHeapLimited() { return heapLimited; }
+  public boolean wasHeapLimited() {
+    return heapLimited;
+  }
 
   public SimulatedDisk getDisk() {
     return disk;

@@ -145,7 +145,10 @@ public final class SimulatedCluster {
             + 2 * Math.max(counts.getOrDefault("worker_removed", 0L), countLoggedRemovals());
     return lossCount >= spec.getDurableDomainCount()
         || listNodes(Role.WORKER).stream()
-            .anyMatch(node -> node.getHost().getDisk().wasCapacityLimited() || node.getHost().wasHeapLimited())
+            .anyMatch(
+                node ->
+                    node.getHost().getDisk().wasCapacityLimited()
+                        || node.getHost().wasHeapLimited())
         || spec.settings().containsKey(StorageSettings.RETAINED_BLOCK_BYTES.name())
         || spec.settings().containsKey(StorageSettings.RESEND_INDEX_BYTES.name());
   }
