@@ -162,6 +162,7 @@ public final class ArchiveHost {
       archive.store =
           AuditStore.openStore(
               context, archive.shardIndex, cluster.getSettingPerShard(LedgerSettings.AUDIT_BYTES));
+      archive.store.limitIndexToHeap(environment.getMaxHeapBytes(), archivesByShard.size());
     }
     return archive.store;
   }
@@ -181,7 +182,8 @@ public final class ArchiveHost {
           ArchiveResponse.newBuilder()
               .setPosition(
                   request.hasPage() ? store.appendPage(request.getPage()) : store.getPosition())
-              .setFirstBatch(store.getFirstBatch());
+              .setFirstBatch(store.getFirstBatch())
+              .setRejectSpaceBytes(store.computeRejectSpaceBytes(archivesByShard.size()));
       if (request.hasFetchPosition()) {
         response.setPage(
             store.readPage(

@@ -236,6 +236,9 @@ final class ShardSession {
     if (!hasEnded()) {
       advanceArchive();
       writes.reportMissingLeader();
+      if (queries.isStalled()) {
+        writes.requestDiskProbe();
+      }
       follower.pinSeed();
       follower.advanceCopy();
       if (writes.getView().readable()) {

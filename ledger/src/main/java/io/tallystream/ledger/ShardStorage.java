@@ -34,6 +34,12 @@ record ShardStorage(
                       context,
                       spec.shardIndex(),
                       cluster.getSettingPerShard(LedgerSettings.AUDIT_BYTES)));
+          // A node stores a copy for each of its shards, and twice as many while another node is
+          // down.
+          int storeCount =
+              (int)
+                  Math.min(spec.shardCount(), 4 * cluster.getSetting(ClusterSpec.SHARDS_PER_NODE));
+          store.limitIndexToHeap(node.environment().getMaxHeapBytes(), storeCount);
           AuditTrail trail =
               new AuditTrail(
                   spec,
@@ -43,7 +49,8 @@ record ShardStorage(
                       node.node().name(),
                       cluster.getSetting(LedgerSettings.AUDIT_CHECKPOINT_BATCHES),
                       (int) cluster.getSetting(LedgerSettings.PAGE_BYTES),
-                      cluster.getSettingPerShard(LedgerSettings.REJECT_BYTES)));
+                      cluster.getSettingPerShard(LedgerSettings.REJECT_BYTES),
+                      storeCount));
           // A Fence that carries no nonce has 0.
           long startNonce = context.randomSeed() | 1;
           ContractEnforcer enforcer =

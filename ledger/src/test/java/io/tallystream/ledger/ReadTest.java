@@ -177,6 +177,21 @@ class ReadTest {
     assertThat(failures).hasSize(1024 - 256);
   }
 
+  @Test
+  void idleShardAnswersNoFenceWhileItsReadsWaitForTheDisk() {
+    LedgerFixture ledger = new LedgerFixture(5, 1, Map.of());
+    ledger.publishThrough(3);
+    ledger.simulator.runFor(10_000);
+    long stallEndMillis = ledger.simulator.getNowMillis() + 60_000;
+    ledger.getHost("ledger-0").getDisk().stallDisk(60_000);
+    openFullScan(ledger);
+    ledger.simulator.runFor(2_000);
+
+    ledger.fenceShard(0);
+
+    assertThat(ledger.simulator.getNowMillis()).isGreaterThanOrEqualTo(stallEndMillis);
+  }
+
   private static RowScan<List<PackedRows>> openFullScan(LedgerFixture ledger) {
     return ledger
         .<RowScan<List<PackedRows>>>runRead(

@@ -2,6 +2,8 @@ package io.tallystream.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.runtime.log.ReserveFile;
 import io.tallystream.simulation.runtime.SimulatedDisk;
@@ -76,5 +78,51 @@ class SmallDiskTest {
     for (String holder : HOLDERS) {
       assertThat(ledger.getMetric(holder, "archive_failures_total")).as(holder).isZero();
     }
+  }
+
+  @Test
+  void deletesOldBatchesInsteadOfExhaustingTheHeap() {
+    LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
+    for (String holder : HOLDERS) {
+      ledger.getHost(holder).killProcess();
+      ledger.getHost(holder).setMaxHeapBytes(holder.startsWith("ledger") ? 1L << 30 : 26_400);
+      ledger.getHost(holder).restartProcess();
+    }
+    ledger.simulator.runFor(1_000);
+    ledger.publishThrough(60);
+    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 60);
+
+    ledger.getHost("ledger-0").killProcess();
+    ledger.getHost("ledger-0").getDisk().deleteFiles(name -> name.startsWith("audit-"));
+    ledger.getHost("ledger-0").restartProcess();
+    ledger.fenceShards();
+    ledger.simulator.runFor(60_000);
+
+    assertThat(ledger.readBatch(0, 30).value()).isEmpty();
+    assertThat(ledger.readBatch(0, 45).value()).isPresent();
+  }
+
+  @Test
+  void refusesASiteBeforeItsRejectsFillTheCoordinatorsDisks() {
+    LedgerFixture ledger =
+        new LedgerFixture(1, 1, Map.of(LedgerSettings.FILE_BYTES.name(), 32L << 20));
+    HOLDERS
+        .subList(1, 4)
+        .forEach(holder -> ledger.getHost(holder).getDisk().setCapacityBytes(40 << 20));
+    Columns rejects = new Columns(JobModel.SCHEMAS.getRejectSchema(), 1);
+    for (int row = 0; row < 1024; row++) {
+      rejects.setString(4, rejects.addRows(1), row + "x".repeat(1024));
+    }
+    for (int batch = 1; batch <= 9; batch++) {
+      ledger.job.addUnverifiedDuplicates(batch, 1023);
+      ledger.commitOutput(
+          ledger.job.getOutput(batch, batch % LedgerFixture.PARTITION_COUNT).toBuilder()
+              .setRejects(RowCodec.encodeRows(rejects))
+              .build());
+      ledger.publishThrough(batch);
+    }
+    ledger.simulator.runFor(10_000);
+
+    assertThat(ledger.fenceShard(0).getRefusedSites().getSiteIdsList()).containsExactly(0L);
   }
 }

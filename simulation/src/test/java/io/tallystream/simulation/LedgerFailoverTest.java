@@ -203,6 +203,17 @@ class LedgerFailoverTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  @SeededTest
+  void copyKeepsItsRowHistoryWhenBothStartAndTheHolderIsEmpty(long seed) {
+    startProtectedCluster(seed, 2);
+    ActiveFault outage = faults.killNodes(List.of(getLedgerNode(1)));
+    wipeNodes(List.of(getLedgerNode(0)));
+    outage.endFault();
+
+    run.waitForBatches(10);
+    finishWithCompleteChanges();
+  }
+
   private boolean alterResentCommit(Message message, long batch) {
     CommitRequest request = message.envelope().getCommitRequest();
     for (int index = 0; index < request.getCommitsCount(); index++) {

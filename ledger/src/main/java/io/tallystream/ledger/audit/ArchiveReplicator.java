@@ -49,6 +49,7 @@ public final class ArchiveReplicator {
     final NodeSpec node;
     AuditPosition position = AuditPosition.getDefaultInstance();
     long firstBatch;
+    long rejectSpaceBytes = Long.MAX_VALUE;
     boolean responsive;
     boolean waiting;
 
@@ -248,6 +249,11 @@ public final class ArchiveReplicator {
     host.rolledBack |= response.getPosition().getBatch() < host.position.getBatch();
     host.position = response.getPosition();
     host.firstBatch = response.getFirstBatch();
+    host.rejectSpaceBytes = response.getRejectSpaceBytes();
+    local
+        .trail()
+        .setArchiveSpaceBytes(
+            hosts.stream().mapToLong(other -> other.rejectSpaceBytes).min().orElseThrow());
     host.responsive = true;
     host.responseMillis = eventLoop.getMonotonicMillis();
     if (response.hasPage() && skipsFewestBatches(host)) {

@@ -25,6 +25,8 @@ final class AuditIndex {
   /** Bounds the index when batches are tiny. */
   private static final long MAX_BATCH_COUNT = 1_000_000;
 
+  private static final int HEAP_BYTES_PER_BATCH = 330;
+
   final NavigableMap<Long, List<StoredAuditItem>> itemsByBatch = new TreeMap<>();
   final NavigableSet<Long> checkpointBatches = new TreeSet<>();
 
@@ -34,6 +36,7 @@ final class AuditIndex {
   /** By the carrying batch, the batches whose carried rejects are yet to be deleted. */
   private final NavigableMap<Long, List<Long>> replacedBatches = new TreeMap<>();
 
+  private long maxBatchCount = MAX_BATCH_COUNT;
   private long firstBatch;
   private long lastBatch;
   private long carriedBatch;
@@ -175,10 +178,14 @@ final class AuditIndex {
     return image.build();
   }
 
+  void limitHeapBytes(long maxBytes) {
+    maxBatchCount = Math.min(MAX_BATCH_COUNT, maxBytes / HEAP_BYTES_PER_BATCH);
+  }
+
   /** Returns the next checkpoint if the trail is over its limits, and otherwise the first batch. */
   long findRetainedBatch(long retentionBytes, long maxBatch) {
     Long next = checkpointBatches.higher(firstBatch);
-    boolean overLimit = expirableBytes > retentionBytes || lastBatch - firstBatch > MAX_BATCH_COUNT;
+    boolean overLimit = expirableBytes > retentionBytes || lastBatch - firstBatch > maxBatchCount;
     return overLimit && next != null && next <= maxBatch ? next : firstBatch;
   }
 

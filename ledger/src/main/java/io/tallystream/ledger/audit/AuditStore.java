@@ -336,9 +336,14 @@ public final class AuditStore implements Closeable {
     return index.hashRejects(batch);
   }
 
-  /** Returns the disk space that the stored rejects take or could take. */
-  synchronized long computeRejectSpaceBytes() throws IOException {
-    return sumRejectBytes(Long.MAX_VALUE) + context.disk().getUsableBytes();
+  /** Returns the space that rejects take or could take on a disk with {@code storeCount} stores. */
+  public synchronized long computeRejectSpaceBytes(int storeCount) throws IOException {
+    return sumRejectBytes(Long.MAX_VALUE) + context.disk().getUsableBytes() / storeCount;
+  }
+
+  /** Expires batches before the indexes of {@code storeCount} stores take a quarter of the heap. */
+  public synchronized void limitIndexToHeap(long heapBytes, int storeCount) {
+    index.limitHeapBytes(heapBytes / 4 / storeCount);
   }
 
   /** Returns whether a later batch holds what is left of the rejects of retained {@code batch}. */

@@ -31,9 +31,9 @@ public final class AuditTrail {
   private static final int CACHED_MANIFEST_COUNT = 8;
   private static final int BYTES_PER_GAP = 32;
 
-  /** The shard's name and settings. */
+  /** The shard's name and settings, and the most audit stores that share its disk. */
   public record Options(
-      String shardName, long checkpointInterval, int pageBytes, long rejectBytes) {}
+      String shardName, long checkpointInterval, int pageBytes, long rejectBytes, int storeCount) {}
 
   /** The latest report on the open rejects, if there is one, and whether to count on at once. */
   public record RejectStep(Optional<RejectReport> report, boolean moreDue) {}
@@ -125,6 +125,11 @@ public final class AuditTrail {
     } catch (DamagedItemException awaitingRepair) {
       return new RejectStep(rejects.findReport(), false);
     }
+  }
+
+  /** Sets the least space that a coordinator has for rejects. Any thread may call this. */
+  void setArchiveSpaceBytes(long byteCount) {
+    rejects.setArchiveSpaceBytes(byteCount);
   }
 
   /** Names the sink's published plan, which answers must agree with. Any thread may call this. */

@@ -24,6 +24,9 @@ final class RejectKeeper {
   /** Bounds the list of replaced batches, which the index holds. */
   private static final int MAX_CARRIED_BATCH_COUNT = 1024;
 
+  /** Rejects may reach 2.5 budgets, and a coordinator's metadata log needs the remaining space. */
+  private static final int ARCHIVE_SPACE_DIVISOR = 4;
+
   private final AuditStore store;
   private final JobSchemas schemas;
   private final Schema rejectSchema;
@@ -35,8 +38,10 @@ final class RejectKeeper {
   private @Nullable RejectCounter nextCounter;
   private @Nullable RejectReport report;
 
-  /** The configured budget, or less if the disk has no room for it. */
+  /** The configured budget, or less if a disk has no room for it. */
   private long budgetBytes;
+
+  private volatile long archiveSpaceBytes = Long.MAX_VALUE;
 
   /** Whether carrying has changed the open rejects' shares of the stored bytes. */
   private boolean resized;
@@ -47,6 +52,10 @@ final class RejectKeeper {
     rejectSchema = schemas.getRejectSchema();
     this.options = options;
     budgetBytes = options.rejectBytes();
+  }
+
+  void setArchiveSpaceBytes(long byteCount) {
+    archiveSpaceBytes = byteCount;
   }
 
   /** Call it when the store has changed other than by recording. */
@@ -85,7 +94,13 @@ final class RejectKeeper {
     // Closed rejects and those in flight need room too. Rounding keeps the report from changing
     // often.
     long diskBudgetBytes =
-        Math.max(1, store.computeRejectSpaceBytes() / 2 / STEP_BYTES) * STEP_BYTES;
+        Math.max(
+                1,
+                Math.min(
+                        store.computeRejectSpaceBytes(options.storeCount()) / 2,
+                        archiveSpaceBytes / ARCHIVE_SPACE_DIVISOR)
+                    / STEP_BYTES)
+            * STEP_BYTES;
     budgetBytes = Math.min(options.rejectBytes(), diskBudgetBytes);
     if (changed || !counter.isComplete() || budgetBytes != previousBudgetBytes) {
       counter.countRejects(state, STEP_BYTES);

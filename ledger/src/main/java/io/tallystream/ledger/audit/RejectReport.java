@@ -27,7 +27,7 @@ public record RejectReport(
     long openBytes = sites.stream().mapToLong(SiteRejects::byteCount).sum();
     List<SiteRejects> refused = selectRefusedSites(largestFirst, budgetBytes);
     String usage =
-        "Open rejects take %d of the %d bytes that ledger_reject_bytes and the disk allow on %s"
+        "Open rejects take %d of the %d bytes that ledger_reject_bytes and the disks of the ledger and the coordinators allow on %s"
             .formatted(openBytes, budgetBytes, shardName);
     List<Alarm> alarms = new ArrayList<>();
     for (SiteRejects site : refused.subList(0, Math.min(refused.size(), MAX_ALARM_SITE_COUNT))) {

@@ -137,6 +137,13 @@ public final class ContractEnforcer {
     }
   }
 
+  /** Stores the epoch again, unless the sink is shared and so as slow for every node. */
+  void probeDisk() throws IOException {
+    if (sink instanceof StateSink) {
+      sink.raiseEpoch(token.epoch());
+    }
+  }
+
   void writeCopy(long epoch, WriteQueue.CopyWrite write) throws IOException {
     if (copy && !leader.isEmpty() && epoch == token.epoch() && sink instanceof StateSink states) {
       write.writeCopy(states, token);

@@ -85,6 +85,7 @@ public final class WriteQueue {
   private long nextGroupMillis;
   private boolean writing;
   private boolean timerPending;
+  private boolean diskProbeRequested;
 
   public WriteQueue(
       NodeEnvironment environment,
@@ -140,6 +141,11 @@ public final class WriteQueue {
     if (eventLoop.getMonotonicMillis() - lastFenceMillis > Timeouts.SETTLE_MILLIS) {
       coordinators.forEach(coordinator -> sendStatus(coordinator.name()));
     }
+  }
+
+  /** Makes the next group write to the disk, so that an idle shard whose disk hangs is silent. */
+  public void requestDiskProbe() {
+    diskProbeRequested = true;
   }
 
   public void submitRequest(String sender, Envelope envelope) {
@@ -221,11 +227,18 @@ public final class WriteQueue {
         group.add(dataRequests.removeFirst());
       }
     }
+    boolean probesDisk = diskProbeRequested;
+    diskProbeRequested = false;
     writing = true;
     writer
         .tasks()
         .submitTask(
-            () -> writeGroup(group),
+            () -> {
+              if (probesDisk) {
+                writer.enforcer().probeDisk();
+              }
+              return writeGroup(group);
+            },
             result -> finishGroup(group, result),
             () -> failRequests(group));
   }

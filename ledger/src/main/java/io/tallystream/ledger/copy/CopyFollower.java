@@ -40,6 +40,7 @@ public final class CopyFollower {
 
   private long stepNumber;
   private boolean busy;
+  private boolean seeded;
 
   /** Whether {@link #advanceCopy} was called during the running step. */
   private boolean advanceRequested;
@@ -107,6 +108,7 @@ public final class CopyFollower {
     ShardQuery.Builder query =
         createQuery(ShardQuery.Kind.COPY_COMMITS, state.status().getPublishedBatch() + 1)
             .setPosition(nextIndex)
+            .setSeeded(seeded)
             .setPreviousDigest(DurableShardState.computeDigest(state.outputHashes()));
     fetchResult(
         query,
@@ -150,6 +152,7 @@ public final class CopyFollower {
                 (sink, token) -> sink.seedState(token, toHead(commit, head.getBatch()), image));
           });
     } else if (auditedBatch.getAsLong() >= head.getBatch()) {
+      seeded = true;
       // A seeded sink lacks the batches from which a promoted copy would record this audit trail.
       submitWrite(
           (sink, token) -> {

@@ -47,7 +47,7 @@ public record CopySource(SinkSpec spec, StateSink sink) {
   public Optional<ShardResult.Builder> readCommits(DurableShardState state, ShardQuery query)
       throws IOException {
     long batch = query.getBatch();
-    if (state.status().getPublishedBatch() - batch > MAX_LAG_BATCHES) {
+    if (!query.getSeeded() && state.status().getPublishedBatch() - batch > MAX_LAG_BATCHES) {
       return Optional.empty();
     }
     PublishedBatch published = sink.readBatch(batch).orElse(null);

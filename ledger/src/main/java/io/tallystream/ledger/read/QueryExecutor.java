@@ -13,6 +13,7 @@ import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StorageTasks;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ShardProgress;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
@@ -46,6 +47,9 @@ public final class QueryExecutor {
   private final ContractMetrics metrics;
 
   private int runningCount;
+
+  /** When a query last finished, or started while none was running. */
+  private long progressMillis;
 
   public QueryExecutor(
       EventLoop eventLoop,
@@ -87,6 +91,12 @@ public final class QueryExecutor {
     }
   }
 
+  /** Returns whether queries are running and none has finished lately, as when the disk hangs. */
+  public boolean isStalled() {
+    return runningCount > 0
+        && eventLoop.getMonotonicMillis() - progressMillis > Timeouts.RETRY_MILLIS;
+  }
+
   private void answerCopy(
       DurableShardState view, ShardQuery query, Consumer<ShardResult> onResult) {
     if (!(sources.sink() instanceof StateSink sink)) {
@@ -126,10 +136,13 @@ public final class QueryExecutor {
       onResult.accept(UNAVAILABLE);
       return;
     }
-    runningCount++;
+    if (runningCount++ == 0) {
+      progressMillis = eventLoop.getMonotonicMillis();
+    }
     Consumer<ShardResult> onFinished =
         result -> {
           runningCount--;
+          progressMillis = eventLoop.getMonotonicMillis();
           onResult.accept(result);
         };
     tasks.submitTask(() -> runQuery(task), onFinished, () -> onFinished.accept(UNAVAILABLE));

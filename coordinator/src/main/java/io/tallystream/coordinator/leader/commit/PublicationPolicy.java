@@ -77,7 +77,9 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
   private boolean recoverShard(ShardView shard, List<Command> commands) {
     ShardStatus status = shard.getStatus();
     if (needsReseed(shard)) {
-      commands.add(new DiscardCommits(shard, true));
+      if (!state.shards.getReplicaSets().get(shard.index).isAwaitingCopy()) {
+        commands.add(new DiscardCommits(shard, true));
+      }
       return true;
     }
     if (hasReplacedCommits(shard)) {

@@ -224,9 +224,33 @@ public final class ShardReplicas {
         .toList();
   }
 
-  /** Returns whether the loss of the holder would cost no rebuild, or there is no other node. */
+  /**
+   * Returns whether the loss of the holder's domain would cost no rebuild, as far as the layout
+   * allows.
+   */
   boolean hasCurrentCopy() {
-    return nodes.size() == 1 || streamCopies().anyMatch(this::isCurrent);
+    return nodes.size() == 1
+        || streamCopies().anyMatch(view -> isCurrent(view) && !isFallbackCopy(view));
+  }
+
+  private boolean isFallbackCopy(ShardView view) {
+    return !isOutsideHolderDomain(view.name)
+        && nodes.stream().anyMatch(node -> isOutsideHolderDomain(node.name()));
+  }
+
+  /**
+   * Returns whether a copy will replace a holder that has lost its data, or may once it has
+   * started. A rebuild of the holder would discard the copy's row history.
+   */
+  public boolean isAwaitingCopy() {
+    return !isHot(holder)
+        && streamCopies()
+            .filter(view -> !view.sharesSink && !isLost(view))
+            .anyMatch(
+                view ->
+                    isCurrent(view)
+                        || (unprotectedRounds < MAX_LAG_ROUNDS
+                            && (view.status.getStatusNumber() == 0 || isHot(view))));
   }
 
   public long getUnprotectedMillis() {
@@ -236,7 +260,8 @@ public final class ShardReplicas {
   /** Returns the last batch of the hot copy, which no release may pass; without one, no limit. */
   long getCopiedBatch() {
     // Until it has answered, a node may be the hot copy of an earlier leader.
-    return findCopiedBatch(view -> view.status.getStatusNumber() == 0 || isHot(view));
+    return findCopiedBatch(
+        view -> (view.status.getStatusNumber() == 0 && !isFallbackCopy(view)) || isHot(view));
   }
 
   /** Like {@link #getCopiedBatch}, but ignores a node that has not answered this leader. */
@@ -255,15 +280,20 @@ public final class ShardReplicas {
 
   /**
    * Selects the first node that answers and keeps up, and those before it, which are preferred if
-   * they recover.
+   * they recover. A node of the holder's domain is selected only if every other is lost.
    */
   private void selectCopy() {
     getViews().forEach(view -> view.selected = false);
     preferredCopy = null;
-    String holderDomain = getHolderDomain();
-    boolean singleDomain = nodes.stream().allMatch(node -> node.domain().equals(holderDomain));
+    selectCopyAmong(this::isOutsideHolderDomain);
+    if (streamCopies().filter(view -> view.selected).allMatch(ShardReplicas::isLost)) {
+      selectCopyAmong(name -> !name.equals(holder.name) && !isOutsideHolderDomain(name));
+    }
+  }
+
+  private void selectCopyAmong(Predicate<String> nameFilter) {
     for (NodeSpec node : nodes) {
-      if (singleDomain ? !node.name().equals(holder.name) : !node.domain().equals(holderDomain)) {
+      if (nameFilter.test(node.name())) {
         ShardView view = getView(node.name());
         view.selected = true;
         if (!isLost(view) && !view.fallingBehind) {
@@ -274,12 +304,16 @@ public final class ShardReplicas {
     }
   }
 
+  private boolean isOutsideHolderDomain(String name) {
+    return !getDomain(name).equals(getHolderDomain());
+  }
+
   private String getHolderDomain() {
-    return nodes.stream()
-        .filter(node -> node.name().equals(holder.name))
-        .findAny()
-        .orElseThrow()
-        .domain();
+    return getDomain(holder.name);
+  }
+
+  private String getDomain(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findAny().orElseThrow().domain();
   }
 
   /** A closed connection, or the loss of the workers beside it, confirms a short silence. */

@@ -91,6 +91,23 @@ class ShardReplicasTest {
     assertThat(replicas.hasCurrentCopy()).isFalse();
   }
 
+  @Test
+  void rebuildsInTheHoldersDomainOnceEveryOtherNodeIsLost() {
+    for (int round = 0; round < 60; round++) {
+      recordStatus(HOLDER, 20);
+      replicas.startRound(RELEASED_BATCH);
+    }
+    assertThat(replicas.findView("ledger-1").map(replicas::getRole)).contains(Fence.Role.COPY);
+
+    for (int round = 0; round < 10; round++) {
+      recordStatus("ledger-1", 20);
+      replicas.startRound(RELEASED_BATCH);
+    }
+    assertThat(replicas.hasCurrentCopy()).isFalse();
+    assertThat(replicas.findSuccessor(20, unreachableDomain::equals).map(view -> view.name))
+        .contains("ledger-1");
+  }
+
   private int countRoundsUntilFailover(Runnable answers) {
     for (int roundCount = 1; roundCount < 1_000; roundCount++) {
       answers.run();
