@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import java.util.Optional;
 import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
 import static io.tallystream.formats.FieldNames.createLineError;
 
@@ -87,13 +88,26 @@ record CsvHeader(
 
   private static CsvRecord readRow(byte[] prefix, char delimiter, long lineNumber) {
     try {
-      CsvReader<CsvRecord> parser =
-          createParserBuilder(delimiter).ofCsvRecord(new ByteArrayInputStream(prefix));
-      parser.skipLines((int) lineNumber - 1);
-      return parser.iterator().next();
+      return parseRow(createParserBuilder(delimiter), prefix, lineNumber).orElseThrow();
     } catch (CsvParseException invalid) {
       throw createLineError(lineNumber, "invalid CSV: the header has a misplaced quote");
     }
+  }
+
+  /** Returns a row's values as earlier releases read them, with a quote after padding as text. */
+  List<String> readPaddedValues(byte[] prefix, long rowLineNumber) {
+    try {
+      return parseRow(createParserBuilder(delimiter).trimWhitespacesAroundQuotes(false), prefix, rowLineNumber)
+          .map(CsvRecord::getFields).orElse(List.of());
+    } catch (CsvParseException invalidOrBeyondPrefix) {
+      return List.of();
+    }
+  }
+
+  private static Optional<CsvRecord> parseRow(CsvReader.CsvReaderBuilder builder, byte[] prefix, long lineNumber) {
+    CsvReader<CsvRecord> parser = builder.ofCsvRecord(new ByteArrayInputStream(prefix));
+    parser.skipLines((int) lineNumber - 1);
+    return parser.stream().findFirst();
   }
 
   private static List<CsvRecord> readLeadingRows(byte[] prefix, char delimiter) {

@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import java.util.List;
 import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
 import static io.tallystream.formats.FieldNames.createLineError;
 
@@ -30,11 +31,13 @@ final class CsvRowReader implements RowReader {
   private final int[] absentFields;
   private final RowBuffer row;
   private final Iterator<RowBuffer> rows;
+  private final byte[] prefix;
+  private long rowCount;
 
   CsvRowReader(InputStream input, FieldNames names) throws IOException {
     this.names = names;
     schema = names.getSchema();
-    byte[] prefix = input.readNBytes(CsvHeader.SEARCH_BYTES);
+    prefix = input.readNBytes(CsvHeader.SEARCH_BYTES);
     header = CsvHeader.findHeader(prefix, names);
     absentFields =
         IntStream.range(0, schema.getFieldCount())
@@ -56,6 +59,7 @@ final class CsvRowReader implements RowReader {
         rows.next();
         if (row.lineNumber > header.lineNumber() && row.valueColumnCount > 0) {
           parseRow(target);
+          rowCount++;
           return true;
         }
       }
@@ -80,9 +84,13 @@ final class CsvRowReader implements RowReader {
 
   @Override
   public @Nullable String findPaddedString(int fieldIndex) {
+    List<String> values = rowCount == 1 ? header.readPaddedValues(prefix, row.lineNumber) : List.of();
     for (int columnIndex = 0; columnIndex < header.namedColumnCount(); columnIndex++) {
-      if (header.fieldIndexes()[columnIndex] == fieldIndex && hasRemovablePadding(columnIndex)) {
-        return row.getValue(columnIndex);
+      if (header.fieldIndexes()[columnIndex] == fieldIndex) {
+        if (row.quotedColumns[columnIndex] && values.size() == row.columnCount) {
+          return values.get(columnIndex);
+        }
+        return hasRemovablePadding(columnIndex) ? row.getValue(columnIndex) : null;
       }
     }
     return null;

@@ -98,6 +98,13 @@ class IdAssignerTest {
     assertThat(billedValues).containsExactly(" a", "b", "c");
   }
 
+  @Test
+  void keepsTheStreamThatVersionTwoDerivedFromAQuoteAfterPadding() throws Exception {
+    addRecord(new StreamIdentity(7892104119827298824L, 2050794082L), 0, " \"a\"");
+    sendFile(" \"a\"/b", null, false);
+    assertThat(billedValues).containsExactly(" \"a\"", "b");
+  }
+
   private void sendFile(String file, @Nullable String name, boolean allowsChangedRows)
       throws IOException, InterruptedException {
     Schema schema = Schema.of(Field.ofString("value"));
