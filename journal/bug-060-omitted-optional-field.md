@@ -4,4 +4,4 @@ Three independent, model-run tests found that a record without an optional digit
 
 An optional field now accepts 0, which digits print as the empty string. So does the output of `min` and `max`, or the ledger would refuse the batch. Under plan versions 1 and 2, a job that writes 0 to such a field still rejects the record, so old batches replay unchanged.
 
-`OptionalFieldsTest` shows it.
+`OptionalFieldsTest` shows it, and `OptionalValuesTest` checks the plan versions.

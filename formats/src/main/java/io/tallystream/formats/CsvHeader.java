@@ -1,6 +1,5 @@
 package io.tallystream.formats;
 
-import java.util.Optional;
 import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
 import static io.tallystream.formats.FieldNames.createLineError;
 
@@ -13,6 +12,7 @@ import io.tallystream.api.data.MalformedDataException;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -97,14 +97,19 @@ record CsvHeader(
   /** Returns a row's values as earlier releases read them, with a quote after padding as text. */
   List<String> readPaddedValues(byte[] prefix, long rowLineNumber) {
     try {
-      return parseRow(createParserBuilder(delimiter).trimWhitespacesAroundQuotes(false), prefix, rowLineNumber)
-          .map(CsvRecord::getFields).orElse(List.of());
+      return parseRow(
+              createParserBuilder(delimiter).trimWhitespacesAroundQuotes(false),
+              prefix,
+              rowLineNumber)
+          .map(CsvRecord::getFields)
+          .orElse(List.of());
     } catch (CsvParseException invalidOrBeyondPrefix) {
       return List.of();
     }
   }
 
-  private static Optional<CsvRecord> parseRow(CsvReader.CsvReaderBuilder builder, byte[] prefix, long lineNumber) {
+  private static Optional<CsvRecord> parseRow(
+      CsvReader.CsvReaderBuilder builder, byte[] prefix, long lineNumber) {
     CsvReader<CsvRecord> parser = builder.ofCsvRecord(new ByteArrayInputStream(prefix));
     parser.skipLines((int) lineNumber - 1);
     return parser.stream().findFirst();

@@ -1,6 +1,5 @@
 package io.tallystream.formats;
 
-import java.util.List;
 import static io.tallystream.formats.FieldNames.UNKNOWN_FIELD;
 import static io.tallystream.formats.FieldNames.createLineError;
 
@@ -19,6 +18,7 @@ import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,8 @@ final class CsvRowReader implements RowReader {
 
   @Override
   public @Nullable String findPaddedString(int fieldIndex) {
-    List<String> values = rowCount == 1 ? header.readPaddedValues(prefix, row.lineNumber) : List.of();
+    List<String> values =
+        rowCount == 1 ? header.readPaddedValues(prefix, row.lineNumber) : List.of();
     for (int columnIndex = 0; columnIndex < header.namedColumnCount(); columnIndex++) {
       if (header.fieldIndexes()[columnIndex] == fieldIndex) {
         if (row.quotedColumns[columnIndex] && values.size() == row.columnCount) {
