@@ -16,6 +16,13 @@ public interface QueryableSink extends Sink {
   void setConfirmed(WriteToken token, boolean confirmed) throws IOException;
 
   /**
+   * Called several times a second while the shard is confirmed and a leader names it as the holder.
+   * If the storage can be replaced while it still answers queries, as a former primary does, the
+   * confirmation must expire without these calls. This call is a write.
+   */
+  default void renewConfirmation(WriteToken token) throws IOException {}
+
+  /**
    * Returns the newest batch whose manifest and rejects a reseed dropped and the sink still needs,
    * or 0. This call and those below come from one thread, concurrently with writes.
    */

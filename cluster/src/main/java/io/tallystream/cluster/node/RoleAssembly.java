@@ -1,6 +1,7 @@
 package io.tallystream.cluster.node;
 
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.sink.Sink;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.job.JobRoutes;
 import io.tallystream.cluster.job.TimeRoutes;
@@ -14,6 +15,7 @@ import io.tallystream.ledger.ArchiveHost;
 import io.tallystream.ledger.LedgerNode;
 import io.tallystream.ledger.http.LedgerHttpApi;
 import io.tallystream.postgresql.Database;
+import io.tallystream.postgresql.MonitoredSinkFactory;
 import io.tallystream.postgresql.PostgresOptions;
 import io.tallystream.postgresql.PostgresSink;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -22,6 +24,7 @@ import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.worker.Worker;
 import io.tallystream.worker.execution.ExecutionSettings;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** Starts a role's state machines and mounts its HTTP routes, on the main event loop. */
 final class RoleAssembly {
@@ -98,15 +101,25 @@ final class RoleAssembly {
                 name,
                 context.messenger(),
                 schemas,
-                PostgresSink.createFactory(
-                    database,
-                    PostgresOptions.readSettings(spec::getSetting),
-                    environment.getMetrics()));
+                createPostgresFactory(context, database, name));
     context.shutdownHook().setLedgerReader(shard.getReader());
     LedgerHttpApi.addRoutes(context.routes(), context.environment(), shard.getReader());
     return () ->
         shard.isReadable()
             ? Optional.empty()
             : Optional.of("the shard is not fenced by a leader or is catching up");
+  }
+
+  private static Sink.Factory createPostgresFactory(
+      NodeContext context, Database database, String nodeName) {
+    MonitoredSinkFactory factory =
+        new MonitoredSinkFactory(
+            PostgresSink.createFactory(
+                database,
+                PostgresOptions.readSettings(context.config().spec()::getSetting),
+                context.environment().getMetrics()),
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    NodeAlarmReporter.startChecks(context, () -> factory.listAlarms(nodeName));
+    return factory;
   }
 }

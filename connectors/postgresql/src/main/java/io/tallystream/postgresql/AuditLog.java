@@ -134,7 +134,17 @@ final class AuditLog {
   }
 
   void releaseRejects(Session session, long firstKeptBatch) throws SQLException {
-    HistoryTrimmer.deleteRejects(session, shard, firstKeptBatch);
+    // A reseed too locks the shard's row before the chunks.
+    session.findLong("SELECT 1 FROM shards WHERE shard = ? FOR KEY SHARE", shard);
+    toggleRejectDigest(session, HistoryTrimmer.deleteRejects(session, shard, firstKeptBatch));
+  }
+
+  /** Accounts for published chunks with {@code digest} that were inserted or deleted. */
+  private void toggleRejectDigest(Session session, long digest) throws SQLException {
+    if (digest != 0) {
+      session.executeUpdate(
+          "UPDATE shards SET reject_digest = reject_digest # ? WHERE shard = ?", digest, shard);
+    }
   }
 
   /** Returns the size of the rejects that it inserted. */
@@ -149,12 +159,24 @@ final class AuditLog {
             shard,
             batch)
         .forEach(missing::remove);
+    if (missing.isEmpty()) {
+      return 0;
+    }
     CopyBuffer buffer = new CopyBuffer(0);
     long byteCount = 0;
     for (Map.Entry<Integer, PackedRows> entry : missing.entrySet()) {
       byteCount += addRejects(buffer, batch, entry.getKey(), entry.getValue());
+      session.copyRowsIfFull("reject_chunks", buffer);
     }
     session.copyRows("reject_chunks", buffer);
+    toggleRejectDigest(
+        session,
+        session
+            .findLong(
+                "SELECT bit_xor(digest_rejects(partition, ?)) FROM unnest(?::integer[]) partition",
+                batch,
+                missing.keySet().stream().mapToInt(Integer::intValue).toArray())
+            .orElseThrow());
     return byteCount;
   }
 

@@ -194,18 +194,7 @@ final class Compactor {
     KeyFilter everyKey = new KeyFilter(List.of(), new Columns(spec.schemas().outputSchema(), 0));
     List<PackedRows> snapshot =
         chunks.mergeVersion(session, partition, snapshotBatch.get(), batch, everyKey);
-    long replacedRowCount =
-        session
-            .findLong(
-                """
-                WITH deleted AS (DELETE FROM total_chunks WHERE partition = ? AND precedence <= 0 RETURNING row_count)
-                SELECT sum(row_count) FROM deleted
-                """,
-                partition)
-            .orElseThrow();
-    chunks.extendSnapshot(session, partition, snapshot);
-    session.executeUpdate(
-        "UPDATE partitions SET snapshot_batch = ? WHERE partition = ?", batch, partition);
+    long replacedRowCount = chunks.replaceSnapshot(session, partition, batch, snapshot);
     mergeCount.increment();
     return replacedRowCount;
   }

@@ -146,7 +146,7 @@ final class ConnectionPool implements Closeable {
    * Aborts all connections and returns the first reason. After a failure the shard opens a new
    * sink, but first waits for its other calls.
    */
-  private String closePool(String reason) {
+  String closePool(String reason) {
     closeReason.compareAndSet(null, reason);
     openConnections.forEach(this::abortConnection);
     return Objects.requireNonNull(closeReason.get());

@@ -10,6 +10,9 @@ public final class CopyBuffer {
   private static final byte[] HEADER =
       "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
 
+  /** The size at which a buffer is sent before it takes more rows. */
+  static final int FULL_BYTES = 4 << 20;
+
   private ByteBuffer buffer;
 
   public CopyBuffer(int expectedBytes) {
@@ -18,6 +21,14 @@ public final class CopyBuffer {
 
   public boolean isEmpty() {
     return buffer.position() == HEADER.length;
+  }
+
+  boolean isFull() {
+    return buffer.position() >= FULL_BYTES;
+  }
+
+  void clearRows() {
+    buffer.position(HEADER.length);
   }
 
   public CopyBuffer startRow(int columnCount) {

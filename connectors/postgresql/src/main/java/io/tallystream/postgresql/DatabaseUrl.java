@@ -1,14 +1,19 @@
 package io.tallystream.postgresql;
 
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
 /** A PostgreSQL JDBC URL that holds no secret, so that it can be stored and logged. */
 public record DatabaseUrl(String text) {
   private static final String DEFAULT_SCHEMA = "tally";
+  private static final Pattern HOST_LIST = Pattern.compile("(jdbc:postgresql://)([^/?]+)(.*)");
 
   /** Throws {@link IllegalArgumentException}, whose message does not repeat {@code text}. */
   public DatabaseUrl {
@@ -53,6 +58,16 @@ public record DatabaseUrl(String text) {
     return text.replaceAll("(?<=[?&])currentSchema=[^&]*", "")
         + (text.contains("?") ? "&" : "?")
         + overrides;
+  }
+
+  /** Returns one URL for each host that this one lists. */
+  List<DatabaseUrl> splitByHost() {
+    Matcher parts = HOST_LIST.matcher(text);
+    return parts.matches()
+        ? Arrays.stream(parts.group(2).split(","))
+            .map(host -> new DatabaseUrl(parts.group(1) + host + parts.group(3)))
+            .toList()
+        : List.of(this);
   }
 
   int getIntParameter(PGProperty parameter, int defaultValue) throws SQLException {

@@ -73,20 +73,22 @@ final class HistoryTrimmer {
 
   /**
    * Deletes rejects that both logs have expired, and that were last kept before {@code
-   * firstKeptBatch}.
+   * firstKeptBatch}. Returns the digest of the deleted chunks.
    */
-  static void deleteRejects(Session session, int shard, long firstKeptBatch) throws SQLException {
-    session.executeUpdate(
-        "DELETE FROM reject_chunks WHERE ctid = ANY (ARRAY(SELECT ctid FROM reject_chunks WHERE shard = ? AND coalesce(kept_batch, batch) < least(?, "
-            + FIRST_HISTORY_BATCH
-            + ", "
-            + FIRST_AUDIT_BATCH
-            + ") LIMIT ?))",
-        shard,
-        firstKeptBatch,
-        shard,
-        shard,
-        MAX_DELETED_CHUNKS);
+  static long deleteRejects(Session session, int shard, long firstKeptBatch) throws SQLException {
+    return session
+        .findLong(
+            "WITH deleted AS (DELETE FROM reject_chunks WHERE ctid = ANY (ARRAY(SELECT ctid FROM reject_chunks WHERE shard = ? AND coalesce(kept_batch, batch) < least(?, "
+                + FIRST_HISTORY_BATCH
+                + ", "
+                + FIRST_AUDIT_BATCH
+                + ") LIMIT ?)) RETURNING checksums) SELECT bit_xor(hash_chunk(checksums)) FROM deleted",
+            shard,
+            firstKeptBatch,
+            shard,
+            shard,
+            MAX_DELETED_CHUNKS)
+        .orElseThrow();
   }
 
   /** Deletes the oldest batches while the log exceeds {@code maxBytes}, but never the newest. */

@@ -10,13 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Creates or upgrades the schema, and checks that an existing one is whole and this ledger's. */
 final class LedgerSchema {
   private static final Logger LOGGER = LoggerFactory.getLogger(LedgerSchema.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final String DATA_TABLES =
       "partitions,commits,total_chunks,reject_chunks,history_log,audit_log";
   private static final String FORMAT_1_TABLES = "shards," + DATA_TABLES;
@@ -56,16 +57,30 @@ final class LedgerSchema {
     // The lock of this read keeps a restore from loading rows until the transaction ends.
     List<String> stored =
         session.queryRows(row -> row.getString(1), "SELECT identity FROM shards ORDER BY shard");
-    boolean format1 = stored.contains(formatIdentity(1, spec.shardIndex()));
-    String expected = formatIdentity(FORMAT_VERSION, spec.shardIndex());
-    if (!format1 && !stored.isEmpty() && !stored.contains(expected)) {
+    int storedVersion =
+        IntStream.range(1, FORMAT_VERSION)
+            .filter(version -> stored.contains(formatIdentity(version, spec.shardIndex())))
+            .findFirst()
+            .orElse(FORMAT_VERSION);
+    String expected = formatIdentity(storedVersion, spec.shardIndex());
+    if (!stored.isEmpty() && !stored.contains(expected)) {
       throw new IllegalStateException(
           "PostgreSQL schema %s holds the ledger %s, but this shard is [%s]"
               .formatted(schemaName, stored, expected));
     }
-    checkComplete(session, format1, stored.size());
-    if (format1) {
-      session.executeScript(formatScript("format-2.sql"));
+    if (storedVersion == FORMAT_VERSION
+        && stored.size() > spec.shardCount()
+        && stored.stream().distinct().count() == spec.shardCount()) {
+      // A user's view kept a restore from dropping the tables, so it appended the dump's rows.
+      eraseData(session);
+      session.executeScript("TRUNCATE instance; " + formatScript("repair.sql"));
+    } else {
+      checkComplete(session, storedVersion == 1, stored.size());
+    }
+    if (storedVersion < FORMAT_VERSION) {
+      for (int version = storedVersion + 1; version <= FORMAT_VERSION; version++) {
+        session.executeScript(formatScript("format-" + version + ".sql"));
+      }
       session.executeScript(formatScript("views.sql"));
     }
     long instanceId = session.findLong("SELECT get_instance_id()").orElseThrow();
@@ -79,7 +94,11 @@ final class LedgerSchema {
     session.executeUpdate("DELETE FROM instance");
     return session
         .findLong(
-            "INSERT INTO instance VALUES (hashtextextended(gen_random_uuid()::text, 0) | 1) RETURNING id")
+            """
+            INSERT INTO instance (id, database_oid)
+            SELECT hashtextextended(gen_random_uuid()::text, 0) | 1, oid FROM pg_database WHERE datname = current_database()
+            RETURNING id
+            """)
         .orElseThrow();
   }
 
@@ -105,17 +124,25 @@ final class LedgerSchema {
     }
   }
 
-  /** Empties all shards, because unlike DELETE, TRUNCATE reads no damaged page. */
+  /**
+   * Empties all shards, because unlike DELETE, TRUNCATE reads no damaged page. Older snapshots see
+   * truncated tables as empty, so {@code shards} is truncated too, which makes their queries fail.
+   */
   private void eraseData(Session session) throws SQLException {
     LOGGER.error("PostgreSQL schema {} is damaged, and is emptied to be rebuilt", schemaName);
-    session.executeScript(
+    session.executeScript("LOCK shards");
+    String shardRows =
+        session
+            .queryRows(row -> row.getString(1), "SELECT array_agg(s)::text FROM shards s")
+            .get(0);
+    session.executeScript("TRUNCATE " + FORMAT_1_TABLES);
+    session.executeUpdate(
         """
-        LOCK shards;
-        TRUNCATE %s;
-        UPDATE shards SET generation = generation + 1, published_batch = 0, plan_hash = 0,
-          reseeding = false, reseeded_batch = 0, missing_audit_batch = 0
-        """
-            .replace("%s", DATA_TABLES));
+        INSERT INTO shards (shard, identity, epoch, generation, lease_end_time)
+        SELECT shard, identity, max(epoch), max(generation) + 1, min(lease_end_time)
+        FROM unnest(?::text::shards[]) GROUP BY shard, identity
+        """,
+        shardRows);
     insertPartitions(session);
   }
 

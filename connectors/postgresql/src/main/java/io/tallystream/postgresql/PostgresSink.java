@@ -47,10 +47,12 @@ public final class PostgresSink implements QueryableSink {
   private final AuditLog audit;
   private final Compactor compactor;
   private final Scrubber scrubber;
+  private final Confirmation confirmation;
 
   private PostgresSink(
       SinkSpec spec,
       Database database,
+      boolean hasSeveralHosts,
       PostgresOptions options,
       Metrics metrics,
       LongConsumer onDamagedInstance) {
@@ -62,17 +64,31 @@ public final class PostgresSink implements QueryableSink {
     reader = new ShardReader(spec, chunks);
     compactor = new Compactor(spec, database.url().getSchemaName(), options, pool, tasks, metrics);
     scrubber = new Scrubber(spec, pool);
+    confirmation = new Confirmation(spec, pool, hasSeveralHosts);
   }
 
   /** A sink that finds damage fails, and the factory empties the ledger when it next opens one. */
   public static Sink.Factory createFactory(
       Database database, PostgresOptions options, Metrics metrics) {
     AtomicLong damagedInstanceId = new AtomicLong();
+    PrimarySelector selector = new PrimarySelector(database);
     return spec -> {
+      long startNanos = System.nanoTime();
+      PrimarySelector.Primary primary = selector.selectPrimary();
       PostgresSink sink =
-          new PostgresSink(spec, database, options, metrics, damagedInstanceId::set);
+          new PostgresSink(
+              spec,
+              primary.database(),
+              selector.hasSeveralHosts(),
+              options,
+              metrics,
+              damagedInstanceId::set);
       try {
         sink.openSchema(new LedgerSchema(database.url(), spec), damagedInstanceId.get());
+        if (selector.hasSeveralHosts()) {
+          var unused = sink.tasks.startTask(() -> selector.watchOtherHosts(primary, sink.pool));
+        }
+        sink.confirmation.waitForFormerLease(startNanos);
         return sink;
       } catch (IOException | RuntimeException failure) {
         sink.close();
@@ -153,7 +169,12 @@ public final class PostgresSink implements QueryableSink {
 
   @Override
   public void setConfirmed(WriteToken token, boolean confirmed) throws IOException {
-    runWrite(session -> writer.setConfirmed(session, token, confirmed));
+    confirmation.setConfirmed(token, confirmed);
+  }
+
+  @Override
+  public void renewConfirmation(WriteToken token) throws IOException {
+    confirmation.renewIfDue(token);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.List;
  */
 final class Scrubber {
   private static final int CHUNKS_PER_STEP = 16;
+  private static final int PARTITIONS_PER_STEP = 4;
 
   /** Scrubbing gets 1 part in this many of the time. */
   private static final int TIME_DIVISOR = 100;
@@ -42,12 +43,17 @@ final class Scrubber {
     }
   }
 
+  private final SinkSpec spec;
   private final ConnectionPool pool;
   private final TableScan totals;
   private final TableScan rejects;
   private long nextStepNanos = System.nanoTime();
+  private int partitionIndex;
+  private long historyBatch;
+  private long nextTableCheckNanos = System.nanoTime();
 
   Scrubber(SinkSpec spec, ConnectionPool pool) {
+    this.spec = spec;
     this.pool = pool;
     totals =
         new TableScan(
@@ -64,8 +70,48 @@ final class Scrubber {
   void runStepIfDue() throws IOException {
     long startNanos = System.nanoTime();
     if (startNanos - nextStepNanos >= 0) {
-      pool.runRead(session -> totals.verifyNextChunks(session) + rejects.verifyNextChunks(session));
-      nextStepNanos = startNanos + TIME_DIVISOR * (System.nanoTime() - startNanos);
+      pool.runRead(
+          session -> {
+            verifyNextPartitions(session);
+            verifyNextBatch(session);
+            return totals.verifyNextChunks(session) + rejects.verifyNextChunks(session);
+          });
+      nextStepNanos = computeNextNanos(startNanos);
+    }
+    startNanos = System.nanoTime();
+    if (startNanos - nextTableCheckNanos >= 0) {
+      pool.runBulkWrite(
+          session ->
+              session.findLong(
+                  "SELECT 1 WHERE verify_rejects(%1$s) AND verify_history_log(%1$s) AND verify_audit_log(%1$s)"
+                      .formatted(spec.shardIndex())));
+      nextTableCheckNanos = computeNextNanos(startNanos);
+    }
+  }
+
+  private static long computeNextNanos(long startNanos) {
+    return startNanos + TIME_DIVISOR * (System.nanoTime() - startNanos);
+  }
+
+  private void verifyNextPartitions(Session session) throws SQLException {
+    List<Integer> partitions = spec.listPartitions();
+    int endIndex = Math.min(partitions.size(), partitionIndex + PARTITIONS_PER_STEP);
+    for (int partition : partitions.subList(partitionIndex, endIndex)) {
+      TotalChunks.verifyPartition(session, partition);
+    }
+    partitionIndex = endIndex % partitions.size();
+  }
+
+  private void verifyNextBatch(Session session) throws SQLException {
+    historyBatch =
+        session
+            .findLong(
+                "SELECT min(batch) FROM history_log WHERE shard = ? AND batch > ?",
+                spec.shardIndex(),
+                historyBatch)
+            .orElseThrow();
+    if (historyBatch > 0) {
+      ShardReader.verifyCommits(session, historyBatch, spec.listPartitions());
     }
   }
 }

@@ -65,8 +65,10 @@ final class ServerConnection {
     // The details of an error may quote rows.
     PGProperty.LOG_SERVER_ERROR_DETAIL.set(defaults, false);
     PGProperty.PASSWORD.set(defaults, password);
+    // A savepoint would give the row of the table instance the xmin of a subtransaction.
     String loginUrl =
-        url.formatLoginUrl("prepareThreshold=0&socketTimeout=" + RESPONSE_TIMEOUT_SECONDS);
+        url.formatLoginUrl(
+            "autosave=never&prepareThreshold=0&socketTimeout=" + RESPONSE_TIMEOUT_SECONDS);
     MonitoredSocketFactory.LISTENER.set(created -> socket = created);
     try {
       connection = Objects.requireNonNull(new Driver().connect(loginUrl, defaults));

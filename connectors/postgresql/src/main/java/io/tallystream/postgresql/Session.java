@@ -74,7 +74,14 @@ final class Session {
         .copyIn("COPY " + table + " FROM STDIN (FORMAT binary)");
   }
 
-  /** Appends rows that have a value for every column of {@code table}. */
+  /** Bounds the memory of a write, whose rows may take a hundred times their packed size. */
+  void copyRowsIfFull(String table, CopyBuffer rows) throws SQLException {
+    if (rows.isFull()) {
+      copyRows(table, rows);
+    }
+  }
+
+  /** Appends rows that have a value for every column of {@code table}, and clears {@code rows}. */
   void copyRows(String table, CopyBuffer rows) throws SQLException {
     if (rows.isEmpty()) {
       return;
@@ -88,6 +95,7 @@ final class Session {
           bytes.array(), bytes.offset() + start, Math.min(messageBytes, bytes.length() - start));
     }
     copy.endCopy();
+    rows.clearRows();
   }
 
   /**

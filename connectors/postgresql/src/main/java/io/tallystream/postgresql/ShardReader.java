@@ -74,6 +74,7 @@ final class ShardReader {
     if (manifests.isEmpty()) {
       return Optional.empty();
     }
+    verifyCommits(session, batch, spec.listPartitions());
     return Optional.of(
         new PublishedBatch(
             manifests.get(0),
@@ -99,6 +100,7 @@ final class ShardReader {
               ? readRejects(session, batch, partition)
               : chunks.readChunk(session, partition, TotalChunks.getPrecedence(batch, output)));
     }
+    verifyCommits(session, batch, partitions);
     return Optional.of(rows);
   }
 
@@ -112,9 +114,21 @@ final class ShardReader {
             """,
             partition,
             batch);
-    return snapshotBatch.isEmpty()
-        ? Optional.empty()
-        : Optional.of(chunks.mergeVersion(session, partition, snapshotBatch.get(), batch, filter));
+    if (snapshotBatch.isEmpty()) {
+      // The partition's row may be lost, rather than the version compacted.
+      TotalChunks.verifyPartition(session, partition);
+      return Optional.empty();
+    }
+    return Optional.of(chunks.mergeVersion(session, partition, snapshotBatch.get(), batch, filter));
+  }
+
+  /** Fails with SQLSTATE XX001 if a commit of the history or one of its chunks is missing. */
+  static void verifyCommits(Session session, long batch, List<Integer> partitions)
+      throws SQLException {
+    session.findLong(
+        "SELECT count(*) FROM unnest(?::integer[]) partition WHERE verify_commit(partition, ?)",
+        partitions.stream().mapToInt(Integer::intValue).toArray(),
+        batch);
   }
 
   private PackedRows readRejects(Session session, long batch, int partition) throws SQLException {

@@ -2,6 +2,7 @@ package io.tallystream.postgresql;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.Commit;
+import io.tallystream.api.sink.CommitSummary;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.Sink;
@@ -12,6 +13,8 @@ import io.tallystream.api.sink.WriteToken;
 import io.tallystream.postgresql.ShardRow.Lock;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -22,6 +25,15 @@ import java.util.SortedMap;
 final class ShardWriter {
   /** About the size of a row of {@code commits} or of a log, with its index entry. */
   static final int ROW_OVERHEAD_BYTES = 160;
+
+  private record CommitSize(long deltaBytes, long rejectBytes) {}
+
+  /**
+   * The digests that format-3.sql explains.
+   *
+   * @param predecessor the preceding commit's cumulative digest, or 0 if that commit is not stored
+   */
+  private record CommitDigests(long predecessor, long delta, long rejects) {}
 
   private final SinkSpec spec;
   private final int shard;
@@ -43,50 +55,83 @@ final class ShardWriter {
     session.executeUpdate("UPDATE shards SET epoch = ? WHERE shard = ?", epoch, shard);
   }
 
-  void setConfirmed(Session session, WriteToken token, boolean confirmed)
-      throws SQLException, IOException {
-    ShardRow.readRow(session, spec, Lock.EXCLUSIVE).checkToken(token);
-    session.executeUpdate(
-        "UPDATE shards SET confirmed_instance_id = CASE WHEN ? THEN get_instance_id() END WHERE shard = ?",
-        confirmed,
-        shard);
-  }
-
   void commitPartitions(Session session, WriteToken token, List<Commit> commits)
       throws SQLException, IOException {
+    ShardRow.readRow(session, spec, Lock.SHARED).checkToken(token);
+    List<CommitSize> sizes = insertChunks(session, commits);
+    List<CommitDigests> digests = readDigests(session, commits);
+    Map<Integer, Long> cumulativeDigests = new HashMap<>();
+    CopyBuffer buffer = new CopyBuffer(commits.size() * ROW_OVERHEAD_BYTES);
+    for (int index = 0; index < commits.size(); index++) {
+      CommitSummary summary = commits.get(index).summary();
+      PartitionHead head = summary.head();
+      CommitSize size = sizes.get(index);
+      CommitDigests digest = digests.get(index);
+      buffer
+          .startRow(10)
+          .addInt(shard)
+          .addLong(head.batch())
+          .addInt(head.partition())
+          .addLong(head.outputHash())
+          .addBytes(summary.details())
+          .addLong(
+              size.deltaBytes()
+                  + size.rejectBytes()
+                  + ROW_OVERHEAD_BYTES
+                  + summary.details().length())
+          .addLong(size.rejectBytes())
+          .addLong(digest.delta())
+          .addLong(
+              cumulativeDigests.merge(
+                  head.partition(),
+                  digest.predecessor() ^ digest.delta(),
+                  (left, right) -> left ^ right))
+          .addLong(digest.rejects());
+    }
+    session.copyRows("commits", buffer);
+  }
+
+  private List<CommitSize> insertChunks(Session session, List<Commit> commits) throws SQLException {
     Columns rows = new Columns(spec.schemas().outputSchema(), 0);
     int rowCount =
         commits.stream()
             .mapToInt(commit -> commit.rows().rowCount() + commit.finalRows().rowCount())
             .sum();
-    CopyBuffer chunkBuffer = chunks.createBuffer(rowCount, 2 * commits.size());
+    CopyBuffer chunkBuffer = chunks.createBuffer(rowCount, 2L * commits.size());
     CopyBuffer rejectBuffer = new CopyBuffer(0);
-    CopyBuffer commitBuffer = new CopyBuffer(commits.size() * ROW_OVERHEAD_BYTES);
+    List<CommitSize> sizes = new ArrayList<>();
     for (Commit commit : commits) {
       PartitionHead head = commit.summary().head();
-      long historyBytes = (long) ROW_OVERHEAD_BYTES + commit.summary().details().length();
+      long deltaBytes = 0;
       for (Sink.Output output : List.of(Sink.Output.ROWS, Sink.Output.FINAL_ROWS)) {
         (output == Sink.Output.ROWS ? commit.rows() : commit.finalRows()).decodeInto(rows);
         TotalChunks.addChunk(
             chunkBuffer, head.partition(), TotalChunks.getPrecedence(head.batch(), output), rows);
-        historyBytes += ArrayCodec.estimateStoredBytes(rows);
+        session.copyRowsIfFull("total_chunks", chunkBuffer);
+        deltaBytes += ArrayCodec.estimateStoredBytes(rows);
       }
       long rejectBytes =
           audit.addRejects(rejectBuffer, head.batch(), head.partition(), commit.rejects());
-      commitBuffer
-          .startRow(7)
-          .addInt(shard)
-          .addLong(head.batch())
-          .addInt(head.partition())
-          .addLong(head.outputHash())
-          .addBytes(commit.summary().details())
-          .addLong(historyBytes + rejectBytes)
-          .addLong(rejectBytes);
+      session.copyRowsIfFull("reject_chunks", rejectBuffer);
+      sizes.add(new CommitSize(deltaBytes, rejectBytes));
     }
-    ShardRow.readRow(session, spec, Lock.SHARED).checkToken(token);
-    session.copyRows("commits", commitBuffer);
     session.copyRows("total_chunks", chunkBuffer);
     session.copyRows("reject_chunks", rejectBuffer);
+    return sizes;
+  }
+
+  private List<CommitDigests> readDigests(Session session, List<Commit> commits)
+      throws SQLException {
+    return session.queryRows(
+        row -> new CommitDigests(row.getLong(1), row.getLong(2), row.getLong(3)),
+        """
+        SELECT (SELECT cumulative_digest FROM commits WHERE shard = ? AND batch = head.batch - 1 AND partition = head.partition),
+          digest_deltas(partition, batch, batch), digest_rejects(partition, batch)
+        FROM unnest(?::integer[], ?::bigint[]) WITH ORDINALITY head (partition, batch, ordinal) ORDER BY ordinal
+        """,
+        shard,
+        commits.stream().mapToInt(commit -> commit.summary().head().partition()).toArray(),
+        commits.stream().mapToLong(commit -> commit.summary().head().batch()).toArray());
   }
 
   void publishBatch(
@@ -105,9 +150,15 @@ final class ShardWriter {
       audit.appendBatch(session, batch, manifest);
     }
     session.executeUpdate(
-        "UPDATE shards SET published_batch = ?, plan_hash = ? WHERE shard = ?",
+        """
+        UPDATE shards s SET published_batch = ?, plan_hash = ?, reject_digest = reject_digest # (
+          SELECT coalesce(bit_xor(c.reject_digest), 0) FROM commits c
+          WHERE c.shard = s.shard AND batch > s.published_batch AND batch <= ?)
+        WHERE shard = ?
+        """,
         batch,
         planHash,
+        batch,
         shard);
   }
 
@@ -120,7 +171,7 @@ final class ShardWriter {
       // This waits for running merges, so that the statements below see the snapshots they wrote.
       session.executeUpdate("DELETE FROM partitions WHERE shard = ?", shard);
       session.executeUpdate(
-          "UPDATE shards SET reseeding = true, published_batch = 0, plan_hash = 0, missing_audit_batch = 0 WHERE shard = ?",
+          "UPDATE shards SET reseeding = true, published_batch = 0, plan_hash = 0, missing_audit_batch = 0, reject_digest = 0 WHERE shard = ?",
           shard);
     }
     session.executeUpdate(

@@ -35,10 +35,23 @@ final class TotalChunks {
     return 2 * batch + (output == Sink.Output.FINAL_ROWS ? 1 : 0);
   }
 
-  /** Returns a buffer that has room for {@code rowCount} rows without strings. */
-  CopyBuffer createBuffer(int rowCount, int chunkCount) {
-    return new CopyBuffer(
-        schema.getFieldCount() * (rowCount * ArrayCodec.ELEMENT_BYTES + chunkCount * 64));
+  /** Returns a buffer with room for {@code rowCount} rows without strings, unless they fill it. */
+  CopyBuffer createBuffer(long rowCount, long chunkCount) {
+    long byteCount =
+        schema.getFieldCount() * (rowCount * ArrayCodec.ELEMENT_BYTES + chunkCount * 64);
+    return new CopyBuffer((int) Math.min(byteCount, CopyBuffer.FULL_BYTES));
+  }
+
+  /** Fails with SQLSTATE XX001 if a chunk of the partition's published totals is missing. */
+  static void verifyPartition(Session session, int partition) throws SQLException {
+    session.findLong("SELECT 1 WHERE verify_partition(?)", partition);
+  }
+
+  /** XORs the snapshot's digest into {@code base_digest}, which adds it or removes it. */
+  private static void toggleSnapshotDigest(Session session, int partition) throws SQLException {
+    session.executeUpdate(
+        "UPDATE partitions SET base_digest = base_digest # digest_snapshot(partition) WHERE partition = ?",
+        partition);
   }
 
   /** Adds nothing for an empty chunk. */
@@ -66,11 +79,39 @@ final class TotalChunks {
     CopyBuffer buffer =
         createBuffer(chunks.stream().mapToInt(PackedRows::rowCount).sum(), chunks.size());
     Columns rows = new Columns(schema, 0);
+    toggleSnapshotDigest(session, partition);
     for (PackedRows chunk : chunks) {
       chunk.decodeInto(rows);
       addChunk(buffer, partition, precedence--, rows);
+      session.copyRowsIfFull("total_chunks", buffer);
     }
     session.copyRows("total_chunks", buffer);
+    toggleSnapshotDigest(session, partition);
+  }
+
+  /** Stores the totals as of {@code batch}, and returns the row count of the replaced snapshot. */
+  long replaceSnapshot(Session session, int partition, long batch, List<PackedRows> chunks)
+      throws SQLException {
+    session.executeUpdate(
+        """
+        UPDATE partitions SET snapshot_batch = ?,
+          base_digest = base_digest # digest_snapshot(partition) # digest_deltas(partition, snapshot_batch + 1, ?)
+        WHERE partition = ?
+        """,
+        batch,
+        batch,
+        partition);
+    long replacedRowCount =
+        session
+            .findLong(
+                """
+                WITH deleted AS (DELETE FROM total_chunks WHERE partition = ? AND precedence <= 0 RETURNING row_count)
+                SELECT sum(row_count) FROM deleted
+                """,
+                partition)
+            .orElseThrow();
+    extendSnapshot(session, partition, chunks);
+    return replacedRowCount;
   }
 
   PackedRows readChunk(Session session, int partition, long precedence) throws SQLException {
@@ -107,6 +148,7 @@ final class TotalChunks {
         row -> merger.addOlderRows(ArrayCodec.readRows(row, rows), filter),
         sql,
         parameters.toArray());
+    verifyPartition(session, partition);
     return merger.encodeChunks();
   }
 

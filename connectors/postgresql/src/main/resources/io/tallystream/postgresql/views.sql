@@ -1,4 +1,4 @@
--- What readers use. Replacing an object of format 1 keeps its grants and the user's objects that depend on it.
+-- What readers use. Replacing an object of an earlier format keeps its grants and the user's objects that depend on it.
 -- No name of the schema is resolved at run time: SQL bodies are bound when they are created, and PL/pgSQL bodies use only pg_catalog.
 -- Each view ends with a condition without columns, which runs first even if the tables are empty.
 
@@ -70,7 +70,62 @@ BEGIN
   RAISE object_not_in_prerequisite_state USING MESSAGE = cause;
 END $$;
 
--- Fails unless the totals are complete, and no reader has seen later ones.
+CREATE OR REPLACE FUNCTION require_intact(intact boolean, subject text) RETURNS boolean
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF intact THEN
+    RETURN true;
+  END IF;
+  RAISE data_corrupted USING MESSAGE = format('rows of %s are missing; the running cluster will rebuild the ledger', subject);
+END $$;
+
+-- The next three functions compare chunks with the digests that format-3.sql explains.
+CREATE OR REPLACE FUNCTION verify_partition(target integer) RETURNS boolean
+LANGUAGE sql STABLE STRICT PARALLEL SAFE
+RETURN require_intact((
+  SELECT bool_and(s.reseeding OR (p.base_digest # coalesce(c.cumulative_digest, 0)
+    = digest_snapshot(target) # digest_deltas(target, p.snapshot_batch + 1, s.published_batch)))
+  FROM shards s
+  LEFT JOIN partitions p ON p.partition = target
+  LEFT JOIN LATERAL (
+    SELECT cumulative_digest FROM commits WHERE shard = s.shard AND batch = s.published_batch AND partition = target OFFSET 0) c ON true
+  WHERE s.shard = target % ${shardCount}), 'partition=' || target);
+
+CREATE OR REPLACE FUNCTION verify_commit(target integer, target_batch bigint) RETURNS boolean
+LANGUAGE sql STABLE STRICT PARALLEL SAFE
+RETURN require_intact((
+  SELECT bool_and(delta_digest = digest_deltas(target, target_batch, target_batch) AND reject_digest = digest_rejects(target, target_batch))
+  FROM commits WHERE shard = target % ${shardCount} AND batch = target_batch AND partition = target),
+  'partition=' || target || ' batch=' || target_batch);
+
+CREATE OR REPLACE FUNCTION verify_rejects(target_shard integer) RETURNS boolean
+LANGUAGE sql STABLE STRICT PARALLEL SAFE
+RETURN require_intact((
+  SELECT bool_and(reject_digest = (
+    SELECT coalesce(bit_xor(hash_chunk(checksums)), 0) FROM reject_chunks WHERE shard = target_shard AND batch <= published_batch))
+  FROM shards WHERE shard = target_shard), 'the rejects of shard=' || target_shard);
+
+-- Since the last reseed, a log has every batch from its first to the published one.
+CREATE OR REPLACE FUNCTION verify_batch_range(target_shard integer, first_batch bigint, batch_count bigint, table_name text) RETURNS boolean
+LANGUAGE sql STABLE PARALLEL SAFE
+RETURN require_intact((
+  SELECT bool_and(reseeding OR batch_count = published_batch - coalesce(first_batch - 1, reseeded_batch))
+  FROM shards WHERE shard = target_shard), 'the table ' || table_name);
+
+-- In the next two functions, the filter on byte_count rules out an index-only scan.
+CREATE OR REPLACE FUNCTION verify_history_log(target_shard integer) RETURNS boolean
+LANGUAGE sql STABLE STRICT PARALLEL SAFE
+RETURN (
+  SELECT verify_batch_range(target_shard, min(batch), count(*), 'history_log') FROM history_log
+  WHERE shard = target_shard AND batch > (SELECT max(reseeded_batch) FROM shards WHERE shard = target_shard) AND byte_count > 0);
+
+CREATE OR REPLACE FUNCTION verify_audit_log(target_shard integer) RETURNS boolean
+LANGUAGE sql STABLE STRICT PARALLEL SAFE
+RETURN (
+  SELECT verify_batch_range(target_shard, min(batch), count(*), 'audit_log') FROM audit_log
+  WHERE shard = target_shard AND batch > (SELECT max(reseeded_batch) FROM shards WHERE shard = target_shard) AND byte_count > 0);
+
+-- Fails unless the totals are complete, and no reader had seen later ones when the transaction started.
 CREATE OR REPLACE FUNCTION get_visible_batch() RETURNS bigint
 LANGUAGE sql STABLE PARALLEL SAFE
 RETURN (
@@ -78,7 +133,7 @@ RETURN (
     raise_unavailable(CASE
       WHEN count(*) <> ${shardCount} OR bool_or(reseeding) OR min(published_batch) < max(reseeded_batch)
         THEN 'the ledger is being rebuilt; retry later'
-      WHEN count(*) FILTER (WHERE confirmed_instance_id = (SELECT get_instance_id())) <> ${shardCount}
+      WHEN count(*) FILTER (WHERE confirmed_instance_id = (SELECT get_instance_id()) AND now() < lease_end_time) <> ${shardCount}
           AND current_setting('tallystream.allow_unconfirmed', true) IS DISTINCT FROM 'on'
         THEN 'the cluster has not confirmed that this server has the latest totals; retry once it is running,'
           ' or accept possibly old totals with SET tallystream.allow_unconfirmed = on'
@@ -95,6 +150,16 @@ RETURN (
     get_visible_batch())
   FROM shards);
 
+-- The filter rules out an index-only scan, which would count the rows of a zeroed page.
+CREATE OR REPLACE FUNCTION verify_partition_count() RETURNS boolean
+LANGUAGE sql STABLE PARALLEL SAFE
+RETURN CASE WHEN get_visible_batch() >= 0
+  THEN require_intact((SELECT count(*) = ${partitionCount} FROM partitions WHERE snapshot_batch >= 0), 'the table partitions') END;
+
+CREATE OR REPLACE FUNCTION verify_manifests() RETURNS boolean
+LANGUAGE sql STABLE PARALLEL SAFE
+RETURN (SELECT bool_and(CASE WHEN get_audited_batch() >= 0 THEN verify_audit_log(shard_index) END) FROM generate_series(0, ${shardCount} - 1) shard_index);
+
 CREATE OR REPLACE VIEW status AS
 SELECT get_visible_batch() AS visible_batch, max(epoch) AS epoch FROM shards;
 
@@ -109,11 +174,11 @@ CROSS JOIN LATERAL (
     SELECT precedence, ${output.unnested}
     FROM ${output.checked} c
     WHERE c.partition = p.partition AND precedence <= 2 * visible.batch + 1
-      AND precedence NOT BETWEEN 1 AND 2 * p.snapshot_batch + 1
+      AND precedence NOT BETWEEN 1 AND 2 * p.snapshot_batch + 1 AND verify_partition(p.partition)
   ) versions
   ORDER BY ${keys}, precedence DESC
 ) latest
-WHERE (SELECT get_visible_batch()) >= 0;
+WHERE (SELECT verify_partition_count());
 
 CREATE OR REPLACE VIEW changes AS
 SELECT ${output.decoded}, h.batch AS _batch, p.partition AS _partition
@@ -129,10 +194,11 @@ CROSS JOIN LATERAL (
     SELECT precedence, ${output.unnested}
     FROM ${output.checked} c
     WHERE c.partition = p.partition AND precedence BETWEEN 2 * h.batch AND 2 * h.batch + 1
+      AND verify_commit(p.partition, h.batch)
   ) versions
   ORDER BY ${keys}, precedence DESC
 ) latest
-WHERE (SELECT get_visible_batch()) >= 0;
+WHERE (SELECT bool_and(CASE WHEN verify_partition_count() THEN verify_history_log(shard_index) END) FROM generate_series(0, ${shardCount} - 1) shard_index);
 
 -- A batch that every shard has in its audit_log is visible.
 CREATE OR REPLACE VIEW manifests AS
@@ -143,7 +209,7 @@ SELECT batch,
   sum(rejected_count)::bigint AS rejected_count,
   sum(conflict_count)::bigint AS conflict_count
 FROM shards JOIN audit_log USING (shard)
-WHERE (SELECT get_audited_batch()) >= 0
+WHERE (SELECT verify_manifests())
 GROUP BY batch
 HAVING count(*) = ${shardCount};
 
@@ -151,12 +217,12 @@ CREATE OR REPLACE VIEW manifest_runs AS
 SELECT batch, unnest(site_ids) AS site_id, unnest(stream_ids) AS stream_id,
   unnest(first_sequences) AS first_sequence, unnest(counts) AS count
 FROM audit_log JOIN manifests USING (batch)
-WHERE shard = 0 AND (SELECT get_audited_batch()) >= 0;
+WHERE shard = 0 AND (SELECT verify_manifests());
 
 CREATE OR REPLACE VIEW rejects AS
 SELECT ${reject.decoded}, batch AS _batch, partition AS _partition
 FROM (SELECT batch, partition, ${reject.unnested} FROM ${reject.checked} c WHERE batch <= (SELECT get_audited_batch())) rejected
-WHERE (SELECT get_audited_batch()) >= 0;
+WHERE (SELECT bool_and(CASE WHEN get_audited_batch() >= 0 THEN verify_rejects(shard) END) FROM generate_series(0, ${shardCount} - 1) shard);
 
 -- The driver splits no statement after BEGIN ATOMIC, so this one is last.
 CREATE OR REPLACE FUNCTION find_totals(${lookup.parameters}) RETURNS SETOF totals
@@ -175,7 +241,7 @@ BEGIN ATOMIC
       JOIN ${output.checked} c USING (partition)
       CROSS JOIN LATERAL unnest(array_positions(c.f0, target.k0)) row_index
       WHERE p.partition = target.partition AND precedence <= 2 * target.batch + 1
-        AND precedence NOT BETWEEN 1 AND 2 * p.snapshot_batch + 1
+        AND precedence NOT BETWEEN 1 AND 2 * p.snapshot_batch + 1 AND verify_partition(target.partition)
     ) versions
     WHERE ${lookup.conditions}
     ORDER BY ${keys}, precedence DESC

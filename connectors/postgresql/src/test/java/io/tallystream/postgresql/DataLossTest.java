@@ -10,11 +10,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.QueryableSink;
 import io.tallystream.api.sink.Retention;
+import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.api.sink.WriteToken;
 import io.tallystream.conformance.SinkDriver;
 import io.tallystream.conformance.TestRows;
 import io.tallystream.postgresql.testing.TemporaryServer;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The server comes back with older or damaged data, and nobody reads a wrong total. */
@@ -148,6 +152,129 @@ class DataLossTest {
   }
 
   @Test
+  void failsQueriesInACopyOfTheDatabase() throws Exception {
+    server.runClient("psql", "--command=CREATE DATABASE original");
+    try (SinkDriver writer =
+        new SinkDriver(
+            ServerExtension.createEagerFactory(selectDatabase("original"), NO_LIMIT), SPEC, 1)) {
+      writer.publishBatches(1);
+      writer.confirmSink();
+    }
+    server.runClient("psql", "--command=CREATE DATABASE backup TEMPLATE original");
+    assertUnconfirmed(selectDatabase("backup"));
+    assertThat(runSql(selectDatabase("original"), "SELECT visible_batch FROM status")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"totals", "find_totals(1)", "changes", "rejects", "manifests"})
+  void failsATransactionWhoseSnapshotPrecedesARepair(String source) throws Exception {
+    try (Connection reader = database.openConnection()) {
+      reader.setAutoCommit(false);
+      reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      Session session = new Session(reader);
+      session.executeScript("SET tallystream.allow_unconfirmed = on; SELECT 1");
+      runSql(database, "UPDATE total_chunks SET f1[1] = f1[1] # 1");
+      waitForSinkFailure("fails its checksum");
+      assertEmptiedWhenReopened();
+      assertThatThrownBy(() -> session.executeScript("SELECT count(*) FROM " + source))
+          .hasFieldOrPropertyWithValue("SQLState", "55000");
+    }
+  }
+
+  /** The rows of a zeroed page disappear as if they had been deleted. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "total_chunks WHERE precedence <= 0",
+        "total_chunks WHERE precedence > 5",
+        "total_chunks",
+        "commits",
+        "partitions"
+      })
+  void servesAndMergesNoTotalsThatLackRows(String lostRows) throws Exception {
+    driver.compactStorage(new Retention(2, 2, 2, 0));
+    driver.publishBatches(3);
+    long key = runSql(database, "SELECT f0[1] FROM total_chunks WHERE partition = 1");
+    runSql(database, "DELETE FROM " + lostRows);
+    assertQueryFails(database, "totals", "XX001");
+    assertQueryFails(database, "find_totals(" + key + ")", "XX001");
+    try (SinkDriver other =
+        new SinkDriver(ServerExtension.createEagerFactory(database, NO_LIMIT), SPEC, 1)) {
+      assertThatThrownBy(() -> other.readTotals(5, 1)).hasMessageContaining("are missing");
+    }
+    waitForSinkFailure(new Retention(5, 5, 5, 0), "are missing");
+    assertEmptiedWhenReopened();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"audit_log, 2, manifests", "audit_log, 3, manifest_runs", "history_log, 2, changes"})
+  void servesNoLogThatLacksABatch(String table, long batch, String view) throws Exception {
+    driver.publishBatches(1);
+    runSql(database, "DELETE FROM %s WHERE batch = %d".formatted(table, batch));
+    assertQueryFails(database, view, "XX001");
+    waitForSinkFailure("are missing");
+    assertEmptiedWhenReopened();
+  }
+
+  @Test
+  void findsChunksThatWereLostBeforeTheirBatchWasPublished() throws Exception {
+    driver.commitThrough(3, SPEC.listPartitions());
+    runSql(
+        database,
+        "DELETE FROM total_chunks WHERE precedence > 5; DELETE FROM reject_chunks WHERE batch = 3");
+    driver.publishBatches(2);
+    assertQueryFails(database, "totals", "XX001");
+    assertQueryFails(database, "rejects", "XX001");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "total_chunks WHERE precedence BETWEEN 2 AND 3, changes",
+    "reject_chunks WHERE batch = 1, rejects"
+  })
+  void servesNoHistoryThatLacksRows(String lostRows, String view) throws Exception {
+    driver.compactStorage(new Retention(2, 2, 0, NO_LIMIT));
+    runSql(database, "DELETE FROM " + lostRows);
+    assertQueryFails(database, view, "XX001");
+    try (Sink other = ServerExtension.createEagerFactory(database, NO_LIMIT).openSink(SPEC)) {
+      assertThatThrownBy(() -> other.readOutput(1, SPEC.listPartitions(), Sink.Output.FINAL_ROWS))
+          .hasMessageContaining("are missing");
+    }
+    waitForSinkFailure("are missing");
+    assertEmptiedWhenReopened();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"totals", "status", "rejects"})
+  void repairsARestoreThatAUsersViewKeptFromDroppingTheTables(String view) throws Exception {
+    String digestQuery =
+        """
+        SELECT sum(hashtext(definition)) FROM (
+          SELECT indexdef FROM pg_indexes WHERE schemaname = current_schema()
+          UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger) objects (definition)
+        """;
+    long expectedDigest = runSql(database, digestQuery);
+    dumpSchema();
+    runSql(database, "CREATE VIEW invoices AS SELECT * FROM " + view);
+    driver.publishBatches(1);
+    driver.close();
+    assertThatThrownBy(() -> server.runClient("pg_restore", "--clean", "backup"))
+        .hasMessageContaining("other objects depend on it");
+    assertQueryFails(database, "invoices", "55000");
+
+    assertEmptiedWhenReopened();
+    assertThat(runSql(database, digestQuery)).isEqualTo(expectedDigest);
+    QueryableSink sink = (QueryableSink) driver.getSink();
+    WriteToken token = sink.loadState().token();
+    sink.commitPartitions(
+        token,
+        SPEC.listPartitions().stream().map(partition -> driver.getCommit(partition, 1)).toList());
+    sink.publishBatch(token, 1, -1, SinkDriver.createManifest(1));
+    sink.setConfirmed(token, true);
+    assertThat(runSql(database, "SELECT count(*) FROM invoices")).isPositive();
+  }
+
+  @Test
   void findsADamagedRejectThatNobodyReadsAfterARestore() throws Exception {
     runSql(database, "UPDATE reject_chunks SET f2[1] = f2[1] # 1");
     dumpSchema();
@@ -251,11 +378,21 @@ class DataLossTest {
   }
 
   private void waitForSinkFailure(String message) {
+    waitForSinkFailure(KEEP_ALL, message);
+  }
+
+  private void waitForSinkFailure(Retention retention, String message) {
     waitUpToTimeout()
         .untilAsserted(
             () ->
-                assertThatThrownBy(() -> driver.compactStorage(KEEP_ALL))
+                assertThatThrownBy(() -> driver.compactStorage(retention))
                     .hasMessageContaining(message));
+  }
+
+  private Database selectDatabase(String name) {
+    return new Database(
+        new DatabaseUrl(database.url().text().replace("/postgres?", "/" + name + "?")),
+        database.passwordFile());
   }
 
   private void dumpSchema() throws IOException {

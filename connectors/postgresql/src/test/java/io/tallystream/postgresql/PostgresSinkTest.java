@@ -111,6 +111,42 @@ class PostgresSinkTest {
   }
 
   @Test
+  void sendsALargeGroupInStatementsOfBoundedSize() throws Exception {
+    PackedRows rows =
+        TestRows.packRows(
+            SPEC.schemas().outputSchema(),
+            LongStream.range(0, 50_000).mapToObj(key -> List.<Object>of(key, 0L)).toList());
+    try (SinkDriver driver = openDriver(database)) {
+      driver.writeCommits(
+          LongStream.rangeClosed(1, 10)
+              .mapToObj(
+                  batch ->
+                      new Commit(
+                          driver.createCommit(0, batch).summary(),
+                          rows,
+                          PackedRows.EMPTY,
+                          PackedRows.EMPTY))
+              .toList());
+    }
+    String statements =
+        " FROM (SELECT sum(row_count) AS row_count FROM total_chunks GROUP BY cmin::text) statements";
+    assertThat(ServerExtension.runSql(database, "SELECT sum(row_count)" + statements))
+        .isEqualTo(500_000);
+    assertThat(ServerExtension.runSql(database, "SELECT max(row_count)" + statements))
+        .isLessThanOrEqualTo(200_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"conservative", "always"})
+  void ignoresAutosaveInTheUrl(String mode) throws Exception {
+    try (SinkDriver driver =
+        openDriver(ServerExtension.addParameters(database, "autosave=" + mode))) {
+      driver.publishBatches(1);
+      driver.checkState();
+    }
+  }
+
+  @Test
   void keepsABoundedNumberOfRows() throws Exception {
     try (SinkDriver driver = openDriver(database);
         Connection connection = database.openConnection()) {

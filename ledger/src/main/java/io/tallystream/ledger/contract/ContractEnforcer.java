@@ -75,6 +75,7 @@ public final class ContractEnforcer {
   private long publishedPlanHash;
   private boolean reseeding;
   private boolean confirmed;
+  private boolean renewalDue;
   private String conflict = "";
   private long conflictBatch;
 
@@ -123,6 +124,7 @@ public final class ContractEnforcer {
       enterView(fence);
     }
     leader = fence.getAuditTruncationsCount() == 0 ? sender : "";
+    renewalDue = true;
   }
 
   /** Handles the first fence of a start or of a view, after the sink has stored its epoch. */
@@ -254,9 +256,14 @@ public final class ContractEnforcer {
 
   /** Lets the sink's own readers read for as long as the shard's readers may. */
   void updateConfirmation(boolean readable) throws IOException {
-    if (readable != confirmed && sink instanceof QueryableSink queryable) {
-      queryable.setConfirmed(token, readable);
+    if (sink instanceof QueryableSink queryable) {
+      if (readable != confirmed) {
+        queryable.setConfirmed(token, readable);
+      } else if (readable && renewalDue) {
+        queryable.renewConfirmation(token);
+      }
     }
+    renewalDue = false;
     confirmed = readable;
   }
 

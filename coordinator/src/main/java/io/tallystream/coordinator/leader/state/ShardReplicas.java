@@ -38,6 +38,9 @@ public final class ShardReplicas {
    */
   private static final int SHARED_SINK_ROUNDS = (int) (Timeouts.LOSS_MILLIS / ROUND_MILLIS);
 
+  /** The longest such wait, 85 minutes, exceeds the timeout of a sink's longest statement. */
+  private static final int MAX_SHARED_SINK_BACKOFF_SHIFT = 9;
+
   /** Without a hot copy, the shard is rebuilt from the workers after this long. */
   private static final int REBUILD_ROUNDS = (int) (3 * Timeouts.LOSS_MILLIS / ROUND_MILLIS);
 
@@ -69,6 +72,10 @@ public final class ShardReplicas {
   private int missedHeartbeatCount;
   private int failoverCount;
   private int unprotectedRounds;
+  private long highestPublishedBatch;
+
+  /** Each move restarts a shared sink's long write, so it doubles the wait until a publication. */
+  private int sharedSinkBackoffShift;
 
   ShardReplicas(List<NodeSpec> ledgerNodes, ShardHolder assignment, long failoverMillis) {
     index = assignment.getShardIndex();
@@ -117,6 +124,9 @@ public final class ShardReplicas {
       return;
     }
     failoverCount += next.getNode().equals(nodes.get(0).name()) ? 0 : 1;
+    if (missedStatusCount >= SHARED_SINK_ROUNDS) {
+      sharedSinkBackoffShift = Math.min(sharedSinkBackoffShift + 1, MAX_SHARED_SINK_BACKOFF_SHIFT);
+    }
     assignment = next;
     holder = getView(next.getNode());
     holder.viewNumber = next.getViewNumber();
@@ -141,6 +151,10 @@ public final class ShardReplicas {
     missedStatusCount = holder.statusSilentRounds == 0 ? 0 : missedStatusCount + increment;
     missedHeartbeatCount = holder.silentRounds == 0 ? 0 : missedHeartbeatCount + increment;
     long holderBatch = holder.status.getPublishedBatch();
+    if (holderBatch > highestPublishedBatch) {
+      highestPublishedBatch = holderBatch;
+      sharedSinkBackoffShift = 0;
+    }
     for (ShardView view : getViews()) {
       view.silentRounds++;
       view.statusSilentRounds++;
@@ -202,7 +216,7 @@ public final class ShardReplicas {
     boolean failed =
         best.filter(view -> view.sharesSink).isPresent()
             ? (holder.silentRounds > 0 && isTimeout(missedHeartbeatCount, unreachableDomain))
-                || missedStatusCount >= SHARED_SINK_ROUNDS
+                || missedStatusCount >= SHARED_SINK_ROUNDS << sharedSinkBackoffShift
             : (holder.statusSilentRounds > 0 && isTimeout(missedStatusCount, unreachableDomain))
                 || (holder.fenced && !isHot(holder));
     if (failed) {

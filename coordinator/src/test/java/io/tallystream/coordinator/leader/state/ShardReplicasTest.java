@@ -79,6 +79,34 @@ class ShardReplicasTest {
   }
 
   @Test
+  void doublesTheTimeoutOfASharedSinkAtEachMoveUntilABatchIsPublished() {
+    recordStatus(HOLDER, 20);
+    assertThat(List.of(moveBusyHolder(), moveBusyHolder(), moveBusyHolder()))
+        .extracting(roundCount -> roundCount / 100)
+        .containsExactly(1, 2, 4);
+    recordStatus(replicas.getHolder().name, 21);
+    assertThat(moveBusyHolder()).isEqualTo(101);
+  }
+
+  /** Returns the number of rounds after which a holder that sends only heartbeats is replaced. */
+  private int moveBusyHolder() {
+    for (int roundCount = 1; roundCount < 1_000; roundCount++) {
+      List.of(HOLDER, COPY).forEach(this::recordHeartbeat);
+      replicas.startRound(RELEASED_BATCH);
+      Optional<ShardView> successor = replicas.findSuccessor(20, unreachableDomain::equals);
+      if (successor.isPresent()) {
+        replicas.applyAssignment(
+            ShardHolder.newBuilder()
+                .setNode(successor.get().name)
+                .setViewNumber(replicas.getAssignment().getViewNumber() + 1)
+                .build());
+        return roundCount;
+      }
+    }
+    return -1;
+  }
+
+  @Test
   void limitsReleasesUntilTheCopyIsLost() {
     recordStatus(HOLDER, 20);
     recordStatus(COPY, 15);

@@ -1,0 +1,90 @@
+package io.tallystream.postgresql;
+
+import static io.tallystream.postgresql.ServerExtension.replacePorts;
+import static io.tallystream.postgresql.ServerExtension.runSql;
+import static io.tallystream.postgresql.ServerExtension.waitUpToTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallystream.api.sink.QueryableSink;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.conformance.SinkDriver;
+import io.tallystream.conformance.TestRows;
+import io.tallystream.postgresql.testing.TemporaryServer;
+import java.io.IOException;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A standby is promoted, and the former primary keeps running. */
+@Timeout(300)
+class FailoverTest {
+  @RegisterExtension static final ServerExtension SERVER = new ServerExtension();
+
+  private static final SinkSpec SPEC = new SinkSpec("failover", 0, 1, 4, TestRows.SIMPLE_SCHEMAS);
+
+  private final TemporaryServer server = SERVER.getServer();
+  private final Database database = server.getDatabase().withNewSchema();
+
+  @Test
+  void movesToThePromotedServerOnceTheFormerPrimaryFailsQueries() throws Exception {
+    try (SinkDriver creator = openDriver(database)) {
+      creator.confirmSink();
+    }
+    try (TemporaryServer standby = server.createStandby();
+        SinkDriver driver =
+            openDriver(replacePorts(database, server.getPort(), standby.getPort()))) {
+      driver.confirmSink();
+      standby.runClient("psql", "--command=SELECT pg_promote()");
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(driver::confirmSink)
+                      .hasMessageContaining("timeline=1 was replaced"));
+
+      driver.reopenSink();
+      assertUnconfirmed();
+      driver.publishBatches(1);
+      driver.confirmSink();
+      renewUntilVisible(driver, replacePorts(database, standby.getPort()));
+      assertThat(runSql(database, "SELECT published_batch FROM shards")).isZero();
+    }
+  }
+
+  @Test
+  void needsRenewalsOnlyOnceTheServerHasAStandby() throws Exception {
+    try (SinkDriver driver = openDriver(database)) {
+      driver.publishBatches(1);
+      driver.confirmSink();
+      assertThat(runSql(database, "SELECT count(*) FROM shards WHERE isfinite(lease_end_time)"))
+          .isZero();
+
+      runSql(database, "SELECT pg_create_physical_replication_slot('standby')");
+      driver.confirmSink();
+      runSql(database, "SELECT pg_drop_replication_slot('standby')");
+      waitUpToTimeout().untilAsserted(this::assertUnconfirmed);
+      renewUntilVisible(driver, database);
+    }
+  }
+
+  private void assertUnconfirmed() {
+    assertThatThrownBy(() -> runSql(database, "SELECT count(*) FROM totals"))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+  }
+
+  private static void renewUntilVisible(SinkDriver driver, Database target) {
+    waitUpToTimeout()
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .until(
+            () -> {
+              ((QueryableSink) driver.getSink()).renewConfirmation(driver.getToken());
+              return runSql(target, "SELECT visible_batch FROM status")
+                  == driver.getPublishedBatch();
+            });
+  }
+
+  private static SinkDriver openDriver(Database target) throws IOException {
+    return new SinkDriver(ServerExtension.createEagerFactory(target, 0), SPEC, 1);
+  }
+}
