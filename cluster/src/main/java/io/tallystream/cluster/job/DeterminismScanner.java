@@ -1,5 +1,8 @@
 package io.tallystream.cluster.job;
 
+import org.objectweb.asm.Type;
+import java.util.regex.Matcher;
+import java.util.function.Predicate;
 import io.tallystream.cluster.config.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -66,19 +69,25 @@ public final class DeterminismScanner {
               "java/nio/channels/\\w*(File|Socket|Datagram)Channel\\.",
               "java/net/(InetAddress\\.getLocalHost|NetworkInterface|DatagramSocket|ServerSocket|URL\\.getContent)"));
 
-  private final Pattern forbiddenCall;
+  /** Matches the domain with which a class name starts, as {@code com/a/} or {@code uk/co/a/}. */
+  private static final Pattern DOMAIN_PREFIX =
+      Pattern.compile("\\w+/((github|gitlab|co|com|org|ac)/)?\\w+/");
+
+  /** Matches a class of a library that a build has moved below the job's domain. */
+  private static final Pattern RELOCATED_CLASS = Pattern.compile("/(shade[ds]?|shadow|repackaged|relocated|thirdparty|vendor)/");
+
+  private final Predicate<String> isForbiddenCall;
   private final ClassLoader loader;
-  private final String packagePrefix;
+  private final Predicate<String> isScannedClass;
   private final Set<String> seenClasses = new HashSet<>();
   private final List<ClassNode> scannedClasses = new ArrayList<>();
   private final Deque<String> pendingClasses = new ArrayDeque<>();
 
-  private DeterminismScanner(Class<?> jobClass, Pattern forbiddenCall) {
-    this.forbiddenCall = forbiddenCall;
+  private DeterminismScanner(Class<?> jobClass, Predicate<String> isScannedClass, Predicate<String> isForbiddenCall) {
+    this.isScannedClass = isScannedClass;
+    this.isForbiddenCall = isForbiddenCall;
     loader = jobClass.getClassLoader();
-    String internalName = jobClass.getName().replace('.', '/');
-    packagePrefix = internalName.substring(0, internalName.lastIndexOf('/') + 1);
-    enqueueClass(internalName);
+    enqueueClass(Type.getInternalName(jobClass));
   }
 
   /**
@@ -90,6 +99,7 @@ public final class DeterminismScanner {
     DeterminismScanner scanner = scanJob(loaded, FORBIDDEN_NEW_CALL);
     HashOrderAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
     SharedStateAnalysis.checkClasses(scanner.scannedClasses);
+    checkDomainLoadable(loaded.job().getClass());
   }
 
   /** Checks only what release 0.1 did, so that a cluster can start with code that it accepted. */
@@ -98,17 +108,37 @@ public final class DeterminismScanner {
   }
 
   private static DeterminismScanner scanJob(LoadedJob loaded, Pattern forbiddenCall) {
-    DeterminismScanner scanner = new DeterminismScanner(loaded.job().getClass(), forbiddenCall);
-    while (!scanner.pendingClasses.isEmpty()) {
-      scanner.scanClass(scanner.pendingClasses.removeFirst());
+    String jobName = Type.getInternalName(loaded.job().getClass());
+    String packagePrefix = jobName.substring(0, jobName.lastIndexOf('/') + 1);
+    return new DeterminismScanner(
+            loaded.job().getClass(),
+            name -> packagePrefix.isEmpty() ? name.indexOf('/') < 0 : name.startsWith(packagePrefix),
+            call -> forbiddenCall.matcher(call).lookingAt())
+        .scanClasses();
+  }
+
+  /** Looks for missing classes in the other packages of the job's domain too. */
+  private static void checkDomainLoadable(Class<?> jobClass) {
+    Matcher domain = DOMAIN_PREFIX.matcher(Type.getInternalName(jobClass));
+    if (domain.lookingAt()) {
+      new DeterminismScanner(
+              jobClass,
+              name -> name.startsWith(domain.group()) && !RELOCATED_CLASS.matcher(name).find(),
+              call -> false)
+          .scanClasses();
     }
-    return scanner;
+  }
+
+  private DeterminismScanner scanClasses() {
+    while (!pendingClasses.isEmpty()) {
+      scanClass(pendingClasses.removeFirst());
+    }
+    return this;
   }
 
   private void enqueueClass(@Nullable String internalName) {
     if (internalName != null
-        && internalName.startsWith(packagePrefix)
-        && (!packagePrefix.isEmpty() || internalName.indexOf('/') < 0)
+        && isScannedClass.test(internalName)
         && seenClasses.add(internalName)) {
       pendingClasses.addLast(internalName);
     }
@@ -177,7 +207,7 @@ public final class DeterminismScanner {
     }
 
     private void checkCall(String owner, String name, String descriptor) {
-      if (forbiddenCall.matcher(owner + "." + name + descriptor).lookingAt()) {
+      if (isForbiddenCall.test(owner + "." + name + descriptor)) {
         throw new ConfigurationException(
             "the job is nondeterministic: %s (line %d) calls %s.%s; a function may depend only on its row, its state and getBatchContext()"
                 .formatted(caller.replace('/', '.'), lineNumber, owner.replace('/', '.'), name));

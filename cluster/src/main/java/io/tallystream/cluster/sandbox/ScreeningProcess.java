@@ -63,7 +63,13 @@ final class ScreeningProcess {
         // It ends by itself when it is idle, or cannot stop a call.
       }
     }
-    return exchangeTask(restartProcess(MIN_ENGINE_BYTES + taskBytes), parts);
+    Process started;
+    try {
+      started = restartProcess(MIN_ENGINE_BYTES + taskBytes);
+    } catch (IOException failure) {
+      return ScreeningResult.newBuilder().setInconclusive(true).setStartFailure(failure.toString()).build();
+    }
+    return exchangeTask(started, parts);
   }
 
   private static ScreeningResult exchangeTask(Process child, List<ByteSlice> parts)

@@ -1,5 +1,12 @@
 package io.tallystream.cluster.job;
 
+import io.tallystream.cluster.config.JobConfig;
+import org.junit.jupiter.api.io.TempDir;
+import javax.tools.ToolProvider;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -316,6 +323,43 @@ class DeterminismScannerTest {
   @Test
   void acceptsLocalStateATableFilledInAdvanceAndACache() {
     assertThatCode(() -> checkJob(new CachingJob())).doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesAMissingClassThatASiblingPackageUses(@TempDir Path directory) throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("RatingJob.java"),
+            """
+            package com.example.jobs;
+            import io.tallystream.api.data.*;
+            import io.tallystream.api.job.*;
+            public class RatingJob implements Job {
+              public Pipeline definePipeline(JobParameters parameters) {
+                Field key = Field.ofInteger("key");
+                return Pipeline.readFrom(Schema.of(key))
+                    .filter(row -> com.example.rating.Rater.isBillable())
+                    .keyBy(key)
+                    .aggregate(Aggregate.count("count"));
+              }
+            }
+            """);
+    Path rater =
+        Files.writeString(
+            directory.resolve("Rater.java"),
+            """
+            package com.example.rating;
+            class Tariff { static int price = 2; }
+            public class Rater { public static boolean isBillable() { return Tariff.price > 0; } }
+            """);
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "-d", directory.toString(), job.toString(), rater.toString())).isZero();
+    JobConfig config = new JobConfig("com.example.jobs.RatingJob", Map.of(), List.of(directory));
+    DeterminismScanner.checkJob(JobLoader.loadJob(config));
+
+    Files.delete(directory.resolve("com/example/rating/Tariff.class"));
+
+    assertThatThrownBy(() -> DeterminismScanner.checkJob(JobLoader.loadJob(config)))
+        .hasMessageContainingAll("Rater.isBillable", "com.example.rating.Tariff, which cannot be loaded");
   }
 
   private static void assertRefusedAsNewCode(String expectedText, Job... jobs) {

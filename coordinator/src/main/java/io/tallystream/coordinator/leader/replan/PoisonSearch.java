@@ -125,6 +125,13 @@ public final class PoisonSearch {
           continue;
         }
         evidence.addScreening(screening);
+        if (!screening.getResult().getStartFailure().isEmpty()) {
+          context.alarms.raiseAlarm(
+              JobAlarms.SCREENING_UNAVAILABLE,
+              worker.name,
+              "%s cannot start the process that finds poison records: %s"
+                  .formatted(worker.name, screening.getResult().getStartFailure()));
+        }
         if (isUnresolved(screening)) {
           // Map tasks need no state, so one search covers every batch that is planned.
           if (task.getReduce()) {

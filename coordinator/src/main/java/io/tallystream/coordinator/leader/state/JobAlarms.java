@@ -16,6 +16,11 @@ public final class JobAlarms {
           "job_fails_widely",
           "Correct the job and run `tally job upgrade`, which reruns the batch.");
 
+  public static final AlarmType SCREENING_UNAVAILABLE =
+      new AlarmType(
+          "screening_unavailable",
+          "Restart this worker if its JDK was updated or removed. Otherwise correct the error.");
+
   public static final AlarmType CHECKSUM_CONFLICT =
       new AlarmType("checksum_conflict", JOB_NEXT_STEP);
 
