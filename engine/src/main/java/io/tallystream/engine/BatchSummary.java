@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.RowCodec;
@@ -84,8 +85,8 @@ final class BatchSummary {
     }
   }
 
-  /** The output hash covers a range's encoded summary, so its plan decides on {@code compact}. */
-  PartitionOutput.Builder toBuilder(boolean compact) {
+  /** The output hash covers a range's encoded summary, so its plan selects the layout. */
+  PartitionOutput.Builder toBuilder(PlanRules rules) {
     PartitionOutput.Builder output =
         PartitionOutput.newBuilder()
             .setTotals(
@@ -106,9 +107,11 @@ final class BatchSummary {
     return output.setRejects(
         RowCodec.encodeRows(
             rows,
-            compact
-                ? rows::writeRowsWithRepetitions
-                : bytes -> rows.writeRows(0, rows.getRowCount(), bytes)));
+            switch (rules) {
+              case VERSION_1 -> bytes -> rows.writeRows(0, rows.getRowCount(), bytes);
+              case VERSION_2 -> rows::writeRowsWithAdjacentRepetitions;
+              case VERSION_3 -> rows::writeRowsWithRepetitions;
+            }));
   }
 
   private void addFilteredCount(long siteId, long count) {

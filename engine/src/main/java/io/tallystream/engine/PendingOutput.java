@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.protocol.RowCodec;
@@ -21,7 +22,7 @@ record PendingOutput(PartitionOutput rows, BatchSummary summary, ReducerRejects 
 
   @Override
   public PartitionOutput completeOutput(Map<Integer, ByteSlice> recordsByRange) {
-    PartitionOutput.Builder output = summary.toBuilder(/* compact= */ true).mergeFrom(rows);
+    PartitionOutput.Builder output = summary.toBuilder(PlanRules.VERSION_3).mergeFrom(rows);
     if (reducerRejects.isEmpty()) {
       return output.build();
     }

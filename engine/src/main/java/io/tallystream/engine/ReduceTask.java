@@ -1,5 +1,7 @@
 package io.tallystream.engine;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -138,8 +140,7 @@ final class ReduceTask {
     final Columns splitRecords = new Columns(SplitRecords.SCHEMA, 0);
     final BatchSummary summary = new BatchSummary(program.rejectSchema);
     final ReducerRejects rejects = new ReducerRejects();
-    String latestReason = "";
-    ByteSlice latestReasonBytes = ByteSlice.EMPTY;
+    final Map<String, ByteSlice> bytesByReason = new HashMap<>();
 
     /** Covers the summaries of ranges and the records that this reducer rejects. */
     long inputHash;
@@ -302,14 +303,11 @@ final class ReduceTask {
       } else {
         summary.countRejected(1);
       }
-      if (!reason.equals(latestReason)) {
-        latestReason = reason;
-        latestReasonBytes = ByteSlice.wrap(reason.getBytes(StandardCharsets.UTF_8));
-      }
-      rejects.addRecord(rangeIndexes[origin], (int) recordIndexes[origin], latestReasonBytes);
+      ByteSlice reasonBytes = bytesByReason.computeIfAbsent(reason, text -> ByteSlice.wrap(text.getBytes(StandardCharsets.UTF_8)));
+      rejects.addRecord(rangeIndexes[origin], (int) recordIndexes[origin], reasonBytes);
       inputHash =
           KeyHash.combineBytes(
-              KeyHash.combineHash(inputHash, getRecordKey(origin)), latestReasonBytes);
+              KeyHash.combineHash(inputHash, getRecordKey(origin)), reasonBytes);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import java.util.IdentityHashMap;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
@@ -18,7 +19,7 @@ final class ReducerRejects {
   private int[] rangeIndexes = new int[0];
   private int[] recordIndexes = new int[0];
 
-  /** Consecutive records with one reason should pass the same instance. */
+  /** Records with one reason should pass the same instance. */
   void addRecord(int rangeIndex, int recordIndex, ByteSlice reason) {
     int index = reasons.size();
     rangeIndexes = RowBatch.ensureLength(rangeIndexes, index + 1);
@@ -42,7 +43,6 @@ final class ReducerRejects {
   }
 
   /** Appends the records, which {@link RecordExtractor} encoded, and their reasons to a table. */
-  @SuppressWarnings("ReferenceEquality") // Equal reasons in two instances only take more space.
   void appendRejects(Map<Integer, ByteSlice> recordsByRange, Columns rejects) {
     Columns records =
         new Columns(RecordExtractor.getRecordSchema(rejects.getSchema()), reasons.size());
@@ -60,11 +60,14 @@ final class ReducerRejects {
       RowBatch.copyColumn(records, field, rejects, field, firstRow, reasons.size());
     }
     long[] cells = rejects.getColumn(reasonField);
+    IdentityHashMap<ByteSlice, Long> cellsByReason = new IdentityHashMap<>();
     for (int index = 0; index < reasons.size(); index++) {
-      if (index > 0 && reasons.get(index) == reasons.get(index - 1)) {
-        cells[firstRow + index] = cells[firstRow + index - 1];
+      Long cell = cellsByReason.get(reasons.get(index));
+      if (cell != null) {
+        cells[firstRow + index] = cell;
       } else {
         rejects.setUtf8(reasonField, firstRow + index, reasons.get(index));
+        cellsByReason.put(reasons.get(index), cells[firstRow + index]);
       }
     }
   }

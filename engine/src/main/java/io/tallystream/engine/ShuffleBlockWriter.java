@@ -60,6 +60,7 @@ final class ShuffleBlockWriter {
 
   /** The output hash covers the bytes of a shuffle block, so the plan decides their layout. */
   private boolean compact;
+  private PlanRules planRules = PlanRules.VERSION_3;
 
   ShuffleBlockWriter(Program program, RowBatch source) {
     this.program = program;
@@ -78,6 +79,7 @@ final class ShuffleBlockWriter {
             ? inputRanks
             : null;
     writesSiteIds = program.shufflesSiteIds(rules);
+    planRules = rules;
     compact = rules != PlanRules.VERSION_1;
     writesSplits = program.shufflesSplits(rules);
     pieces = new ByteWriter[writesSplits ? program.partitionCount : 0];
@@ -236,7 +238,7 @@ final class ShuffleBlockWriter {
   }
 
   private void writeSummary(BatchSummary summary, ByteWriter target) {
-    target.writeBytes(ByteSlice.wrap(summary.toBuilder(compact).build().toByteArray()));
+    target.writeBytes(ByteSlice.wrap(summary.toBuilder(planRules).build().toByteArray()));
   }
 
   private void writeRows(int firstRow, int count, ByteWriter target) {

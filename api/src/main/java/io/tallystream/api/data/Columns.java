@@ -8,7 +8,7 @@ import java.util.Arrays;
  *
  * <p>A string cell holds {@code offset << 32 | length} into the table's UTF-8 heap. Encoded, each
  * field is one {@link BitPacking} column; a string field packs its lengths and appends its bytes.
- * With repetitions, it is instead a marker, a column of 0 for a repetition and otherwise the length
+ * With adjacent repetitions, it is instead a marker, a column of 0 for a repetition and otherwise the length
  * plus 1, and the bytes of the cells that are no repetition.
  */
 public final class Columns {
@@ -135,14 +135,18 @@ public final class Columns {
   }
 
   /**
-   * Encodes all rows compactly, and stores adjacent equal values of the last field, a string, once.
+   * Encodes all rows compactly, and stores equal values of the last field, a string, once.
    * Only {@link #readRows} reads the result.
    */
   public void writeRowsWithRepetitions(ByteWriter output) {
+    writeLeadingFields(output);
+    StringDictionary.writeColumn(this, values.length - 1, output);
+  }
+
+  /** As {@link #writeRowsWithRepetitions}, in the layout that output hashes of plan version 2 cover. */
+  public void writeRowsWithAdjacentRepetitions(ByteWriter output) {
+    writeLeadingFields(output);
     int lastField = values.length - 1;
-    for (int fieldIndex = 0; fieldIndex < lastField; fieldIndex++) {
-      writeField(fieldIndex, 0, rowCount, true, output);
-    }
     long[] cells = values[lastField];
     long[] codes = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
@@ -160,7 +164,7 @@ public final class Columns {
   /** Returns whether {@code count} encoded rows have no compact column. */
   public static boolean isPlainLayout(Schema schema, ByteReader input, int count) {
     for (Field field : schema.fields()) {
-      if (input.peekByte() == LengthClasses.MARKER || input.peekByte() == REPEATED_STRINGS_MARKER) {
+      if (input.peekByte() == LengthClasses.MARKER || input.peekByte() == REPEATED_STRINGS_MARKER || input.peekByte() == StringDictionary.MARKER) {
         return false;
       }
       if (field.type() == FieldType.STRING) {
@@ -180,6 +184,10 @@ public final class Columns {
     for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
       if (stringFields[fieldIndex] && input.peekByte() == REPEATED_STRINGS_MARKER) {
         readRepeatedStrings(fieldIndex, firstRow, input);
+        continue;
+      }
+      if (stringFields[fieldIndex] && input.peekByte() == StringDictionary.MARKER) {
+        StringDictionary.readColumn(input, this, fieldIndex, firstRow);
         continue;
       }
       long[] column = values[fieldIndex];
@@ -216,6 +224,12 @@ public final class Columns {
           setUtf8(fieldIndex, firstRow + index++, text);
         }
       }
+    }
+  }
+
+  private void writeLeadingFields(ByteWriter output) {
+    for (int fieldIndex = 0; fieldIndex < values.length - 1; fieldIndex++) {
+      writeField(fieldIndex, 0, rowCount, true, output);
     }
   }
 

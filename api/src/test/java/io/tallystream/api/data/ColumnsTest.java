@@ -1,5 +1,6 @@
 package io.tallystream.api.data;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -54,6 +55,26 @@ class ColumnsTest {
     assertThat(
             Columns.isPlainLayout(SCHEMA, new ByteReader(output.asSlice()), columns.getRowCount()))
         .isFalse();
+  }
+
+  @Test
+  void storesAlternatingStringsOnce() {
+    List<String> texts = List.of("a".repeat(100), "b".repeat(100));
+    Columns columns = new Columns(SCHEMA, 0);
+    for (int rowIndex = 0; rowIndex < 1_000; rowIndex++) {
+      columns.setString(1, columns.addRows(1), texts.get(rowIndex % 2));
+    }
+    ByteWriter output = new ByteWriter(0);
+    columns.writeRowsWithRepetitions(output);
+
+    Columns decoded = new Columns(SCHEMA, 0);
+    decoded.readRows(new ByteReader(output.asSlice()), 1_000);
+
+    for (int rowIndex = 0; rowIndex < 1_000; rowIndex++) {
+      assertThat(decoded.getString(1, rowIndex)).isEqualTo(texts.get(rowIndex % 2));
+    }
+    assertThat(output.getLength()).isLessThan(400);
+    assertThat(decoded.getStringByteCount()).isEqualTo(200);
   }
 
   @Property(tries = 200, seed = "1")
