@@ -1,13 +1,9 @@
 package io.tallystream.engine;
 
-import io.tallystream.engine.operator.PlanRules;
-import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
-import io.tallystream.protocol.RowCodec;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.PartitionOutput;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +18,11 @@ final class BatchSummary {
 
   private final Schema rejectSchema;
   private final SortedMap<Long, long[]> filteredCountBySite = new TreeMap<>();
-  private final Map<String, Long> cellsByReason = new HashMap<>();
   private long lastSiteId = -1;
   private long[] lastSiteCount = new long[1];
   private long filteredCount;
   private long rejectedCount;
-  private @Nullable Columns rejects;
+  private @Nullable RejectBuffer rejects;
 
   BatchSummary(Schema rejectSchema) {
     this.rejectSchema = rejectSchema;
@@ -37,24 +32,11 @@ final class BatchSummary {
     return rejectSchema;
   }
 
-  Columns getRejects() {
+  RejectBuffer getRejects() {
     if (rejects == null) {
-      rejects = new Columns(rejectSchema, 0);
+      rejects = new RejectBuffer(rejectSchema);
     }
     return rejects;
-  }
-
-  /** Sets the reason of a row of the rejects, which store the text of each reason once. */
-  void setRejectReason(int rowIndex, String reason) {
-    Columns rows = getRejects();
-    int reasonField = rejectSchema.getFieldCount() - 1;
-    Long cell = cellsByReason.get(reason);
-    if (cell == null) {
-      rows.setString(reasonField, rowIndex, reason);
-      cellsByReason.put(reason, rows.getLong(reasonField, rowIndex));
-    } else {
-      rows.setLong(reasonField, rowIndex, cell);
-    }
   }
 
   /** Moves one record from processed to filtered. */
@@ -81,7 +63,7 @@ final class BatchSummary {
       addFilteredCount(summary.getFilteredSiteIds(index), summary.getFilteredCounts(index));
     }
     if (summary.hasRejects()) {
-      RowCodec.appendRows(summary.getRejects(), getRejects());
+      getRejects().addRows(summary.getRejects());
     }
   }
 
@@ -100,18 +82,7 @@ final class BatchSummary {
                     .setShuffleChecksum(shuffleChecksum));
     filteredCountBySite.forEach(
         (siteId, count) -> output.addFilteredSiteIds(siteId).addFilteredCounts(count[0]));
-    Columns rows = rejects;
-    if (rows == null) {
-      return output;
-    }
-    return output.setRejects(
-        RowCodec.encodeRows(
-            rows,
-            switch (rules) {
-              case VERSION_1 -> bytes -> rows.writeRows(0, rows.getRowCount(), bytes);
-              case VERSION_2 -> rows::writeRowsWithAdjacentRepetitions;
-              case VERSION_3 -> rows::writeRowsWithRepetitions;
-            }));
+    return rejects == null ? output : output.setRejects(rejects.encodeRows(rules));
   }
 
   private void addFilteredCount(long siteId, long count) {

@@ -179,8 +179,7 @@ final class MapTask implements OperatorContext {
     summary.countRejected(rejections.getCount());
     rejections.visitRejections(
         (origin, reason) ->
-            summary.setRejectReason(
-                reader.appendRecord(original.getColumns(), origin, summary.getRejects()), reason));
+            summary.getRejects().addRecord(reader, original.getColumns(), origin, reason));
   }
 
   private void mapRequestedRecords(PlanRange range, BatchSummary unusedSummary) {
@@ -347,8 +346,7 @@ final class MapTask implements OperatorContext {
         || isVersion1Conflict(exclusion, chunkIndex)) {
       summary.conflictCount++;
       String reason = unverified ? JobSchemas.UNVERIFIED_REASON : JobSchemas.CONFLICT_REASON;
-      summary.setRejectReason(
-          reader.appendRecord(records, chunkIndex, summary.getRejects()), reason);
+      summary.getRejects().addRecord(reader, records, chunkIndex, reason);
     }
   }
 

@@ -1,9 +1,7 @@
 package io.tallystream.engine;
 
-import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.Columns;
-import io.tallystream.protocol.RowCodec;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.proto.PartitionOutput;
 import java.util.Map;
 import java.util.SortedMap;
@@ -26,11 +24,11 @@ record PendingOutput(PartitionOutput rows, BatchSummary summary, ReducerRejects 
     if (reducerRejects.isEmpty()) {
       return output.build();
     }
-    Columns rejects = new Columns(summary.getRejectSchema(), 0);
-    RowCodec.appendRows(output.getRejects(), rejects);
+    RejectBuffer rejects = new RejectBuffer(summary.getRejectSchema());
+    if (output.hasRejects()) {
+      rejects.addRows(output.getRejects());
+    }
     reducerRejects.appendRejects(recordsByRange, rejects);
-    return output
-        .setRejects(RowCodec.encodeRows(rejects, rejects::writeRowsWithRepetitions))
-        .build();
+    return output.setRejects(rejects.encodeRows(PlanRules.VERSION_3)).build();
   }
 }

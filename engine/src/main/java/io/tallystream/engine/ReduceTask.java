@@ -1,7 +1,5 @@
 package io.tallystream.engine;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -26,7 +24,9 @@ import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.table.RowHashTable;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The reduce stage, with buffers that are reused by all partitions. Not thread-safe. */
 final class ReduceTask {
@@ -303,11 +303,12 @@ final class ReduceTask {
       } else {
         summary.countRejected(1);
       }
-      ByteSlice reasonBytes = bytesByReason.computeIfAbsent(reason, text -> ByteSlice.wrap(text.getBytes(StandardCharsets.UTF_8)));
-      rejects.addRecord(rangeIndexes[origin], (int) recordIndexes[origin], reasonBytes);
+      ByteSlice reasonBytes =
+          bytesByReason.computeIfAbsent(
+              reason, text -> ByteSlice.wrap(text.getBytes(StandardCharsets.UTF_8)));
+      rejects.addRecord(rangeIndexes[origin], (int) recordIndexes[origin], reason);
       inputHash =
-          KeyHash.combineBytes(
-              KeyHash.combineHash(inputHash, getRecordKey(origin)), reasonBytes);
+          KeyHash.combineBytes(KeyHash.combineHash(inputHash, getRecordKey(origin)), reasonBytes);
     }
   }
 }

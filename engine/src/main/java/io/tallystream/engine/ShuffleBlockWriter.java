@@ -60,6 +60,7 @@ final class ShuffleBlockWriter {
 
   /** The output hash covers the bytes of a shuffle block, so the plan decides their layout. */
   private boolean compact;
+
   private PlanRules planRules = PlanRules.VERSION_3;
 
   ShuffleBlockWriter(Program program, RowBatch source) {

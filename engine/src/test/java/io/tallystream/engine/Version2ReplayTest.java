@@ -79,6 +79,18 @@ class Version2ReplayTest {
     assertThat(computeHash(pipeline, pipeline)).isEqualTo(-2231232620057957859L);
   }
 
+  @Test
+  void keepsTheLayoutOfRejects() {
+    Pipeline pipeline =
+        INPUT
+            .rejectIf(row -> row.getLong(KEY) % 3 == 0, "first")
+            .rejectIf(row -> row.getLong(KEY) > 100, "second")
+            .keyBy(KEY)
+            .aggregate(Aggregate.count("count"));
+
+    assertThat(computeHash(pipeline, pipeline)).isEqualTo(629151655103638738L);
+  }
+
   private static long computeHash(Pipeline initial, Pipeline upgraded) {
     LocalRunner runner =
         new LocalRunner(

@@ -8,8 +8,8 @@ import java.util.Arrays;
  *
  * <p>A string cell holds {@code offset << 32 | length} into the table's UTF-8 heap. Encoded, each
  * field is one {@link BitPacking} column; a string field packs its lengths and appends its bytes.
- * With adjacent repetitions, it is instead a marker, a column of 0 for a repetition and otherwise the length
- * plus 1, and the bytes of the cells that are no repetition.
+ * With adjacent repetitions, it is instead a marker, a column of 0 for a repetition and otherwise
+ * the length plus 1, and the bytes of the cells that are no repetition.
  */
 public final class Columns {
   /** Follows the other markers that take the place of a column's width. */
@@ -135,15 +135,17 @@ public final class Columns {
   }
 
   /**
-   * Encodes all rows compactly, and stores equal values of the last field, a string, once.
-   * Only {@link #readRows} reads the result.
+   * Encodes all rows compactly, and stores equal values of the last field, a string, once. Only
+   * {@link #readRows} reads the result.
    */
   public void writeRowsWithRepetitions(ByteWriter output) {
     writeLeadingFields(output);
     StringDictionary.writeColumn(this, values.length - 1, output);
   }
 
-  /** As {@link #writeRowsWithRepetitions}, in the layout that output hashes of plan version 2 cover. */
+  /**
+   * As {@link #writeRowsWithRepetitions}, in the layout that output hashes of plan version 2 cover.
+   */
   public void writeRowsWithAdjacentRepetitions(ByteWriter output) {
     writeLeadingFields(output);
     int lastField = values.length - 1;
@@ -164,7 +166,9 @@ public final class Columns {
   /** Returns whether {@code count} encoded rows have no compact column. */
   public static boolean isPlainLayout(Schema schema, ByteReader input, int count) {
     for (Field field : schema.fields()) {
-      if (input.peekByte() == LengthClasses.MARKER || input.peekByte() == REPEATED_STRINGS_MARKER || input.peekByte() == StringDictionary.MARKER) {
+      if (input.peekByte() == LengthClasses.MARKER
+          || input.peekByte() == REPEATED_STRINGS_MARKER
+          || input.peekByte() == StringDictionary.MARKER) {
         return false;
       }
       if (field.type() == FieldType.STRING) {

@@ -8,7 +8,8 @@ import java.util.Map;
 
 /**
  * A layout of a string column with few distinct values: a marker, their count (varint), the length
- * (varint) and bytes of each, and a packed column with the XOR of each row's index among them and the previous row's.
+ * (varint) and bytes of each, and a packed column with the XOR of each row's index among them and
+ * the previous row's.
  */
 final class StringDictionary {
   static final int MARKER = LengthClasses.MARKER + 2;
@@ -50,7 +51,11 @@ final class StringDictionary {
     long[] cells = rows.getColumn(fieldIndex);
     long[] distinctCells = new long[checkBelow("size", input.readVarLong(), rowCount + 1L)];
     for (int index = 0; index < distinctCells.length; index++) {
-      rows.setUtf8(fieldIndex, firstRow, input.readSlice(checkBelow("string length", input.readVarLong(), input.getRemaining() + 1L)));
+      rows.setUtf8(
+          fieldIndex,
+          firstRow,
+          input.readSlice(
+              checkBelow("string length", input.readVarLong(), input.getRemaining() + 1L)));
       distinctCells[index] = cells[firstRow];
     }
     BitPacking.readColumn(input, cells, firstRow, rowCount);
@@ -62,7 +67,8 @@ final class StringDictionary {
 
   private static int checkBelow(String name, long value, long limit) {
     if (Long.compareUnsigned(value, limit) >= 0) {
-      throw new MalformedDataException("expected a dictionary's %s=%d to be below %d".formatted(name, value, limit));
+      throw new MalformedDataException(
+          "expected a dictionary's %s=%d to be below %d".formatted(name, value, limit));
     }
     return (int) value;
   }

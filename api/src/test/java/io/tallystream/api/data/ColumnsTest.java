@@ -1,6 +1,5 @@
 package io.tallystream.api.data;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.NumericChars;
 import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
 
 class ColumnsTest {
   private static final Schema SCHEMA = Schema.of(Field.ofInteger("number"), Field.ofString("text"));

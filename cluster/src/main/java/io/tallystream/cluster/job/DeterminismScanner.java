@@ -1,8 +1,5 @@
 package io.tallystream.cluster.job;
 
-import org.objectweb.asm.Type;
-import java.util.regex.Matcher;
-import java.util.function.Predicate;
 import io.tallystream.cluster.config.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +10,8 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -21,6 +20,7 @@ import org.objectweb.asm.Handle;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 
 /**
@@ -74,7 +74,8 @@ public final class DeterminismScanner {
       Pattern.compile("\\w+/((github|gitlab|co|com|org|ac)/)?\\w+/");
 
   /** Matches a class of a library that a build has moved below the job's domain. */
-  private static final Pattern RELOCATED_CLASS = Pattern.compile("/(shade[ds]?|shadow|repackaged|relocated|thirdparty|vendor)/");
+  private static final Pattern RELOCATED_CLASS =
+      Pattern.compile("/(shade[ds]?|shadow|repackaged|relocated|thirdparty|vendor)/");
 
   private final Predicate<String> isForbiddenCall;
   private final ClassLoader loader;
@@ -83,7 +84,8 @@ public final class DeterminismScanner {
   private final List<ClassNode> scannedClasses = new ArrayList<>();
   private final Deque<String> pendingClasses = new ArrayDeque<>();
 
-  private DeterminismScanner(Class<?> jobClass, Predicate<String> isScannedClass, Predicate<String> isForbiddenCall) {
+  private DeterminismScanner(
+      Class<?> jobClass, Predicate<String> isScannedClass, Predicate<String> isForbiddenCall) {
     this.isScannedClass = isScannedClass;
     this.isForbiddenCall = isForbiddenCall;
     loader = jobClass.getClassLoader();
@@ -112,7 +114,8 @@ public final class DeterminismScanner {
     String packagePrefix = jobName.substring(0, jobName.lastIndexOf('/') + 1);
     return new DeterminismScanner(
             loaded.job().getClass(),
-            name -> packagePrefix.isEmpty() ? name.indexOf('/') < 0 : name.startsWith(packagePrefix),
+            name ->
+                packagePrefix.isEmpty() ? name.indexOf('/') < 0 : name.startsWith(packagePrefix),
             call -> forbiddenCall.matcher(call).lookingAt())
         .scanClasses();
   }

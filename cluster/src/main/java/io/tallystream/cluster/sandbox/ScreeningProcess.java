@@ -67,7 +67,10 @@ final class ScreeningProcess {
     try {
       started = restartProcess(MIN_ENGINE_BYTES + taskBytes);
     } catch (IOException failure) {
-      return ScreeningResult.newBuilder().setInconclusive(true).setStartFailure(failure.toString()).build();
+      return ScreeningResult.newBuilder()
+          .setInconclusive(true)
+          .setStartFailure(failure.toString())
+          .build();
     }
     return exchangeTask(started, parts);
   }

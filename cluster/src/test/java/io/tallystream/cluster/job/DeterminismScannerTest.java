@@ -1,11 +1,5 @@
 package io.tallystream.cluster.job;
 
-import io.tallystream.cluster.config.JobConfig;
-import org.junit.jupiter.api.io.TempDir;
-import javax.tools.ToolProvider;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,9 +12,13 @@ import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Row;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.metering.UsageTotalsJob;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -42,7 +40,9 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DeterminismScannerTest {
   private abstract static class FilterJob implements Job {
@@ -352,14 +352,26 @@ class DeterminismScannerTest {
             class Tariff { static int price = 2; }
             public class Rater { public static boolean isBillable() { return Tariff.price > 0; } }
             """);
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "-d", directory.toString(), job.toString(), rater.toString())).isZero();
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-d",
+                    directory.toString(),
+                    job.toString(),
+                    rater.toString()))
+        .isZero();
     JobConfig config = new JobConfig("com.example.jobs.RatingJob", Map.of(), List.of(directory));
     DeterminismScanner.checkJob(JobLoader.loadJob(config));
 
     Files.delete(directory.resolve("com/example/rating/Tariff.class"));
 
     assertThatThrownBy(() -> DeterminismScanner.checkJob(JobLoader.loadJob(config)))
-        .hasMessageContainingAll("Rater.isBillable", "com.example.rating.Tariff, which cannot be loaded");
+        .hasMessageContainingAll(
+            "Rater.isBillable", "com.example.rating.Tariff, which cannot be loaded");
   }
 
   private static void assertRefusedAsNewCode(String expectedText, Job... jobs) {

@@ -17,12 +17,18 @@ class ScreeningAlarmTest {
     cluster.planBatch(10);
     TaskScreening screening =
         TaskScreening.newBuilder()
-            .setTask(TaskId.newBuilder().setBatch(3).setPlanHash(cluster.getMetadata().getHeader(3).getPlanHash()))
-            .setResult(ScreeningResult.newBuilder().setInconclusive(true).setStartFailure("No such file"))
+            .setTask(
+                TaskId.newBuilder()
+                    .setBatch(3)
+                    .setPlanHash(cluster.getMetadata().getHeader(3).getPlanHash()))
+            .setResult(
+                ScreeningResult.newBuilder().setInconclusive(true).setStartFailure("No such file"))
             .build();
 
     cluster.getWorker(1).reportChange = report -> report.addScreenings(screening);
 
-    assertThat(cluster.waitForAlarm("screening_unavailable").cause()).startsWith("w1 cannot start").endsWith("No such file");
+    assertThat(cluster.waitForAlarm("screening_unavailable").cause())
+        .startsWith("w1 cannot start")
+        .endsWith("No such file");
   }
 }
