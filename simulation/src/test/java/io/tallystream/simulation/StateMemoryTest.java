@@ -1,5 +1,6 @@
 package io.tallystream.simulation;
 
+import io.tallystream.coordinator.CoordinatorSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.config.Role;
@@ -29,6 +30,38 @@ class StateMemoryTest extends ScenarioTestBase {
     run.waitUntil("input", () -> getAcknowledgedCount() > refusedCount);
     run.finishRun();
   }
+
+  @SeededTest
+  void stopsPlanningTheBacklogOfAnOutageAtTheLimit(long seed) {
+    shape.putSetting(CoordinatorSettings.MAX_BATCH_RECORDS, 100);
+    startWithGrowingState(seed);
+    long stateBytes = measureWorkerState();
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.LEDGER));
+    simulator.runFor(5_000);
+    setHeaps(stateBytes * 2);
+    run.getWorkload().setProducing(false);
+    outage.endFault();
+
+    assertInputRefused();
+    assertThat(run.getWorkload().getHistory().streamRecords().filter(sent -> sent.isAcknowledged() && !sent.isPlanned()).count()).isPositive();
+    setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
+    run.finishRun();
+  }
+
+  @SeededTest
+  void givesTheFirstWorkerOfAColdStartOnlyWhatFits(long seed) {
+    startWithGrowingState(seed);
+    setHeaps(measureWorkerState() * 4);
+    ActiveFault absence = faults.killNodes(cluster.listNodes(Role.WORKER).subList(1, 4));
+    faults.killNodes(cluster.listNodes()).endFault();
+
+    waitForAlarm("No live worker has room");
+
+    setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
+    absence.endFault();
+    run.finishRun();
+  }
+
 
   @SeededTest
   void addedWorkerTakesPartitionsThatNoOwnerCanRun(long seed) {

@@ -173,7 +173,7 @@ class RaftMetadataLogTest {
     for (int index = 0; index < 100; index++) {
       group.checker.retainedChunks.add(ByteSlice.wrap(new byte[5_000]));
     }
-    group.waitForCommits(100);
+    group.waitForCommits(2_000); // Until a snapshot has reused those chunks.
     SimulatedHost follower = group.listFollowers().get(0);
     follower.killProcess();
     follower.getDisk().wipeDisk();

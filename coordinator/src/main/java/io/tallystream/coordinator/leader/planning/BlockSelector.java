@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.planning;
 
+import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
@@ -65,7 +66,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
                 .toList());
     long recordBudget =
         Math.min(
-            maxRecordCount,
+            Math.min(maxRecordCount, StateMemoryPolicy.getMaxBatchRecords(state, metadata, BatchLimits.computeLimits(state).windowRecordCount())),
             outputLimits.map(MapOutputLimits::getMaxBatchRecords).orElse(Long.MAX_VALUE));
     long runBudget =
         Math.min(

@@ -105,6 +105,14 @@ public final class AttemptPlacer {
     return countAttempts(worker) < maxAttemptCount;
   }
 
+  /** Until a state's size is known, only a worker's even share of all partitions is sure to fit. */
+  boolean acceptsUnmeasuredAttempt(WorkerView worker) {
+    return !recovering
+        || state.stateSizes.hasAnySize()
+        || metadata.getIntentBatch() == 0
+        || (long) countAttempts(worker) * state.workers.getWorkers().size() < state.cluster.partitionCount();
+  }
+
   private List<Copy> listUsableCopies(int partition, List<StateSource> sources) {
     long committedBatch = state.shards.getCommittedBatch(partition);
     long minBatch = metadata.getReleasedCheckpointBatch(partition);

@@ -22,8 +22,35 @@ import java.util.TreeMap;
  */
 public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowMillis)
     implements Policy {
+  private static final int BATCHES_PER_WINDOW = 8;
+
   @Override
   public List<Command> planCommands() {
+    List<Command> commands = new ArrayList<>();
+    List<Shortage> shortages = new ArrayList<>();
+    copyUnplacedCheckpoints(commands).ifPresent(shortages::add);
+    shortages.addAll(listHeapShortages(state));
+    commands.add(new ReplaceShortages(shortages));
+    return commands;
+  }
+
+  /**
+   * Returns the most records for the next batch. An outage's backlog has passed no limit on state,
+   * so it is planned in small steps near that limit, and not at all beyond it.
+   *
+   * @param windowRecordCount the records that may be in flight without an outage
+   */
+  public static long getMaxBatchRecords(ClusterState state, Metadata metadata, long windowRecordCount) {
+    List<Shortage> shortages = state.runs.getPendingRecordCount() > windowRecordCount ? listHeapShortages(state) : List.of();
+    if (shortages.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return shortages.stream().anyMatch(Shortage::refusesInput) || state.publication.getPublishedBatch() < metadata.getPlannedBatch()
+        ? 0
+        : Math.max(1, windowRecordCount / BATCHES_PER_WINDOW);
+  }
+
+  private static List<Shortage> listHeapShortages(ClusterState state) {
     List<MemoryPolicy.Worker> members =
         state.workers.getWorkers().stream()
             .filter(worker -> !worker.isDraining())
@@ -35,12 +62,7 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
                         worker.getReport().getMaxHeapBytes(),
                         worker.isLive() ? state.stateSizes.sumStateBytes(worker) : 0))
             .toList();
-    List<Command> commands = new ArrayList<>();
-    List<Shortage> shortages = new ArrayList<>();
-    copyUnplacedCheckpoints(commands).ifPresent(shortages::add);
-    shortages.addAll(MemoryPolicy.listShortages(members, state.stateSizes.getTotalBytes()));
-    commands.add(new ReplaceShortages(shortages));
-    return commands;
+    return MemoryPolicy.listShortages(members, state.stateSizes.getTotalBytes());
   }
 
   /** Requests copies onto the workers with the most room. Returns a shortage if none has enough. */

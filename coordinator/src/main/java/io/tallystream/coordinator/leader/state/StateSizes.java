@@ -39,6 +39,10 @@ public final class StateSizes {
     return getMeanBytes() * stateBytes.length;
   }
 
+  public boolean hasAnySize() {
+    return knownCount > 0;
+  }
+
   public boolean hasAllSizes() {
     return knownCount == stateBytes.length;
   }
