@@ -51,6 +51,7 @@ public final class RaftMetadataLog implements MetadataLog {
   private final LogMetrics metrics;
   private final RestartGate gate;
   private final PeerMonitor peerMonitor;
+  private final RepeatFilter repeats = new RepeatFilter();
   private final Set<String> peersAwaitingBarrier = new HashSet<>();
   private ReplicaView view = new ReplicaView(0, Optional.empty(), Positions.ZERO, 0, 0);
   private @Nullable StateMachineDriver driver;
@@ -428,6 +429,9 @@ public final class RaftMetadataLog implements MetadataLog {
 
   private void sendMessage(String peerName, RaftMessage message) {
     boolean bulk = message.getSerializedSize() >= MIN_BULK_MESSAGE_BYTES;
+    if (bulk && !repeats.admitMessage(peerName, message, messenger.getLinkState(peerName, Priority.SPARE_COPY), loop.getMonotonicMillis())) {
+      return;
+    }
     messenger.sendMessage(
         peerName,
         bulk ? Priority.SPARE_COPY : Priority.CONTROL,

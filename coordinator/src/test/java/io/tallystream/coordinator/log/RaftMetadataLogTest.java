@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.log;
 
+import io.tallystream.protocol.proto.RaftSnapshotChunk;
 import static io.tallystream.coordinator.log.SimulatedGroup.LEADER_TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -163,6 +164,33 @@ class RaftMetadataLogTest {
     group.simulator.getNetwork().healNetwork();
     leader.restartProcess();
     group.waitForConvergence();
+  }
+
+  @Test
+  void boundsRepeatedChunksOnASlowLink() {
+    SimulatedGroup group = new SimulatedGroup(8, 3, Map.of(MetadataLogSettings.SNAPSHOT_INTERVAL_ENTRIES.name(), 1_000L));
+    for (int index = 0; index < 8; index++) {
+      group.checker.retainedChunks.add(ByteSlice.wrap(new byte[1 << 20]));
+    }
+    group.waitForCommits(1_010);
+    group.setAppending(false);
+    List<Integer> chunkIndexes = new ArrayList<>();
+    group.messageFaults.addSendListener(message -> {
+          RaftSnapshotChunk chunk = message.envelope().getRaft().getSnapshotChunk();
+          if (chunk.getData().size() == 1 << 20) {
+            chunkIndexes.add(chunk.getChunkIndex());
+          }
+        });
+    SimulatedHost follower = group.listFollowers().get(0);
+    follower.killProcess();
+    follower.getDisk().wipeDisk();
+    group.simulator.getNetwork().setBandwidth(follower, 2_000_000);
+    follower.restartProcess();
+
+    group.simulator.runUntil("the snapshot is installed", 60_000, () -> group.sumMetrics().get("metadata_snapshots_installed_total") > 0);
+
+    // A request that crosses the delivery of its chunk is answered again.
+    assertThat(chunkIndexes).hasSizeBetween(8, 16);
   }
 
   @Test
