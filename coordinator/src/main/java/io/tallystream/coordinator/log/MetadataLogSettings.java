@@ -11,7 +11,7 @@ public final class MetadataLogSettings {
           400,
           50,
           60_000,
-          "Time without a heartbeat after which coordinators elect a new leader; at least 2 ms per worker");
+          "Time without a heartbeat after which coordinators elect a new leader; at least 2 ms per worker and 1 ms per 32 partitions");
 
   public static final Setting SNAPSHOT_INTERVAL_BYTES =
       new Setting(

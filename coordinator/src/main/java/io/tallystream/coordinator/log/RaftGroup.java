@@ -34,7 +34,7 @@ record RaftGroup(String localName, List<String> memberNames, long leaderTimeoutM
         spec.getNodes(Role.COORDINATOR).stream().map(NodeSpec::name).toList(),
         Math.max(
             spec.getSetting(MetadataLogSettings.LEADER_TIMEOUT_MILLIS),
-            2L * spec.getNodes(Role.WORKER).size()));
+            Math.max(2L * spec.getNodes(Role.WORKER).size(), spec.partitionCount() / 32)));
   }
 
   static String getName(RaftEndpoint endpoint) {
