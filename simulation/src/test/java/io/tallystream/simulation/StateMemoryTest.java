@@ -53,7 +53,8 @@ class StateMemoryTest extends ScenarioTestBase {
     startWithGrowingState(seed);
     setHeaps(measureWorkerState() * 4);
     ActiveFault absence = faults.killNodes(cluster.listNodes(Role.WORKER).subList(1, 4));
-    faults.killNodes(cluster.listNodes()).endFault();
+    faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault();
+    faults.killNodes(List.of(getWorker(0))).endFault();
 
     waitForAlarm("No live worker has room");
 

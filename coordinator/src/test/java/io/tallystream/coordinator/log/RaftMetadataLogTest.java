@@ -184,7 +184,7 @@ class RaftMetadataLogTest {
     SimulatedHost follower = group.listFollowers().get(0);
     follower.killProcess();
     follower.getDisk().wipeDisk();
-    group.simulator.getNetwork().setBandwidth(follower, 2_000_000);
+    group.simulator.getNetwork().setBandwidth(follower, 500_000);
     follower.restartProcess();
 
     group.simulator.runUntil("the snapshot is installed", 60_000, () -> group.sumMetrics().get("metadata_snapshots_installed_total") > 0);

@@ -15,6 +15,9 @@ final class PublicationMeter {
   /** A shorter wait may be the fixed cost of a small batch, or a recovery. */
   private static final long MIN_STALL_MILLIS = Timeouts.SETTLE_MILLIS;
 
+  /** A batch whose time was left out as an outage would otherwise suggest an enormous rate. */
+  private static final long MIN_LATENCY_MILLIS = 50;
+
   private record PlannedBatch(long batch, long recordCount, long startMillis) {}
 
   private final ArrayDeque<PlannedBatch> unpublishedBatches = new ArrayDeque<>();
@@ -54,7 +57,7 @@ final class PublicationMeter {
       }
     }
     long recordCount = 0;
-    long latencyMillis = Math.max(1, getOldestWaitMillis());
+    long latencyMillis = Math.max(MIN_LATENCY_MILLIS, getOldestWaitMillis());
     while (!unpublishedBatches.isEmpty() && unpublishedBatches.element().batch <= publishedBatch) {
       recordCount += unpublishedBatches.remove().recordCount;
       lastPublicationMillis = nowMillis;
