@@ -4,7 +4,9 @@ An independent, model-run test under load found it. With 65,536 partitions, bill
 
 For each partition and candidate, `AttemptPlacer` summed all of that worker's attempts. One pass blocked the leader for up to 30 s, so it was deposed, and its successor began again.
 
-The placer now keeps a sum and a set for each worker. Thread dumps then showed only work that is linear in the partitions, but on an overloaded machine that still caused elections, and one of two runs did not resume.
+The placer now keeps a sum and a set for each worker. Thread dumps then showed only work that is linear in the partitions, but on an overloaded machine that still caused elections, and two of three runs did not resume.
 So the leader timeout, which already grows with the workers, is also at least 1 ms per 32 partitions. Above 12,800 partitions, a silent leader is replaced later: after 2 s at most.
+
+The elections have ended, but at 65,536 partitions the workers' recovery can still take minutes: each of their events visits every attempt.
 
 `RaftGroupTest` shows the timeout. No test shows the placer's cost, since that would need a timed assertion.

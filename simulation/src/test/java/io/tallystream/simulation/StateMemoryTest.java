@@ -1,8 +1,8 @@
 package io.tallystream.simulation;
 
-import io.tallystream.coordinator.CoordinatorSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.runtime.SimulatedHost;
@@ -43,7 +43,13 @@ class StateMemoryTest extends ScenarioTestBase {
     outage.endFault();
 
     assertInputRefused();
-    assertThat(run.getWorkload().getHistory().streamRecords().filter(sent -> sent.isAcknowledged() && !sent.isPlanned()).count()).isPositive();
+    assertThat(
+            run.getWorkload()
+                .getHistory()
+                .streamRecords()
+                .filter(sent -> sent.isAcknowledged() && !sent.isPlanned())
+                .count())
+        .isPositive();
     setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
     run.finishRun();
   }
@@ -62,7 +68,6 @@ class StateMemoryTest extends ScenarioTestBase {
     absence.endFault();
     run.finishRun();
   }
-
 
   @SeededTest
   void addedWorkerTakesPartitionsThatNoOwnerCanRun(long seed) {

@@ -429,7 +429,12 @@ public final class RaftMetadataLog implements MetadataLog {
 
   private void sendMessage(String peerName, RaftMessage message) {
     boolean bulk = message.getSerializedSize() >= MIN_BULK_MESSAGE_BYTES;
-    if (bulk && !repeats.admitMessage(peerName, message, messenger.getLinkState(peerName, Priority.SPARE_COPY), loop.getMonotonicMillis())) {
+    if (bulk
+        && !repeats.admitMessage(
+            peerName,
+            message,
+            messenger.getLinkState(peerName, Priority.SPARE_COPY),
+            loop.getMonotonicMillis())) {
       return;
     }
     messenger.sendMessage(

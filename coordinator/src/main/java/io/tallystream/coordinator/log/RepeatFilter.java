@@ -1,10 +1,11 @@
 package io.tallystream.coordinator.log;
 
-import io.tallystream.protocol.proto.RaftPosition;
 import io.tallystream.protocol.proto.RaftMessage;
+import io.tallystream.protocol.proto.RaftPosition;
 import io.tallystream.protocol.transport.LinkState;
 import java.util.HashMap;
 import java.util.Map;
+
 /**
  * Drops the repetition of a large message that is still in transit. MicroRaft resends on a timer,
  * and a follower answers every copy of a chunk with a request, so copies multiply on a slow link.
@@ -29,7 +30,10 @@ final class RepeatFilter {
             chunk ? message.getSnapshotChunk().getPosition() : message.getAppend().getPrevious(),
             chunk ? message.getSnapshotChunk().getChunkIndex() : -1);
     Transfer last = lastTransferByPeer.get(peerName);
-    if (last != null && last.content().equals(content) && nowMillis - last.startMillis() < MAX_TRANSFER_MILLIS && !link.isDelivered()) {
+    if (last != null
+        && last.content().equals(content)
+        && nowMillis - last.startMillis() < MAX_TRANSFER_MILLIS
+        && !link.isDelivered()) {
       return false;
     }
     lastTransferByPeer.put(peerName, new Transfer(content, nowMillis));

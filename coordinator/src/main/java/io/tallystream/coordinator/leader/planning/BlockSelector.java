@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.planning;
 
-import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -66,7 +66,10 @@ record BlockSelector(ClusterState state, Metadata metadata) {
                 .toList());
     long recordBudget =
         Math.min(
-            Math.min(maxRecordCount, StateMemoryPolicy.getMaxBatchRecords(state, metadata, BatchLimits.computeLimits(state).windowRecordCount())),
+            Math.min(
+                maxRecordCount,
+                StateMemoryPolicy.getMaxBatchRecords(
+                    state, metadata, BatchLimits.computeLimits(state).windowRecordCount())),
             outputLimits.map(MapOutputLimits::getMaxBatchRecords).orElse(Long.MAX_VALUE));
     long runBudget =
         Math.min(

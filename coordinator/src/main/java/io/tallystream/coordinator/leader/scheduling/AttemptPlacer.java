@@ -110,7 +110,8 @@ public final class AttemptPlacer {
     return !recovering
         || state.stateSizes.hasAnySize()
         || metadata.getIntentBatch() == 0
-        || (long) countAttempts(worker) * state.workers.getWorkers().size() < state.cluster.partitionCount();
+        || (long) countAttempts(worker) * state.workers.getWorkers().size()
+            < state.cluster.partitionCount();
   }
 
   private List<Copy> listUsableCopies(int partition, List<StateSource> sources) {

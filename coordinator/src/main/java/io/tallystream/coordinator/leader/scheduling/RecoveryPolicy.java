@@ -46,7 +46,9 @@ public record RecoveryPolicy(ClusterState state, Metadata metadata, long nowMill
     Optional<StartAttempt> start =
         placer.placeAttempt(
             partition,
-            worker -> placer.acceptsUnmeasuredAttempt(worker) && (!optional || placer.acceptsOptionalAttempt(worker)),
+            worker ->
+                placer.acceptsUnmeasuredAttempt(worker)
+                    && (!optional || placer.acceptsOptionalAttempt(worker)),
             liveCount == 0 && metadata.getPlannedBatch() > 0
                 ? StartReason.RECOVERY
                 : StartReason.ASSIGNMENT);

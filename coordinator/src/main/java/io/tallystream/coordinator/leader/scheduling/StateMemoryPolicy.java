@@ -40,12 +40,17 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
    *
    * @param windowRecordCount the records that may be in flight without an outage
    */
-  public static long getMaxBatchRecords(ClusterState state, Metadata metadata, long windowRecordCount) {
-    List<Shortage> shortages = state.runs.getPendingRecordCount() > windowRecordCount ? listHeapShortages(state) : List.of();
+  public static long getMaxBatchRecords(
+      ClusterState state, Metadata metadata, long windowRecordCount) {
+    List<Shortage> shortages =
+        state.runs.getPendingRecordCount() > windowRecordCount
+            ? listHeapShortages(state)
+            : List.of();
     if (shortages.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    return shortages.stream().anyMatch(Shortage::refusesInput) || state.publication.getPublishedBatch() < metadata.getPlannedBatch()
+    return shortages.stream().anyMatch(Shortage::refusesInput)
+            || state.publication.getPublishedBatch() < metadata.getPlannedBatch()
         ? 0
         : Math.max(1, windowRecordCount / BATCHES_PER_WINDOW);
   }
