@@ -65,7 +65,11 @@ public final class LogMaintainer {
     nextScrubMillis =
         context.getMonotonicMillis() + (hasUnverifiedRecords ? 0 : scrubIntervalMillis);
     if (hasUnverifiedRecords) {
-      scrubFileIds.addAll(store.getFiles().listFileIds());
+      // The first pass reads every record that is live now, also if it is released meanwhile.
+      store.getFiles().listFileIds().stream()
+          .flatMap(fileId -> store.getFiles().listRecords(fileId).stream())
+          .filter(record -> !record.released)
+          .forEach(scrubRecords::add);
     }
     compactionCount =
         context.getMetric(
@@ -152,7 +156,7 @@ public final class LogMaintainer {
       StoredBlob record = scrubRecords.poll();
       if (record == null) {
         scrubRecords.addAll(store.getFiles().listRecords(scrubFileIds.remove()));
-      } else if (!record.deleted && !record.released) {
+      } else if (!record.deleted && (hasUnverifiedRecords || !record.released)) {
         records.add(record);
         scrubCreditBytes -= record.getStoredBytes();
         scrubbedBytes.add(record.getStoredBytes());
