@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -117,6 +118,8 @@ final class KafkaCommand implements Callable<Integer> {
   @Option(names = "--json", description = "With --until-caught-up, print one JSON object.")
   private boolean json;
 
+  private boolean metricsFailing;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = directoryOption.openCluster().getConfig();
@@ -127,7 +130,8 @@ final class KafkaCommand implements Callable<Integer> {
     KafkaSource source =
         KafkaSource.startSource(
             createKafkaOptions(config),
-            new KafkaSource.Target(config.spec().clusterId(), clientOptions, history::readHistory));
+            new KafkaSource.Target(
+                config.spec().clusterId(), clientOptions, history::readProgress));
     KafkaSource.Status status;
     try (source) {
       Runtime.getRuntime().addShutdownHook(new Thread(source::stopConsumers));
@@ -175,15 +179,24 @@ final class KafkaCommand implements Callable<Integer> {
     }
   }
 
-  private void writeMetrics(KafkaSource source) throws IOException {
+  private void writeMetrics(KafkaSource source) {
     if (metricsFile != null) {
       // The node exporter, which reads this file, has the standard process metrics of its own.
       String text =
           MetricsExporter.formatMetrics(source.getMetrics())
               .replaceAll("\\b(?=process_)", "tallystream_kafka_");
       Path temporaryFile = Path.of(metricsFile + ".new");
-      Files.writeString(temporaryFile, text);
-      Files.move(temporaryFile, metricsFile, StandardCopyOption.ATOMIC_MOVE);
+      try {
+        Files.writeString(temporaryFile, text);
+        Files.move(temporaryFile, metricsFile, StandardCopyOption.ATOMIC_MOVE);
+        metricsFailing = false;
+      } catch (IOException failure) {
+        if (!metricsFailing) {
+          LoggerFactory.getLogger(KafkaCommand.class)
+              .warn("Cannot write --metrics-file={}: {}", metricsFile, failure.toString());
+        }
+        metricsFailing = true;
+      }
     }
   }
 

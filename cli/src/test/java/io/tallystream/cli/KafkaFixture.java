@@ -46,8 +46,11 @@ final class KafkaFixture implements AutoCloseable {
   }
 
   Tally.Result runUntilCaughtUp(String topic, Object... options) {
-    return Tally.runProcess(
-        createCommand(topic, Stream.of("--until-caught-up", "--json"), options));
+    return Tally.runProcess(createCatchUpCommand(topic, options));
+  }
+
+  ProcessBuilder createCatchUpCommand(String topic, Object... options) {
+    return createCommand(topic, Stream.of("--until-caught-up", "--json"), options);
   }
 
   List<String> readMetricLines(Process source) throws IOException {

@@ -202,6 +202,53 @@ class KafkaIT {
   }
 
   @Test
+  void hasTheLibrariesOfTheOAuthLogin(@TempDir Path directory) throws IOException {
+    String tokenUrl = Files.writeString(directory.resolve("token"), "invalid").toUri().toString();
+    Path properties =
+        Files.write(
+            directory.resolve("oauth"),
+            List.of(
+                "security.protocol=SASL_PLAINTEXT",
+                "sasl.mechanism=OAUTHBEARER",
+                "sasl.jaas.config=org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required;",
+                "sasl.login.callback.handler.class=org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler",
+                "sasl.oauthbearer.token.endpoint.url=" + tokenUrl));
+    ProcessBuilder command = kafka.createCatchUpCommand("absent", "--kafka-config", properties);
+    command
+        .environment()
+        .put("TALLY_JAVA_OPTS", "-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=" + tokenUrl);
+    assertThat(Tally.runProcess(command).errors()).contains("Malformed JWT");
+  }
+
+  @Test
+  void continuesIfItCannotWriteItsMetrics(@TempDir Path directory) throws Exception {
+    kafka.broker.createTopic("metrics", 1, Map.of());
+    kafka.sendRecords("metrics", "9", 1);
+    Path file = directory.resolve("absent/source.prom");
+    Tally.Result result =
+        kafka.runUntilCaughtUp("metrics", "--group", "metrics", "--metrics-file", file);
+    result.requireSuccess();
+    assertThat(result.errors()).containsOnlyOnce("Cannot write --metrics-file=" + file);
+    kafka.assertRecordCount("9", 1);
+  }
+
+  @Test
+  void readsABacklogThatDecompressesToMoreThanItsHeap() throws Exception {
+    kafka.broker.createTopic("backlog", 1, Map.of());
+    String padded = formatRecord("10", " ".repeat(500_000));
+    try (KafkaProducer<String, String> producer =
+        kafka.broker.createProducer(Map.of("compression.type", "zstd"))) {
+      for (int index = 0; index < 600; index++) {
+        var unused = producer.send(new ProducerRecord<>("backlog", padded));
+      }
+    }
+    ProcessBuilder command = kafka.createCatchUpCommand("backlog", "--group", "backlog");
+    command.environment().put("TALLY_JAVA_OPTS", "-Xmx160m");
+    Tally.runProcess(command).requireSuccess();
+    kafka.assertRecordCount("10", 600);
+  }
+
+  @Test
   void usesTheGatewayCredentialUnderTls(@TempDir Path directory) throws Exception {
     kafka.broker.createTopic("secured", 1, Map.of());
     kafka.sendRecords("secured", "8", 3);

@@ -1,6 +1,9 @@
 package io.tallystream.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -35,10 +38,26 @@ public final class HistoryClient {
 
   /** Returns the leader's answer, or empty if no leader can confirm its quorum now. */
   public Optional<HistoryStatus> readHistory() {
-    return client.startQueries(coordinators, "/v1/history").stream()
+    return readProgress().map(HistoryProgress::status);
+  }
+
+  /**
+   * Like {@link #readHistory}. A leader of an older release reports no delay, which counts as 0.
+   */
+  public Optional<HistoryProgress> readProgress() {
+    return client
+        .startQueries(coordinators, "/v1/history?" + HistoryProgress.DELAY_NAME + "=true")
+        .stream()
         .flatMap(query -> query.join().stream())
+        .filter(JsonNode::isObject)
         .findFirst()
-        .map(answer -> Json.convertJson(answer, HistoryStatus.class));
+        .map(
+            answer -> {
+              long delayMillis = answer.path(HistoryProgress.DELAY_NAME).asLong();
+              JsonNode status = ((ObjectNode) answer).without(HistoryProgress.DELAY_NAME);
+              return new HistoryProgress(
+                  Json.convertJson(status, HistoryStatus.class), delayMillis);
+            });
   }
 
   /**

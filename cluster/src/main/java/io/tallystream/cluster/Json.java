@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 
 /** Maps records to JSON with snake_case keys. Loading it is slow, so workers never do. */
@@ -21,6 +22,10 @@ public final class Json {
     } catch (JsonProcessingException failure) {
       throw new IllegalArgumentException("Cannot serialize " + value.getClass(), failure);
     }
+  }
+
+  public static ObjectNode convertToTree(Object value) {
+    return MAPPER.valueToTree(value);
   }
 
   public static <T> T convertJson(JsonNode json, Class<T> type) {

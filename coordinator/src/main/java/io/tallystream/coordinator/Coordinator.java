@@ -175,6 +175,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().map(Leader::getTimeStatus);
   }
 
+  /** Returns how long an acknowledged record may have been unplanned, or {@link Long#MAX_VALUE}. */
+  public long getPlanningDelayMillis() {
+    return getLeader().map(Leader::getPlanningDelayMillis).orElse(Long.MAX_VALUE);
+  }
+
   /** Returns the applied metadata, which the caller must not modify. */
   public Metadata getMetadata() {
     return metadata;

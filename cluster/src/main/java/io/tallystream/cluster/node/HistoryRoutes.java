@@ -2,6 +2,8 @@ package io.tallystream.cluster.node;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.http.HttpRequest;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.http.Access;
@@ -11,6 +13,8 @@ import io.tallystream.protocol.proto.ForkResolution;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import io.tallystream.protocol.HistoryProgress;
+import io.tallystream.protocol.HistoryStatus;
 import java.util.List;
 import java.util.Map;
 
@@ -31,7 +35,7 @@ final class HistoryRoutes {
                 status ->
                     responder.sendResponse(
                         status
-                            .map(HistoryRoutes::createResponse)
+                            .map(history -> createHistoryResponse(request, history, coordinator))
                             .orElseGet(
                                 () ->
                                     HttpResponse.createUnavailable(
@@ -92,6 +96,16 @@ final class HistoryRoutes {
       return HttpResponse.createError(
           400, "the body must be a JSON object, whose resolution is a ForkResolution in Base64");
     }
+  }
+
+  /** Released clients refuse unknown members, so only a request for the delay gets it. */
+  private static HttpResponse createHistoryResponse(
+      HttpRequest request, HistoryStatus history, Coordinator coordinator) {
+    ObjectNode body = Json.convertToTree(history);
+    if (request.findQueryParameter(HistoryProgress.DELAY_NAME).isPresent()) {
+      body.put(HistoryProgress.DELAY_NAME, coordinator.getPlanningDelayMillis());
+    }
+    return createResponse(body);
   }
 
   private static void addRoute(

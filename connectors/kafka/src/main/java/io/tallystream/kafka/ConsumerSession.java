@@ -10,11 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -24,9 +24,12 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,15 +42,12 @@ final class ConsumerSession implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofMillis(500);
-
-  /** The Kafka client names the partition of corrupt data only in its message. */
-  private static final Pattern CORRUPTION_MESSAGE =
-      Pattern.compile(
-          "(?:Record (?:batch )?for partition|Received exception when fetching the next record from"
-              + "|Encountered corrupt message when fetching offset \\d+ for topic-partition) (\\S+)-(\\d+)");
+  private static final String REPAIR_ADVICE =
+      "repair the broker's log or set the group's offset past the batch, as in docs/kafka.md";
 
   /** What all consumers of a source share. */
   record Context(
+      KafkaOptions options,
       TopicInspector inspector,
       OffsetAuditor auditor,
       HistoryTracker history,
@@ -62,14 +62,22 @@ final class ConsumerSession implements AutoCloseable {
   private final FrameEncoder encoder;
   private final PendingOffsets pendingOffsets;
   private final OffsetCommitter committer;
-  private final SiteDeferral deferral = new SiteDeferral();
+  private final PollBudget budget;
+  private final SiteDeferral deferral;
+  private final LogProbe probe;
+  private final StallDetector stalls;
+  private final boolean compacted;
+  private final Metric connectionTotal;
   private final Map<TopicPartition, PartitionState> partitions = new HashMap<>();
   private int limitedSiteCount;
+  private long connectionCount;
 
   /** {@code topicIds} were read before this call, and so before any fetch. */
   ConsumerSession(
       Context context,
       Consumer<byte[], byte[]> consumer,
+      PollBudget budget,
+      SiteDeferral deferral,
       Map<String, Uuid> topicIds,
       TallyClient client,
       FrameEncoder encoder) {
@@ -77,20 +85,34 @@ final class ConsumerSession implements AutoCloseable {
     auditor = context.auditor();
     metrics = context.metrics();
     this.consumer = consumer;
+    this.budget = budget;
+    this.deferral = deferral;
+    deferral.startSession();
+    probe = new LogProbe(context.options());
+    stalls = new StallDetector(inspector, probe, new StallListener());
+    compacted = context.options().compactionAllowed();
+    connectionTotal =
+        consumer.metrics().values().stream()
+            .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+            .findFirst()
+            .orElseThrow();
     this.topicIds = topicIds;
     this.client = client;
     this.encoder = encoder;
-    pendingOffsets = new PendingOffsets(client, metrics.acknowledgedMessages);
+    pendingOffsets = new PendingOffsets(client::sendFrames, metrics.acknowledgedMessages);
     committer =
         new OffsetCommitter(
             consumer, partitions, pendingOffsets, auditor, context.history(), this::handleRewind);
   }
 
-  /** Returns when {@code isStopped} is true, or a topic was created or deleted. */
+  /**
+   * Returns when {@code isStopped} is true, a topic was created or deleted, or limited sites fill
+   * the client.
+   */
   void forwardMessages(BooleanSupplier isStopped) throws InterruptedException {
     consumer.subscribe(topicIds.keySet(), new RebalanceListener());
     long checkDueNanos = System.nanoTime();
-    while (!isStopped.getAsBoolean() && pollOnce()) {
+    while (!isStopped.getAsBoolean() && !deferral.needsRestart() && pollOnce()) {
       if (System.nanoTime() - checkDueNanos >= 0) {
         if (!hasSameTopics()) {
           return;
@@ -105,6 +127,7 @@ final class ConsumerSession implements AutoCloseable {
   @Override
   public void close() {
     metrics.deferredSites.add(-limitedSiteCount);
+    probe.close();
     consumer.close(CloseOptions.timeout(HANDOVER_TIMEOUT.multipliedBy(3)));
   }
 
@@ -122,6 +145,10 @@ final class ConsumerSession implements AutoCloseable {
     applyDeferral();
     ConsumerRecords<byte[], byte[]> messages;
     try {
+      if (stalls.isRoundDue()) {
+        stalls.runRound(getFetchOffsets());
+      }
+      budget.startPoll();
       messages = consumer.poll(POLL_TIMEOUT);
     } catch (OffsetOutOfRangeException outOfRange) {
       Map<TopicPartition, Long> logStarts = consumer.beginningOffsets(outOfRange.partitions());
@@ -133,16 +160,10 @@ final class ConsumerSession implements AutoCloseable {
       }
       return true;
     } catch (KafkaException failure) {
-      Matcher corruption = CORRUPTION_MESSAGE.matcher(String.valueOf(failure.getMessage()));
-      if (!corruption.lookingAt()) {
-        throw failure;
-      }
-      blockPartition(
-          new TopicPartition(corruption.group(1), Integer.parseInt(corruption.group(2))),
-          "the batch is corrupt; repair the broker's log or set the group's offset past the batch, as in docs/kafka.md: "
-              + KafkaSourceException.describeCauses(failure));
+      handleCorruption(findCorruptPartition(failure), KafkaSourceException.describeCauses(failure));
       return true;
     }
+    detectReconnection();
     if (messages.nextOffsets().isEmpty()) {
       return true;
     } else if (!hasSameTopics()) {
@@ -156,6 +177,46 @@ final class ConsumerSession implements AutoCloseable {
       }
     }
     return true;
+  }
+
+  /** A restored broker repeats its leader epochs, so any new connection may lead to another log. */
+  private void detectReconnection() {
+    long count = ((Number) connectionTotal.metricValue()).longValue();
+    if (count != connectionCount) {
+      connectionCount = count;
+      partitions.values().forEach(PartitionState::markUnverified);
+    }
+  }
+
+  /** Omits the paused partitions. */
+  private Map<TopicPartition, Long> getFetchOffsets() {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    partitions.forEach(
+        (partition, state) ->
+            offsets.put(partition, state.getCursor().getFetchPosition().offset()));
+    offsets.keySet().removeAll(consumer.paused());
+    return offsets;
+  }
+
+  /** Throws {@code failure} unless a corrupt batch caused it. */
+  private TopicPartition findCorruptPartition(KafkaException failure) {
+    if (failure instanceof CorruptRecordException) {
+      // The header of a fetch's first batch is invalid, and the client names no partition.
+      Map<TopicPartition, Long> offsets = getFetchOffsets();
+      Map<TopicPartition, CompletableFuture<Long>> ends =
+          inspector.requestStableOffsets(offsets.keySet(), HANDOVER_TIMEOUT);
+      for (Map.Entry<TopicPartition, Long> fetch : offsets.entrySet()) {
+        long endOffset =
+            Objects.requireNonNull(ends.get(fetch.getKey()))
+                .exceptionally(unavailable -> 0L)
+                .join();
+        if (endOffset > fetch.getValue()
+            && probe.readBatch(fetch.getKey(), fetch.getValue()).corrupt()) {
+          return fetch.getKey();
+        }
+      }
+    }
+    return LogProbe.findCorruptPartition(failure).orElseThrow(() -> failure);
   }
 
   private void applyDeferral() {
@@ -172,11 +233,12 @@ final class ConsumerSession implements AutoCloseable {
     partitions.forEach(
         (partition, state) -> {
           if (state.selectCursor(deferral.isDropping())) {
-            consumer.seek(partition, state.getCursor().getPosition());
+            seekToCursor(partition);
           }
           // A paused consumer keeps its partitions while the cluster is unavailable.
           if (deferral.isFull() || state.getCursor().getOffset() >= state.getEndOffset()) {
             consumer.pause(List.of(partition));
+            stalls.resetPartition(partition);
           } else {
             consumer.resume(List.of(partition));
           }
@@ -220,50 +282,79 @@ final class ConsumerSession implements AutoCloseable {
     PartitionState state = getState(partition);
     PartitionCursor cursor = state.getCursor();
     List<ConsumerRecord<byte[], byte[]>> records = messages.records(partition);
-    Continuity continuity =
-        records.isEmpty()
-            ? Continuity.CONTINUES
-            : cursor.checkFirstMessage(records.get(0).offset(), records.get(0).leaderEpoch());
-    if (continuity == Continuity.REREAD_PREVIOUS) {
-      consumer.seek(partition, cursor.getOffset() - 1);
+    OffsetAndMetadata next = Objects.requireNonNull(messages.nextOffsets().get(partition));
+    if (records.isEmpty() && next.offset() <= cursor.getFetchPosition().offset()) {
+      return 0;
+    }
+    stalls.resetPartition(partition);
+    if (!state.isCatchingUp()) {
+      auditor.clearBlock(partition);
+    }
+    Continuity continuity = cursor.checkFetch(records, next, compacted);
+    if (continuity == Continuity.REFETCH) {
+      seekToCursor(partition);
       return 0;
     } else if (continuity == Continuity.DIVERGED) {
-      long logStart =
-          Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
-      rewindAfterTruncation(partition, new OffsetAndMetadata(logStart));
+      rewindToStart(partition);
       return 0;
     }
     if (!records.isEmpty() && records.get(0).offset() < cursor.getOffset()) {
       records = records.subList(1, records.size());
     }
+    long fetchEndOffset = Math.max(cursor.getOffset(), next.offset());
+    LogProbe.Extent intact = probe.checkGaps(partition, cursor.getOffset(), records, next.offset());
+    long endOffset = Math.min(intact.endOffset(), state.getEndOffset());
     int count = 0;
     while (count < records.size()
-        && records.get(count).offset() < state.getEndOffset()
+        && records.get(count).offset() < endOffset
         && encoder.addMessage(cursor, records.get(count))) {
       count++;
     }
-    if (count == records.size()) {
-      cursor.advanceTo(Objects.requireNonNull(messages.nextOffsets().get(partition)));
-      return count;
+    boolean lacksId = count < records.size() && records.get(count).offset() < endOffset;
+    long offset = lacksId ? records.get(count).offset() : endOffset;
+    Optional<Integer> leaderEpoch = cursor.getPosition().leaderEpoch();
+    if (count > 0) {
+      cursor.setLastMessage(records.get(count - 1));
+      leaderEpoch = records.get(count - 1).leaderEpoch();
     }
-    ConsumerRecord<byte[], byte[]> next = records.get(count);
     cursor.advanceTo(
-        new OffsetAndMetadata(
-            next.offset(),
-            count == 0 ? cursor.getPosition().leaderEpoch() : records.get(count - 1).leaderEpoch(),
-            ""));
-    if (next.offset() < state.getEndOffset()) {
+        offset == next.offset() ? next : new OffsetAndMetadata(offset, leaderEpoch, ""));
+    if (lacksId) {
       blockPartition(
           partition,
           "the record has no stream_id and sequence. Give records ids, or choose --missing-ids=reject, or --missing-ids=offset, which bills a record twice if it is produced twice");
+    } else if (intact.corrupt() && offset < state.getEndOffset()) {
+      handleCorruption(
+          partition,
+          "no batch holds this offset; if the topic was once compacted, pass --allow-compaction");
+    } else if (offset != fetchEndOffset) {
+      seekToCursor(partition);
     }
     return count;
+  }
+
+  private void handleCorruption(TopicPartition partition, String detail) {
+    if (!cancelReread(partition)) {
+      blockPartition(partition, "the batch is corrupt; " + REPAIR_ADVICE + ": " + detail);
+    }
+  }
+
+  /** Returns false unless the consumer was fetching a message that it has already read. */
+  private boolean cancelReread(TopicPartition partition) {
+    PartitionCursor cursor = getState(partition).getCursor();
+    if (!cursor.isRereading()) {
+      return false;
+    }
+    cursor.cancelReread();
+    seekToCursor(partition);
+    return true;
   }
 
   private void blockPartition(TopicPartition partition, String cause) {
     PartitionState state = getState(partition);
     state.blockAtCursor();
-    consumer.seek(partition, state.getCursor().getPosition());
+    // The client parses a corrupt fetch at every poll, even if paused, until the position differs.
+    consumer.seek(partition, Long.MAX_VALUE);
     auditor.reportBlock(partition, state.getCursor().getOffset(), cause);
   }
 
@@ -273,7 +364,14 @@ final class ConsumerSession implements AutoCloseable {
     long offset = getState(partition).getTrailingCursor().getOffset();
     OffsetAndMetadata position = new OffsetAndMetadata(logStart);
     String reason = "";
-    if (offset < logStart) {
+    PartitionCursor cursor = getState(partition).getCursor();
+    OffsetAndMetadata divergence =
+        outOfRange instanceof LogTruncationException truncation
+            ? truncation.divergentOffsets().get(partition)
+            : null;
+    if (cursor.getFetchPosition().offset() < logStart && cancelReread(partition)) {
+      return;
+    } else if (offset < logStart) {
       reason =
           "expired_offsets topic=%s partition=%s: Kafka deleted offsets %s to %s before they were committed"
               .formatted(partition.topic(), partition.partition(), offset, logStart - 1);
@@ -281,13 +379,27 @@ final class ConsumerSession implements AutoCloseable {
       metrics.expiredOffsets.add(logStart - offset);
       getState(partition).seekTo(position);
       followCursor(partition);
-    } else if (outOfRange instanceof LogTruncationException truncation) {
-      rewindAfterTruncation(
-          partition, truncation.divergentOffsets().getOrDefault(partition, position));
+    } else if (divergence != null
+        && divergence.leaderEpoch().equals(cursor.getPosition().leaderEpoch())) {
+      rewindAfterTruncation(partition, divergence);
+      getState(partition).getCursor().markTruncated(divergence.offset());
     } else {
-      rewindAfterTruncation(partition, position);
+      // The end of an earlier epoch proves nothing: the log that was read may have left it sooner.
+      long startOffset = offset > cursor.getStartOffset() ? cursor.getStartOffset() : 0;
+      if (divergence != null) {
+        startOffset = Math.min(cursor.getStartOffset(), divergence.offset());
+      }
+      rewindAfterTruncation(partition, new OffsetAndMetadata(Math.max(logStart, startOffset)));
     }
     sendPosition(partition, reason);
+  }
+
+  private void rewindToStart(TopicPartition partition) {
+    long logStart =
+        Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    long startOffset = getState(partition).getCursor().getStartOffset();
+    rewindAfterTruncation(partition, new OffsetAndMetadata(Math.max(logStart, startOffset)));
+    pendingOffsets.addPosition(partition, getState(partition).getCursor().copyCursor());
   }
 
   private void rewindAfterTruncation(TopicPartition partition, OffsetAndMetadata divergence) {
@@ -313,14 +425,25 @@ final class ConsumerSession implements AutoCloseable {
         cursor.getOffset());
     metrics.rewinds.increment();
     followCursor(partition);
-    pendingOffsets.addPosition(partition, cursor.copyCursor());
+    // The cluster may have lost the reject that records where an operator had the group start.
+    boolean atStart = cursor.getOffset() > 0 && cursor.getOffset() == cursor.getStartOffset();
+    try {
+      sendPosition(partition, atStart ? auditor.reportSkip(partition, 0, cursor.getOffset()) : "");
+    } catch (InterruptedException interruption) {
+      throw new InterruptException(interruption);
+    }
   }
 
   /** Continues at a cursor that has jumped, and drops what was known about the old position. */
   private void followCursor(TopicPartition partition) {
-    consumer.seek(partition, getState(partition).getCursor().getPosition());
+    seekToCursor(partition);
     pendingOffsets.removePartitions(List.of(partition));
     auditor.clearBlock(partition);
+  }
+
+  private void seekToCursor(TopicPartition partition) {
+    consumer.seek(partition, getState(partition).getCursor().getFetchPosition());
+    stalls.resetPartition(partition);
   }
 
   /** Has the position committed, after a reject that records the offsets lost before it, if any. */
@@ -345,12 +468,48 @@ final class ConsumerSession implements AutoCloseable {
     return Objects.requireNonNull(partitions.get(partition), partition::toString);
   }
 
+  private final class StallListener implements StallDetector.Listener {
+    @Override
+    public void handleLogEnd(TopicPartition partition, long stableOffset) {
+      PartitionCursor cursor = getState(partition).getCursor();
+      if (cursor.isRereadingBeyond(stableOffset)) {
+        rewindToStart(partition);
+      } else if (stableOffset == cursor.getOffset()
+          && cursor.needsReread()
+          && isValidated(partition)) {
+        cursor.startReread();
+        seekToCursor(partition);
+      }
+    }
+
+    /** The partition is still fetched, and its next message ends the alarm. */
+    @Override
+    public void handleStall(TopicPartition partition) {
+      if (!cancelReread(partition)) {
+        auditor.reportBlock(
+            partition,
+            getState(partition).getCursor().getOffset(),
+            "the broker has later messages, but returns none. If the batch is corrupt, "
+                + REPAIR_ADVICE);
+      }
+    }
+
+    /** The client's own check goes first, since it can find the exact offset of a truncation. */
+    private boolean isValidated(TopicPartition partition) {
+      try {
+        consumer.position(partition, Duration.ZERO);
+        return true;
+      } catch (TimeoutException validating) {
+        return false;
+      }
+    }
+  }
+
   private final class RebalanceListener implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
-      Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(Set.copyOf(assigned));
+      Map<TopicPartition, OffsetAndMetadata> commits = inspector.readCommits();
       try {
-        committer.updateHistory(false);
         for (TopicPartition partition : assigned) {
           Uuid topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
           OffsetAuditor.Start start = auditor.findStart(partition, topicId, commits.get(partition));
@@ -358,7 +517,7 @@ final class ConsumerSession implements AutoCloseable {
           followCursor(partition);
           sendPosition(partition, start.skipReason());
         }
-        committer.updateHistory(true);
+        committer.handleAssignment(HANDOVER_TIMEOUT);
       } catch (InterruptedException interruption) {
         throw new InterruptException(interruption);
       }

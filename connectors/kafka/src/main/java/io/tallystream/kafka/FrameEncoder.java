@@ -69,16 +69,20 @@ final class FrameEncoder {
     if (message.value() == null) {
       return true; // A tombstone holds no record.
     }
-    byte[] value = removeRegistryPrefix(message.value());
+    // Version 1 rejected an invalid message as a whole. Other ids would bill it beside its
+    // correction.
+    boolean version1 = cursor.wasReadByVersion1(message.offset());
+    MissingIds missingIds = version1 ? MissingIds.OFFSET : options.missingIds();
+    byte[] value = version1 ? message.value() : removeRegistryPrefix(message.value());
     int firstRow = rows.getRowCount();
     try {
       reader.readMessage(value, rows);
       if (hasOwnIds(rows, firstRow)) {
         return true;
-      } else if (options.missingIds() == MissingIds.STOP) {
+      } else if (missingIds == MissingIds.STOP) {
         rows.truncateRows(firstRow);
         return false;
-      } else if (options.missingIds() == MissingIds.REJECT) {
+      } else if (missingIds == MissingIds.REJECT) {
         throw new MalformedDataException("the record has no stream_id and sequence");
       }
       rows.setLong(siteField, firstRow, cursor.getSiteId());
@@ -87,7 +91,11 @@ final class FrameEncoder {
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
       undecodableMessages.increment();
-      addInvalidMessage(cursor, message, value, invalid);
+      if (version1) {
+        rejectUnderOffsetId(cursor, message, describeError(message, value, invalid));
+      } else {
+        addInvalidMessage(cursor, message, value, invalid);
+      }
     }
     return true;
   }

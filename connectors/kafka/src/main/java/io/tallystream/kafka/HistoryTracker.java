@@ -1,7 +1,9 @@
 package io.tallystream.kafka;
 
+import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.protocol.HistoryStatus;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,14 +16,21 @@ final class HistoryTracker {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryTracker.class);
 
   /** A status that is at least as recent as {@code requestNanos}. */
-  record Snapshot(HistoryStatus status, long requestNanos) {}
+  record Snapshot(HistoryStatus status, long requestNanos, long planningDelayMillis) {
+    /**
+     * Returns whether the status has every record that was acknowledged before {@code timeNanos}.
+     */
+    boolean hasInputBefore(long timeNanos) {
+      return TimeUnit.NANOSECONDS.toMillis(requestNanos - timeNanos) > planningDelayMillis;
+    }
+  }
 
   private final String clusterId;
-  private final Supplier<Optional<HistoryStatus>> reader;
+  private final Supplier<Optional<HistoryProgress>> reader;
   private volatile @Nullable Snapshot snapshot;
   private boolean available = true;
 
-  HistoryTracker(String clusterId, Supplier<Optional<HistoryStatus>> reader) {
+  HistoryTracker(String clusterId, Supplier<Optional<HistoryProgress>> reader) {
     this.clusterId = clusterId;
     this.reader = reader;
   }
@@ -33,15 +42,20 @@ final class HistoryTracker {
 
   void refreshSnapshot() {
     long requestNanos = System.nanoTime();
-    Optional<HistoryStatus> status =
-        reader.get().filter(answer -> answer.clusterId().equals(clusterId) && !answer.forked());
-    if (status.isPresent()) {
-      snapshot = new Snapshot(status.get(), requestNanos);
+    Optional<HistoryProgress> progress =
+        reader
+            .get()
+            .filter(
+                answer ->
+                    answer.status().clusterId().equals(clusterId) && !answer.status().forked());
+    if (progress.isPresent()) {
+      snapshot =
+          new Snapshot(progress.get().status(), requestNanos, progress.get().planningDelayMillis());
     } else if (available) {
       LOG.warn(
           "No offset is committed until the leader of cluster={} answers GET /v1/history and reports no fork",
           clusterId);
     }
-    available = status.isPresent();
+    available = progress.isPresent();
   }
 }

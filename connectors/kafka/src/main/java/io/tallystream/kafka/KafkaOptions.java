@@ -65,6 +65,19 @@ public record KafkaOptions(
     return merged;
   }
 
+  /** For a consumer outside the group, whose every fetch returns one batch. */
+  Map<String, Object> createProbeProperties() {
+    Map<String, Object> merged = createAdminProperties();
+    merged.keySet().removeIf(name -> name.startsWith("group."));
+    merged.putAll(REQUIRED_PROPERTIES);
+    merged.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
+    merged.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 1);
+    merged.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Integer.MAX_VALUE);
+    merged.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 1);
+    merged.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 1);
+    return merged;
+  }
+
   Map<String, Object> createConsumerProperties(int consumerIndex) {
     Map<String, Object> merged = createAdminProperties();
     // Large polls give long frames, and amortize the check of the topic ids.

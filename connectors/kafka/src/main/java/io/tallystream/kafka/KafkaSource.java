@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.client.TallyClient;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.runtime.Metrics;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -64,7 +64,7 @@ public final class KafkaSource implements AutoCloseable {
   public record Target(
       String clusterId,
       ClientOptions clientOptions,
-      Supplier<Optional<HistoryStatus>> historyReader) {}
+      Supplier<Optional<HistoryProgress>> historyReader) {}
 
   private final KafkaOptions options;
   private final TopicInspector inspector;
@@ -102,6 +102,11 @@ public final class KafkaSource implements AutoCloseable {
             metrics);
     history = new HistoryTracker(target.clusterId(), target.historyReader());
     history.refreshSnapshot();
+    if (auditor.mayReadMirror()) {
+      HistoryTracker.Snapshot snapshot = history.getSnapshot();
+      auditor.checkKafkaCluster(
+          inspector.readCommitsOfTopics(), snapshot == null ? null : snapshot.status());
+    }
   }
 
   /** Checks the topics, and starts the consumers. */
@@ -121,12 +126,13 @@ public final class KafkaSource implements AutoCloseable {
     LOG.info("Reading {}", options);
     for (int index = 0; index < options.consumerCount(); index++) {
       int consumerIndex = index;
+      SiteDeferral deferral = new SiteDeferral();
       source.threads.add(
           source.startThread(
               "consumer-" + index,
               RETRY_DELAY,
               source.stopSignal,
-              () -> source.runSession(target.clientOptions(), consumerIndex)));
+              () -> source.runSession(target.clientOptions(), consumerIndex, deferral)));
     }
     // The consumers' last commits need the history too.
     source.startThread(
@@ -267,7 +273,7 @@ public final class KafkaSource implements AutoCloseable {
   }
 
   /** Closing the client drops its unacknowledged frames, which the next session reads again. */
-  private void runSession(ClientOptions clientOptions, int consumerIndex)
+  private void runSession(ClientOptions clientOptions, int consumerIndex, SiteDeferral deferral)
       throws IOException, InterruptedException {
     try {
       Map<String, Uuid> topicIds = readTopicIds();
@@ -277,16 +283,19 @@ public final class KafkaSource implements AutoCloseable {
       metrics.sessions.increment();
       Schema schema = Objects.requireNonNull(clientOptions.schema(), "clientOptions.schema");
       FrameEncoder encoder = new FrameEncoder(schema, options, metrics.undecodableMessages);
+      PollBudget budget = new PollBudget();
       // A session bounds its unacknowledged frames without blocking.
       try (TallyClient client =
               TallyClient.connect(clientOptions.withMaxPendingBytes(Integer.MAX_VALUE));
           ConsumerSession session =
               new ConsumerSession(
-                  new ConsumerSession.Context(inspector, auditor, history, metrics),
+                  new ConsumerSession.Context(options, inspector, auditor, history, metrics),
                   new KafkaConsumer<>(
                       options.createConsumerProperties(consumerIndex),
                       new ByteArrayDeserializer(),
-                      new ByteArrayDeserializer()),
+                      budget),
+                  budget,
+                  deferral,
                   topicIds,
                   client,
                   encoder)) {

@@ -1,8 +1,13 @@
 package io.tallystream.kafka;
 
 import io.tallystream.kafka.StoredPosition.Owner;
+import io.tallystream.protocol.HistoryStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 final class OffsetAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetAuditor.class);
+  private static final String MIRROR_ADVICE =
+      "If it is a mirror, its messages without ids would be billed again. Set the group's offsets with kafka-consumer-groups.sh --reset-offsets to the first message that is not billed";
 
   /**
    * Where a partition resumes.
@@ -60,6 +67,67 @@ final class OffsetAuditor {
     return owner;
   }
 
+  /** Returns whether {@link #checkKafkaCluster} has anything to compare. */
+  synchronized boolean mayReadMirror() {
+    return options.missingIds() == MissingIds.OFFSET
+        && file.listPositions().stream().anyMatch(this::isFromOtherKafka);
+  }
+
+  /**
+   * Throws if the group has read another Kafka cluster since it last read this one, under any topic
+   * name, unless an operator has set every offset. The batches of the commits give that order.
+   *
+   * @param history null if no leader has answered
+   */
+  synchronized void checkKafkaCluster(
+      Map<TopicPartition, Optional<OffsetAndMetadata>> commits, @Nullable HistoryStatus history) {
+    ToLongFunction<StoredPosition> lastBatch =
+        position ->
+            (history == null
+                    ? position.checkpoints()
+                    : position.checkpoints().retainAncestors(history))
+                .getLastBatch();
+    List<StoredPosition> positions = new ArrayList<>(file.listPositions());
+    commits
+        .values()
+        .forEach(commit -> commit.map(StoredPosition::parseCommit).ifPresent(positions::add));
+    // At equal batches, nothing was billed since this Kafka cluster's commit.
+    StoredPosition latest =
+        Collections.max(
+            positions,
+            Comparator.comparingLong(lastBatch)
+                .thenComparing(position -> !isFromOtherKafka(position)));
+    if (!isFromOtherKafka(latest)) {
+      return;
+    }
+    commits.forEach(
+        (partition, commit) -> {
+          if (commit.isEmpty() || StoredPosition.parseCommit(commit.get()) != null) {
+            throw new KafkaException(
+                "group=%s last read Kafka cluster=%s, but %s is in Kafka cluster=%s. %s. If the two hold different messages, give each its own --state-directory"
+                    .formatted(
+                        options.group(),
+                        latest.owner().kafkaClusterId(),
+                        partition,
+                        owner.kafkaClusterId(),
+                        MIRROR_ADVICE));
+          }
+        });
+    // No rewind may return to an earlier visit: the messages since then were billed from the
+    // mirror.
+    for (TopicPartition partition : commits.keySet()) {
+      StoredPosition earlier = file.findPosition(partition);
+      if (earlier != null && !isFromOtherKafka(earlier)) {
+        file.removePosition(partition);
+      }
+    }
+  }
+
+  private boolean isFromOtherKafka(StoredPosition position) {
+    return !position.owner().equals(Owner.UNKNOWN)
+        && !position.owner().kafkaClusterId().equals(owner.kafkaClusterId());
+  }
+
   /** Throws if resuming from {@code commit} could lose records or bill them twice. */
   synchronized Start findStart(
       TopicPartition partition, Uuid topicId, @Nullable OffsetAndMetadata commit) {
@@ -89,9 +157,9 @@ final class OffsetAuditor {
     } else if (last != null && !reset) {
       file.putPosition(partition, last.withOwner(owner));
       cursor.resumeAt(commit, last);
-      return new Start(cursor, last.checkpoints(), false, "");
+      return new Start(cursor, last.checkpoints(), last.owner().equals(Owner.UNKNOWN), "");
     }
-    cursor.seekTo(new OffsetAndMetadata(commit.offset()));
+    cursor.resetTo(commit.offset(), last);
     return new Start(
         cursor,
         last == null ? HistoryCheckpoints.EMPTY : last.checkpoints().limitOffsets(commit.offset()),
@@ -146,13 +214,14 @@ final class OffsetAuditor {
     boolean sameKafka = last.owner().kafkaClusterId().equals(owner.kafkaClusterId());
     if (!sameKafka && !reset && options.missingIds() == MissingIds.OFFSET) {
       throw new KafkaException(
-          "group=%s read topic=%s with id=%s in Kafka cluster=%s, but this topic has another id, in Kafka cluster=%s. If it is a mirror, its messages without ids would be billed again. Set the group's offsets with kafka-consumer-groups.sh --reset-offsets to the first message that is not billed"
+          "group=%s read topic=%s with id=%s in Kafka cluster=%s, but this topic has another id, in Kafka cluster=%s. %s"
               .formatted(
                   options.group(),
                   partition.topic(),
                   last.topicId(),
                   last.owner().kafkaClusterId(),
-                  owner.kafkaClusterId()));
+                  owner.kafkaClusterId(),
+                  MIRROR_ADVICE));
     } else if (sameKafka || last.owner().equals(Owner.UNKNOWN)) {
       reportDeletedTopic(partition.topic(), last.topicId());
     } else {
@@ -164,7 +233,7 @@ final class OffsetAuditor {
   }
 
   /** Returns the reason of the reject that records the skip, or the empty string. */
-  private String reportSkip(TopicPartition partition, long readEnd, long offset) {
+  synchronized String reportSkip(TopicPartition partition, long readEnd, long offset) {
     // A group that has read nothing may be set to the oldest message.
     long firstOffset = readEnd == 0 ? logStarts.applyAsLong(partition) : readEnd;
     if (offset <= firstOffset) {

@@ -29,6 +29,7 @@ final class OffsetCommitter {
   private final RewindListener onRewound;
   private Map<TopicPartition, OffsetAndMetadata> lastCommits = Map.of();
   private long commitDueNanos = System.nanoTime();
+  private long assignmentNanos = System.nanoTime();
   private @Nullable RuntimeException commitRefusal;
 
   /** The history that every partition has been compared with. */
@@ -55,13 +56,34 @@ final class OffsetCommitter {
   }
 
   /**
-   * Adopts the latest history, and rewinds each partition whose acknowledged records it lacks.
-   *
-   * @param assigned whether there are new partitions
+   * Notes that commits were just read. Another source may have written them with a later history,
+   * so only one that is requested from now on can show that the cluster lacks their records. Waits
+   * up to {@code timeout} for it if a rewind is likely, which keeps the partition's records in
+   * order.
    */
-  void updateHistory(boolean assigned) {
+  void handleAssignment(Duration timeout) throws InterruptedException {
+    assignmentNanos = System.nanoTime();
+    while (contradictsStaleHistory() && System.nanoTime() - assignmentNanos < timeout.toNanos()) {
+      Thread.sleep(HANDOVER_POLL_MILLIS);
+    }
+    updateHistory();
+  }
+
+  private boolean contradictsStaleHistory() {
     HistoryTracker.Snapshot latest = tracker.getSnapshot();
-    if (latest == null || (latest.equals(history) && !assigned)) {
+    return latest != null
+        && isStale(latest)
+        && !partitions.values().stream().allMatch(state -> state.isContainedIn(latest.status()));
+  }
+
+  private boolean isStale(HistoryTracker.Snapshot snapshot) {
+    return snapshot.requestNanos() - assignmentNanos <= 0;
+  }
+
+  /** Adopts the latest history, and rewinds each partition whose acknowledged records it lacks. */
+  private void updateHistory() {
+    HistoryTracker.Snapshot latest = tracker.getSnapshot();
+    if (latest == null || latest.equals(history) || isStale(latest)) {
       return;
     }
     HistoryStatus status = latest.status();
@@ -123,7 +145,7 @@ final class OffsetCommitter {
   }
 
   private void collectCommittable() {
-    updateHistory(false);
+    updateHistory();
     if (history != null) {
       pendingOffsets
           .takeCommittable(history)

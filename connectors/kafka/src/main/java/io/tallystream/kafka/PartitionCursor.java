@@ -1,8 +1,11 @@
 package io.tallystream.kafka;
 
+import java.util.List;
 import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The read position in one partition, and the ids of its messages that have none of their own.
@@ -18,6 +21,8 @@ final class PartitionCursor {
     CONTINUES,
     /** The leader has changed, and only the message before the position can tell. */
     REREAD_PREVIOUS,
+    /** The fetch is of no further use, and the next one starts at {@link #getFetchPosition}. */
+    REFETCH,
     DIVERGED
   }
 
@@ -36,6 +41,20 @@ final class PartitionCursor {
   /** The latest position whose previous message was fetched again. */
   private long rereadOffset;
 
+  /** The last message that was read. It is beyond the position after {@link #rewindTo}. */
+  private @Nullable MessageFingerprint lastMessage;
+
+  /** Whether the log may have been replaced since the last message was compared with it. */
+  private boolean unverified = true;
+
+  /** Whether the consumer is fetching the last message again. */
+  private boolean rereading;
+
+  /** See {@link StoredPosition}. */
+  private long startOffset;
+
+  private long version1EndOffset;
+
   /** Starts at offset 0. */
   PartitionCursor(Uuid topicId, int partition) {
     this.topicId = topicId;
@@ -47,6 +66,9 @@ final class PartitionCursor {
     copy.position = position;
     copy.streamId = streamId;
     copy.nextSequence = nextSequence;
+    copy.lastMessage = lastMessage;
+    copy.startOffset = startOffset;
+    copy.version1EndOffset = version1EndOffset;
     return copy;
   }
 
@@ -55,6 +77,30 @@ final class PartitionCursor {
     position = commit;
     streamId = stored.streamId();
     nextSequence = stored.nextSequence();
+    lastMessage = stored.lastMessage();
+    startOffset = stored.startOffset();
+    version1EndOffset = stored.version1EndOffset();
+  }
+
+  /** Continues at an operator's commit, which replaced {@code stored} if that is not null. */
+  void resetTo(long offset, @Nullable StoredPosition stored) {
+    startOffset =
+        stored == null || stored.offset() <= stored.startOffset() ? offset : stored.startOffset();
+    version1EndOffset = stored == null ? 0 : stored.version1EndOffset();
+    seekTo(new OffsetAndMetadata(offset));
+  }
+
+  long getStartOffset() {
+    return startOffset;
+  }
+
+  boolean wasReadByVersion1(long offset) {
+    return offset < version1EndOffset;
+  }
+
+  /** Notes that the messages from {@code offset} on are new ones. */
+  void markTruncated(long offset) {
+    version1EndOffset = Math.min(version1EndOffset, offset);
   }
 
   long getSiteId() {
@@ -78,15 +124,130 @@ final class PartitionCursor {
     return unusedCount;
   }
 
-  /** Moves past messages that were all read. */
+  /** Moves past messages that were all read. An empty fetch has no epoch, and changes nothing. */
   void advanceTo(OffsetAndMetadata nextPosition) {
-    position = nextPosition;
+    if (nextPosition.offset() > position.offset()) {
+      position = nextPosition;
+    }
+  }
+
+  void setLastMessage(ConsumerRecord<byte[], byte[]> message) {
+    lastMessage = MessageFingerprint.fromMessage(message);
   }
 
   /** Moves to any position. The offsets in between are unknown, and so are not declared empty. */
   void seekTo(OffsetAndMetadata newPosition) {
+    rewindTo(newPosition);
+    lastMessage = null;
+  }
+
+  /** Moves back within the log that was read, which must still have the last message. */
+  void rewindTo(OffsetAndMetadata newPosition) {
     position = newPosition;
     streamId = NO_STREAM;
+    startOffset = Math.min(startOffset, newPosition.offset());
+    unverified = true;
+    rereading = false;
+  }
+
+  /** Has the last message compared before any further one is accepted. */
+  void markUnverified() {
+    unverified = true;
+  }
+
+  boolean needsReread() {
+    return unverified && !rereading && (lastMessage != null || position.offset() > 0);
+  }
+
+  boolean isRereading() {
+    return rereading;
+  }
+
+  /** Changes {@link #getFetchPosition}. */
+  void startReread() {
+    unverified = false;
+    rereading = true;
+    rereadOffset = position.offset();
+  }
+
+  /**
+   * Gives up on a last message that has expired or is corrupt. Changes {@link #getFetchPosition}.
+   */
+  void cancelReread() {
+    rereading = false;
+    lastMessage = null;
+  }
+
+  /** Returns whether a reread waits in vain in a log that ends at {@code stableOffset}. */
+  boolean isRereadingBeyond(long stableOffset) {
+    return rereading && lastMessage != null && lastMessage.offset() >= stableOffset;
+  }
+
+  OffsetAndMetadata getFetchPosition() {
+    if (!rereading) {
+      return position;
+    }
+    return new OffsetAndMetadata(
+        lastMessage == null ? position.offset() - 1 : lastMessage.offset());
+  }
+
+  /**
+   * Checks that a fetch which ends at {@code next} is from the log that was read so far.
+   *
+   * @param compacted whether Kafka may have removed the last message
+   */
+  Continuity checkFetch(
+      List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, boolean compacted) {
+    ConsumerRecord<byte[], byte[]> first = records.isEmpty() ? null : records.get(0);
+    if (lastMessage == null && first != null) {
+      Continuity byEpoch = checkFirstMessage(first.offset(), first.leaderEpoch());
+      if (byEpoch == Continuity.DIVERGED) {
+        return byEpoch;
+      }
+      unverified |= byEpoch == Continuity.REREAD_PREVIOUS;
+    } else if (rereadOffset != position.offset()) {
+      unverified |=
+          !position.leaderEpoch().equals(first == null ? next.leaderEpoch() : first.leaderEpoch());
+    }
+    if (needsReread()) {
+      startReread();
+      return Continuity.REFETCH;
+    } else if (rereading) {
+      rereading = false;
+      Continuity continuity = compareLastMessage(first, compacted);
+      if (continuity != Continuity.CONTINUES) {
+        return continuity;
+      }
+    } else {
+      unverified = false;
+    }
+    // The log that was read has no message between the last one and the position.
+    MessageFingerprint last = lastMessage;
+    return last != null
+            && records.stream()
+                .limit(2)
+                .anyMatch(
+                    message ->
+                        message.offset() > last.offset() && message.offset() < position.offset())
+        ? Continuity.DIVERGED
+        : Continuity.CONTINUES;
+  }
+
+  private Continuity compareLastMessage(
+      @Nullable ConsumerRecord<byte[], byte[]> first, boolean compacted) {
+    if (lastMessage == null) {
+      if (first != null && first.offset() < position.offset()) {
+        setLastMessage(first);
+        position = new OffsetAndMetadata(position.offset(), first.leaderEpoch(), "");
+      }
+      return Continuity.REFETCH;
+    } else if (first == null || first.offset() != lastMessage.offset()) {
+      lastMessage = null;
+      return compacted ? Continuity.REFETCH : Continuity.DIVERGED;
+    } else if (!MessageFingerprint.fromMessage(first).equals(lastMessage)) {
+      return Continuity.DIVERGED;
+    }
+    return first.offset() < position.offset() ? Continuity.CONTINUES : Continuity.REFETCH;
   }
 
   /**
@@ -118,6 +279,14 @@ final class PartitionCursor {
 
   StoredPosition toStoredPosition(StoredPosition.Owner owner, HistoryCheckpoints checkpoints) {
     return new StoredPosition(
-        owner, topicId.toString(), position.offset(), streamId, nextSequence, checkpoints);
+        owner,
+        topicId.toString(),
+        position.offset(),
+        streamId,
+        nextSequence,
+        lastMessage,
+        startOffset,
+        version1EndOffset,
+        checkpoints);
   }
 }

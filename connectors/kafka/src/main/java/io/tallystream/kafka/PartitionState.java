@@ -38,6 +38,11 @@ final class PartitionState {
     return trailing == null ? leading : trailing;
   }
 
+  void markUnverified() {
+    leading.markUnverified();
+    getTrailingCursor().markUnverified();
+  }
+
   boolean isCatchingUp() {
     return catchingUp;
   }
@@ -77,6 +82,10 @@ final class PartitionState {
   /** Reads every site from {@code position} on, which must not skip a readable message. */
   void seekTo(OffsetAndMetadata position) {
     leading.seekTo(position);
+    restartAt(position);
+  }
+
+  private void restartAt(OffsetAndMetadata position) {
     trailing = null;
     catchingUp = false;
     blockedOffset = NO_OFFSET;
@@ -93,7 +102,10 @@ final class PartitionState {
   void rewindToAncestor(HistoryStatus history) {
     boolean hasCheckpoints = !checkpoints.entries().isEmpty();
     checkpoints = checkpoints.retainAncestors(history);
-    seekTo(new OffsetAndMetadata(hasCheckpoints ? checkpoints.getLastOffset() : previousOffset));
+    long offset = hasCheckpoints ? checkpoints.getLastOffset() : previousOffset;
+    OffsetAndMetadata position = new OffsetAndMetadata(Math.max(offset, leading.getStartOffset()));
+    leading.rewindTo(position);
+    restartAt(position);
   }
 
   void setCommittable(PartitionCursor position) {
@@ -106,7 +118,7 @@ final class PartitionState {
       return null;
     }
     // An idle partition's commit stops changing once a checkpoint covers it.
-    if (checkpoints.getLastOffset() != committable.getOffset()) {
+    if (checkpoints.entries().isEmpty() || checkpoints.getLastOffset() != committable.getOffset()) {
       checkpoints = checkpoints.addEntry(history, previousOffset);
     }
     previousOffset = committable.getOffset();

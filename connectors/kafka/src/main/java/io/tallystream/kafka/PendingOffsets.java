@@ -1,7 +1,6 @@
 package io.tallystream.kafka;
 
 import io.tallystream.client.Frame;
-import io.tallystream.client.TallyClient;
 import io.tallystream.runtime.Metrics.Metric;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -21,6 +20,10 @@ import org.apache.kafka.common.TopicPartition;
 final class PendingOffsets {
   private static final long NO_BATCH = -1;
 
+  interface Sender {
+    CompletableFuture<?> sendFrames(List<Frame> frames) throws InterruptedException;
+  }
+
   /** The results of one poll or of several. */
   private static final class Send {
     final Map<TopicPartition, PartitionCursor> positions = new HashMap<>();
@@ -37,7 +40,7 @@ final class PendingOffsets {
     }
   }
 
-  private final TallyClient client;
+  private final Sender sender;
   private final Metric acknowledgedMessages;
   private final Deque<Send> sends = new ArrayDeque<>();
 
@@ -49,8 +52,11 @@ final class PendingOffsets {
 
   private long awaitingSinceNanos;
 
-  PendingOffsets(TallyClient client, Metric acknowledgedMessages) {
-    this.client = client;
+  /** The batch of the first history requested after it, which may precede the acknowledgement. */
+  private long firstSeenBatch = NO_BATCH;
+
+  PendingOffsets(Sender sender, Metric acknowledgedMessages) {
+    this.sender = sender;
     this.acknowledgedMessages = acknowledgedMessages;
   }
 
@@ -62,7 +68,7 @@ final class PendingOffsets {
       throws InterruptedException {
     Send send = new Send();
     send.positions.putAll(positions);
-    send.outcome = client.sendFrames(frames);
+    send.outcome = sender.sendFrames(frames);
     send.messageCount = messageCount;
     send.earlierBatch = frames.isEmpty() ? NO_BATCH : earlierBatch;
     sends.add(send);
@@ -101,8 +107,7 @@ final class PendingOffsets {
   Map<TopicPartition, PartitionCursor> takeCommittable(HistoryTracker.Snapshot history) {
     collectAcknowledged();
     Map<TopicPartition, PartitionCursor> committable = Map.of();
-    if (history.requestNanos() - awaitingSinceNanos > 0
-        && history.status().batch() > awaiting.earlierBatch) {
+    if (history.requestNanos() - awaitingSinceNanos > 0 && followsAcknowledgement(history)) {
       committable = Map.copyOf(awaiting.positions);
       awaiting.positions.clear();
     }
@@ -110,6 +115,7 @@ final class PendingOffsets {
       awaiting = acknowledged;
       acknowledged = new Send();
       awaitingSinceNanos = System.nanoTime();
+      firstSeenBatch = NO_BATCH;
     }
     return committable;
   }
@@ -122,6 +128,15 @@ final class PendingOffsets {
   /** After a fork, whose batch numbers are used again. */
   void forgetBatches() {
     streamSends().forEach(send -> send.earlierBatch = NO_BATCH);
+  }
+
+  /** Returns whether no backup that lacks the awaiting frames can have the history's last batch. */
+  private boolean followsAcknowledgement(HistoryTracker.Snapshot history) {
+    long batch = history.status().batch();
+    firstSeenBatch = firstSeenBatch == NO_BATCH ? batch : firstSeenBatch;
+    return awaiting.earlierBatch == NO_BATCH
+        || (batch > awaiting.earlierBatch
+            && (batch > firstSeenBatch || history.hasInputBefore(awaitingSinceNanos)));
   }
 
   private Stream<Send> streamSends() {

@@ -7,8 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,16 @@ final class PositionFile {
 
   @Nullable StoredPosition findPosition(TopicPartition partition) {
     return StoredPosition.parseText(positions.getProperty(partition.toString(), ""));
+  }
+
+  List<StoredPosition> listPositions() {
+    return positions.values().stream()
+        .flatMap(text -> Stream.ofNullable(StoredPosition.parseText((String) text)))
+        .toList();
+  }
+
+  void removePosition(TopicPartition partition) {
+    changed |= positions.remove(partition.toString()) != null;
   }
 
   void putPosition(TopicPartition partition, StoredPosition position) {

@@ -21,6 +21,18 @@ final class SiteDeferral {
   private final Set<Long> siteIds = new TreeSet<>();
   private boolean dropping;
   private boolean full;
+  private boolean restartNeeded;
+
+  /** The sites whose frames an earlier session discarded. They are deferred with the first one. */
+  private final Set<Long> earlierSiteIds = new TreeSet<>();
+
+  /** Called for each new client, which has no frames. */
+  void startSession() {
+    earlierSiteIds.addAll(siteIds);
+    siteIds.clear();
+    dropping = false;
+    restartNeeded = false;
+  }
 
   /**
    * Decides for the next poll.
@@ -33,12 +45,23 @@ final class SiteDeferral {
     dropping = limitedBytes >= (dropping ? RESUME_BYTES : MAX_PENDING_BYTES);
     if (dropping) {
       siteIds.addAll(status.limitedBytesBySite().keySet());
-    } else if (!hasDroppedFrames) {
+      siteIds.addAll(earlierSiteIds);
+    } else if (!hasDroppedFrames && !siteIds.isEmpty()) {
       siteIds.clear();
+      earlierSiteIds.clear();
     }
-    full =
-        status.pendingBytes() - limitedBytes >= MAX_PENDING_BYTES
-            || (status.pendingBytes() >= MAX_TOTAL_BYTES && siteIds.size() > 1);
+    boolean overTotal = status.pendingBytes() >= MAX_TOTAL_BYTES && siteIds.size() > 1;
+    restartNeeded =
+        overTotal && limitedBytes >= MAX_TOTAL_BYTES && !earlierSiteIds.containsAll(siteIds);
+    full = status.pendingBytes() - limitedBytes >= MAX_PENDING_BYTES || overTotal;
+  }
+
+  /**
+   * Returns whether only discarding the limited sites' frames, with the client, makes room for
+   * others.
+   */
+  boolean needsRestart() {
+    return restartNeeded;
   }
 
   Set<Long> getSiteIds() {

@@ -1,5 +1,6 @@
 package io.tallystream.kafka;
 
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * The metadata of an offset that a source committed.
  *
  * @param streamId with {@code nextSequence}, the state of the {@link PartitionCursor}
+ * @param lastMessage the last message that was read, if it is known
+ * @param startOffset where an operator had the group start; earlier messages are not its own
+ * @param version1EndOffset the offset up to which a source of format version 1 has read
  */
 record StoredPosition(
     Owner owner,
@@ -16,13 +20,21 @@ record StoredPosition(
     long offset,
     long streamId,
     long nextSequence,
+    @Nullable MessageFingerprint lastMessage,
+    long startOffset,
+    long version1EndOffset,
     HistoryCheckpoints checkpoints) {
   private static final String CURSOR_PATTERN = " (-1|\\d{1,18}) (\\d{1,18})";
   private static final Pattern VERSION_1 = Pattern.compile("tallystream-1 (\\S+)" + CURSOR_PATTERN);
-  private static final Pattern VERSION_2 =
+  private static final Pattern VERSIONS_2_AND_3 =
       Pattern.compile(
-          "tallystream-2 (\\S+) (\\S+) (\\S+) (\\d{1,18})%s(%s)"
-              .formatted(CURSOR_PATTERN, HistoryCheckpoints.PATTERN));
+          "tallystream-[23] (\\S+) (\\S+) (\\S+) (\\d{1,18})"
+              + CURSOR_PATTERN
+              + "(?: last=(?<last>\\d{1,18})/(?<checksum>\\d{1,10}))?"
+              + "(?: start=(?<start>\\d{1,18}) v1=(?<v1>\\d{1,18}))?"
+              + "(?<checkpoints>"
+              + HistoryCheckpoints.PATTERN
+              + ")");
 
   /** The cluster that has the records, and the Kafka cluster whose offsets they had. */
   record Owner(String clusterId, String kafkaClusterId) {
@@ -42,12 +54,15 @@ record StoredPosition(
         commit.offset(),
         Long.parseLong(first.group(2)),
         Long.parseLong(first.group(3)),
+        null,
+        0,
+        commit.offset(),
         HistoryCheckpoints.EMPTY);
   }
 
-  /** Returns null unless {@code text} is a result of {@link #formatText}. */
+  /** Returns null unless {@code text} is a result of {@link #formatText}, or of version 2. */
   static @Nullable StoredPosition parseText(String text) {
-    Matcher second = VERSION_2.matcher(text);
+    Matcher second = VERSIONS_2_AND_3.matcher(text);
     if (!second.matches()) {
       return null;
     }
@@ -57,11 +72,17 @@ record StoredPosition(
         Long.parseLong(second.group(4)),
         Long.parseLong(second.group(5)),
         Long.parseLong(second.group(6)),
-        HistoryCheckpoints.parseText(second.group(7)));
+        second.group("last") == null
+            ? null
+            : new MessageFingerprint(
+                Long.parseLong(second.group("last")), Long.parseLong(second.group("checksum"))),
+        Long.parseLong(Objects.requireNonNullElse(second.group("start"), "0")),
+        Long.parseLong(Objects.requireNonNullElse(second.group("v1"), "0")),
+        HistoryCheckpoints.parseText(second.group("checkpoints")));
   }
 
   String formatText() {
-    return "tallystream-2 %s %s %s %s %s %s%s"
+    return "tallystream-3 %s %s %s %s %s %s%s start=%s v1=%s%s"
         .formatted(
             owner.clusterId(),
             owner.kafkaClusterId(),
@@ -69,10 +90,24 @@ record StoredPosition(
             offset,
             streamId,
             nextSequence,
+            lastMessage == null
+                ? ""
+                : " last=" + lastMessage.offset() + "/" + lastMessage.checksum(),
+            startOffset,
+            version1EndOffset,
             checkpoints.formatText());
   }
 
   StoredPosition withOwner(Owner newOwner) {
-    return new StoredPosition(newOwner, topicId, offset, streamId, nextSequence, checkpoints);
+    return new StoredPosition(
+        newOwner,
+        topicId,
+        offset,
+        streamId,
+        nextSequence,
+        lastMessage,
+        startOffset,
+        version1EndOffset,
+        checkpoints);
   }
 }

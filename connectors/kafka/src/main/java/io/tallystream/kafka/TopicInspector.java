@@ -1,14 +1,19 @@
 package io.tallystream.kafka;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -97,14 +102,8 @@ final class TopicInspector implements AutoCloseable {
    */
   List<Progress> readProgress() {
     Map<String, TopicDescription> topics = describeTopics();
-    Map<TopicPartition, OffsetAndMetadata> commits =
-        getResult(admin.listConsumerGroupOffsets(options.group()).partitionsToOffsetAndMetadata());
-    Map<TopicPartition, OffsetSpec> requests = new HashMap<>();
-    for (TopicDescription topic : topics.values()) {
-      for (int index = 0; index < topic.partitions().size(); index++) {
-        requests.put(new TopicPartition(topic.name(), index), OffsetSpec.latest());
-      }
-    }
+    Map<TopicPartition, OffsetAndMetadata> commits = readCommits();
+    Map<TopicPartition, OffsetSpec> requests = createEndRequests(listPartitions(topics));
     ListOffsetsOptions isolation = new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED);
     return getResult(admin.listOffsets(requests, isolation).all()).entrySet().stream()
         .map(
@@ -117,9 +116,62 @@ final class TopicInspector implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * A consumer that read these would ignore every leader with a lower epoch, as of a recreated
+   * topic.
+   */
+  Map<TopicPartition, OffsetAndMetadata> readCommits() {
+    return getResult(
+        admin.listConsumerGroupOffsets(options.group()).partitionsToOffsetAndMetadata());
+  }
+
+  /** Returns an entry for every partition of the configured topics. */
+  Map<TopicPartition, Optional<OffsetAndMetadata>> readCommitsOfTopics() {
+    Map<TopicPartition, OffsetAndMetadata> commits = readCommits();
+    return listPartitions(describeTopics()).stream()
+        .collect(
+            Collectors.toMap(
+                partition -> partition, partition -> Optional.ofNullable(commits.get(partition))));
+  }
+
+  /** Asks each partition's leader for the end of the messages that a source can read. */
+  Map<TopicPartition, CompletableFuture<Long>> requestStableOffsets(
+      Collection<TopicPartition> partitions, Duration timeout) {
+    ListOffsetsResult result =
+        admin.listOffsets(
+            createEndRequests(partitions),
+            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED)
+                .timeoutMs((int) timeout.toMillis()));
+    return partitions.stream()
+        .collect(
+            Collectors.toMap(
+                partition -> partition,
+                partition ->
+                    result
+                        .partitionResult(partition)
+                        .toCompletionStage()
+                        .thenApply(end -> end.offset())
+                        .toCompletableFuture()));
+  }
+
   @Override
   public void close() {
     admin.close(Duration.ZERO);
+  }
+
+  private static List<TopicPartition> listPartitions(Map<String, TopicDescription> topics) {
+    return topics.values().stream()
+        .flatMap(
+            topic ->
+                topic.partitions().stream()
+                    .map(info -> new TopicPartition(topic.name(), info.partition())))
+        .toList();
+  }
+
+  private static Map<TopicPartition, OffsetSpec> createEndRequests(
+      Collection<TopicPartition> partitions) {
+    return partitions.stream()
+        .collect(Collectors.toMap(partition -> partition, partition -> OffsetSpec.latest()));
   }
 
   private Map<String, TopicDescription> describeTopics() {

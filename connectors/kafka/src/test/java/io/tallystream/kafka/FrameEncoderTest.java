@@ -66,6 +66,18 @@ class FrameEncoderTest {
   }
 
   @Test
+  void rejectsAMessageAsAWholeAgainIfVersion1HasReadIt() {
+    OffsetAndMetadata commit = new OffsetAndMetadata(1, "tallystream-1 " + TOPIC_ID + " -1 0");
+    cursor.resumeAt(
+        commit, StoredPosition.parseText(StoredPosition.parseCommit(commit).formatText()));
+    cursor.rewindTo(new OffsetAndMetadata(0));
+    addMessage(0, 0, formatLine(0, "1") + "END");
+    addMessage(0, 1, formatLine(5, "1") + "END");
+    assertThat(describeFrames())
+        .containsExactly("1/2 5+1 data", "9/20000000000 0+1 reject", "9/20000000000 1+1 reject");
+  }
+
+  @Test
   void declaresNoSkippedOffsetEmpty() {
     addMessage(0, 0, RECORD);
     cursor.seekTo(new OffsetAndMetadata(10));

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -76,6 +77,34 @@ class OffsetAuditorTest {
   }
 
   @Test
+  void refusesARenamedMirrorAndAFailbackUntilAnOperatorSetsTheOffsets() {
+    saveCommit(addBatch(createCommit(new Owner("cluster", "origin"), OLD_TOPIC_ID, 200), 20));
+    OffsetAuditor auditor = createAuditor(MissingIds.OFFSET);
+    assertThat(auditor.mayReadMirror()).isTrue();
+    assertThat(createAuditor(MissingIds.STOP).mayReadMirror()).isFalse();
+    TopicPartition renamed = new TopicPartition("primary.usage", 2);
+    OffsetAndMetadata own = createCommit(OWNER, TOPIC_ID, 100);
+    for (Optional<OffsetAndMetadata> commit :
+        List.of(Optional.<OffsetAndMetadata>empty(), Optional.of(addBatch(own, 10)))) {
+      assertThatThrownBy(() -> auditor.checkKafkaCluster(Map.of(renamed, commit), null))
+          .hasMessageContaining("last read Kafka cluster=origin");
+    }
+    auditor.checkKafkaCluster(Map.of(renamed, Optional.of(new OffsetAndMetadata(200))), null);
+    // Another host has made the move, and a partition was added since.
+    auditor.checkKafkaCluster(
+        Map.of(
+            renamed,
+            Optional.of(addBatch(own, 30)),
+            new TopicPartition("primary.usage", 3),
+            Optional.empty()),
+        null);
+  }
+
+  private static OffsetAndMetadata addBatch(OffsetAndMetadata commit, long batch) {
+    return new OffsetAndMetadata(commit.offset(), commit.metadata() + " " + batch + ":1:0");
+  }
+
+  @Test
   void reportsARecreatedTopicOnceFromTheCommitAlone() {
     OffsetAuditor auditor = createAuditor(MissingIds.OFFSET);
     for (int round = 0; round < 2; round++) {
@@ -135,7 +164,7 @@ class OffsetAuditorTest {
   private static OffsetAndMetadata createCommit(Owner owner, Uuid topicId, long offset) {
     return new OffsetAndMetadata(
         offset,
-        new StoredPosition(owner, topicId.toString(), offset, -1, 0, HistoryCheckpoints.EMPTY)
-            .formatText());
+        "tallystream-2 %s %s %s %s -1 0"
+            .formatted(owner.clusterId(), owner.kafkaClusterId(), topicId, offset));
   }
 }

@@ -178,6 +178,10 @@ public final class Leader {
     return statusReporter.getStatus();
   }
 
+  public long getPlanningDelayMillis() {
+    return timePlanner.getPlanningDelayMillis();
+  }
+
   public TimeStatus getTimeStatus() {
     return timePlanner.getStatus();
   }

@@ -175,6 +175,11 @@ public final class TimePlanner {
     return times.build();
   }
 
+  /** Returns how long an acknowledged record may have been unplanned, or {@link Long#MAX_VALUE}. */
+  public long getPlanningDelayMillis() {
+    return progress.findWaitMillis(context.getMonotonicMillis()).orElse(Long.MAX_VALUE);
+  }
+
   public long getPlanTimeMillis() {
     return readClock().planTimeMillis();
   }

@@ -1,0 +1,100 @@
+package io.tallystream.kafka;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Finds out why a partition's fetches return nothing, which the Kafka client does not report. */
+final class StallDetector {
+  private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
+  private static final int PROBE_ROUND = 2;
+
+  /**
+   * The first round whose request followed the probe, and so shows that the leader still answers.
+   */
+  private static final int ALARM_ROUND = PROBE_ROUND + 2;
+
+  private static final int RESTART_ROUND = 15;
+
+  interface Listener {
+    /** The log has no readable message at the fetch offset; they end at {@code stableOffset}. */
+    void handleLogEnd(TopicPartition partition, long stableOffset);
+
+    /** The leader has messages at the fetch offset, and returns none. */
+    void handleStall(TopicPartition partition);
+  }
+
+  private final TopicInspector inspector;
+  private final LogProbe probe;
+  private final Listener listener;
+  private final Map<TopicPartition, CompletableFuture<Long>> stableOffsets = new HashMap<>();
+
+  /** The consecutive rounds in which a partition had readable messages and no fetch. */
+  private final Map<TopicPartition, Integer> roundCounts = new HashMap<>();
+
+  private final Set<TopicPartition> unreadablePartitions = new HashSet<>();
+  private long roundDueNanos = System.nanoTime();
+
+  StallDetector(TopicInspector inspector, LogProbe probe, Listener listener) {
+    this.inspector = inspector;
+    this.probe = probe;
+    this.listener = listener;
+  }
+
+  /** Starts anew with a partition that was fetched, paused or moved. */
+  void resetPartition(TopicPartition partition) {
+    stableOffsets.remove(partition);
+    roundCounts.remove(partition);
+    unreadablePartitions.remove(partition);
+  }
+
+  boolean isRoundDue() {
+    return System.nanoTime() - roundDueNanos >= 0;
+  }
+
+  /** Throws a retriable exception if only a new consumer can read a partition. */
+  void runRound(Map<TopicPartition, Long> fetchOffsets) {
+    roundDueNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
+    fetchOffsets.forEach(
+        (partition, offset) -> {
+          CompletableFuture<Long> stableOffset = stableOffsets.get(partition);
+          // After a probe's timeout, the remaining partitions wait for the next round.
+          if (stableOffset != null && stableOffset.isDone()) {
+            stableOffsets.remove(partition);
+            if (stableOffset.isCompletedExceptionally()) {
+              resetPartition(partition);
+            } else if (!isRoundDue()) {
+              checkPartition(partition, offset, stableOffset.join());
+            }
+          }
+        });
+    Set<TopicPartition> unrequested = new HashSet<>(fetchOffsets.keySet());
+    unrequested.removeAll(stableOffsets.keySet());
+    stableOffsets.putAll(inspector.requestStableOffsets(unrequested, ROUND_INTERVAL));
+  }
+
+  private void checkPartition(TopicPartition partition, long offset, long stableOffset) {
+    if (stableOffset <= offset) {
+      resetPartition(partition);
+      listener.handleLogEnd(partition, stableOffset);
+      return;
+    }
+    int roundCount = roundCounts.merge(partition, 1, Integer::sum);
+    boolean unreadable = unreadablePartitions.contains(partition);
+    if (roundCount == PROBE_ROUND && probe.readBatch(partition, offset).endOffset() == offset) {
+      unreadablePartitions.add(partition);
+    } else if (roundCount == ALARM_ROUND && unreadable) {
+      listener.handleStall(partition);
+    } else if (roundCount == RESTART_ROUND && !unreadable) {
+      // The client ignores a leader whose epoch is below one that it has seen, as after a restore.
+      throw new TimeoutException(
+          "the consumer does not fetch %s at offset=%s, which is readable"
+              .formatted(partition, offset));
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.tallystream.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.client.Frame;
+import io.tallystream.protocol.HistoryProgress;
+import io.tallystream.protocol.HistoryStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+class OffsetCommitterTest {
+  private static final TopicPartition PARTITION = new TopicPartition("usage", 0);
+
+  private final PartitionCursor cursor = new PartitionCursor(new Uuid(12, 5), 0);
+  private final PendingOffsets pending =
+      new PendingOffsets(
+          frames -> CompletableFuture.completedFuture(null),
+          new SourceMetrics().acknowledgedMessages);
+
+  @Test
+  void rewindsOnlyOnAHistoryRequestedAfterTheAssignmentAndNotBelowTheOperatorsOffset()
+      throws InterruptedException {
+    HistoryTracker tracker =
+        new HistoryTracker("cluster", () -> Optional.of(new HistoryProgress(createHistory(1), 0)));
+    tracker.refreshSnapshot();
+    cursor.resetTo(100, null);
+    cursor.advanceTo(new OffsetAndMetadata(110));
+    PartitionState state =
+        new PartitionState(
+            new OffsetAuditor.Start(cursor, HistoryCheckpoints.parseText(" 5:1:105"), false, ""));
+    List<Long> rewindOffsets = new ArrayList<>();
+    OffsetCommitter committer =
+        new OffsetCommitter(
+            new MockConsumer<>("none"),
+            Map.of(PARTITION, state),
+            pending,
+            null,
+            tracker,
+            partition -> rewindOffsets.add(state.getCursor().getOffset()));
+
+    committer.handleAssignment(Duration.ZERO);
+    committer.commitIfDue();
+    assertThat(rewindOffsets).isEmpty();
+
+    tracker.refreshSnapshot();
+    committer.commitIfDue();
+    assertThat(rewindOffsets).containsExactly(100L);
+  }
+
+  @Test
+  void commitsWithABatchThatFollowsTheAcknowledgement() throws InterruptedException {
+    acknowledgeWithoutHistory();
+    assertThat(takeCommittable(7, Long.MAX_VALUE)).as("the last batch of a backup").isEmpty();
+    assertThat(takeCommittable(8, Long.MAX_VALUE)).containsOnlyKeys(PARTITION);
+  }
+
+  @Test
+  void commitsInAnIdleClusterOnceAllInputIsPlanned() throws InterruptedException {
+    acknowledgeWithoutHistory();
+    assertThat(takeCommittable(7, Long.MAX_VALUE)).isEmpty();
+    assertThat(takeCommittable(7, 500)).containsOnlyKeys(PARTITION);
+  }
+
+  private void acknowledgeWithoutHistory() throws InterruptedException {
+    pending.sendFrames(
+        List.of(Frame.createEmptyRange(1, 1, 0, 1)), Map.of(PARTITION, cursor), 1, 0);
+    assertThat(takeCommittable(7, Long.MAX_VALUE)).isEmpty();
+  }
+
+  private Map<TopicPartition, PartitionCursor> takeCommittable(
+      long batch, long planningDelayMillis) {
+    long requestNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+    return pending.takeCommittable(
+        new HistoryTracker.Snapshot(createHistory(batch), requestNanos, planningDelayMillis));
+  }
+
+  private static HistoryStatus createHistory(long batch) {
+    return new HistoryStatus(
+        "cluster", 0, batch, 1, false, List.of(), "", List.of(new HistoryStatus.Branch(1, batch)));
+  }
+}

@@ -1,0 +1,16 @@
+# A stale history hid a restore, or rewound a Kafka source to offset 0
+
+Independent, model-run tests of the connectors found both.
+
+A source that could not reach the coordinators took over a partition, compared another source's commit with its own older history, and took that for a
+restore. It rewound to offset 0, below the operator's offset on a mirror, and billed 220 records for 120. A source that started while the cluster was stopped
+for a backup knew no batch, so the backup's last one passed as a later one. After the restore, 100 of 200 records were billed.
+
+Both judged an event by a history that was older than it. Now only a history that was requested after the commits were read can cause a rewind. A commit
+needs a batch after the first history that was requested after the acknowledgement, or, since an idle cluster plans none, the leader's statement that all input
+up to the acknowledgement is planned. The metadata also keeps the offset at which an operator had the group start, and no rewind passes it.
+
+The last commit before an idle period can take up to two more batch intervals, and waits for the next batch while unreachable workers may hold unplanned records.
+A leader of an older release makes no such statement, and gets the earlier rule.
+
+`OffsetCommitterTest` shows both.
