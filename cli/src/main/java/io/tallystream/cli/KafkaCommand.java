@@ -6,6 +6,7 @@ import io.tallystream.cluster.Json;
 import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.job.SourceBacklogClient;
 import io.tallystream.cluster.monitor.MetricsExporter;
 import io.tallystream.kafka.KafkaOptions;
 import io.tallystream.kafka.KafkaSource;
@@ -124,14 +125,16 @@ final class KafkaCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = directoryOption.openCluster().getConfig();
     ClientOptions clientOptions = senderOptions.createClientOptions(config);
-    HistoryClient history =
-        new HistoryClient(
-            config, new NodeHttpClient(config, Principal.Kind.GATEWAY, clientOptions.credential()));
+    NodeHttpClient httpClient =
+        new NodeHttpClient(config, Principal.Kind.GATEWAY, clientOptions.credential());
     KafkaSource source =
         KafkaSource.startSource(
             createKafkaOptions(config),
             new KafkaSource.Target(
-                config.spec().clusterId(), clientOptions, history::readProgress));
+                config.spec().clusterId(),
+                clientOptions,
+                new HistoryClient(config, httpClient)::readProgress,
+                new SourceBacklogClient(config, httpClient)::sendReport));
     KafkaSource.Status status;
     try (source) {
       Runtime.getRuntime().addShutdownHook(new Thread(source::stopConsumers));

@@ -249,6 +249,51 @@ class KafkaIT {
   }
 
   @Test
+  void holdsTheWatermarkUntilAnUnreadMessageIsDelivered(@TempDir Path directory) throws Exception {
+    try (KafkaFixture fresh = new KafkaFixture(directory);
+        KafkaProducer<String, String> producer =
+            fresh.broker.createProducer(
+                Map.of("transactional.id", "held", "transaction.timeout.ms", 600_000))) {
+      fresh.cluster.createCluster();
+      fresh.broker.createTopic("held", 1, Map.of());
+      fresh.sendRecords("held", "1", 1);
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("held", formatRecord("1", ""))).get();
+      fresh.startSource("held");
+      fresh.assertRecordCount("1", 1);
+      for (int sequence = 0; sequence < 6; sequence++) {
+        String ids = "\"site_id\":7,\"stream_id\":1,\"sequence\":%s,".formatted(sequence);
+        waitUpToTimeout()
+            .until(
+                () ->
+                    fresh
+                            .cluster
+                            .postRecords(
+                                "worker-0", "application/x-ndjson", formatRecord("2", ids) + "\n")
+                            .statusCode()
+                        == 200);
+        fresh.assertRecordCount("2", sequence + 1L);
+      }
+      assertThat(hasWatermark(fresh.cluster)).isFalse();
+
+      producer.commitTransaction();
+      waitUpToTimeout()
+          .until(
+              () -> {
+                fresh.sendRecords("held", "3", 1);
+                return hasWatermark(fresh.cluster);
+              });
+    }
+  }
+
+  private static boolean hasWatermark(ClusterFixture cluster) throws IOException {
+    String status =
+        Tally.runTally("time", "status", "-d", cluster.directory, "--json").requireSuccess();
+    return Json.parseJson(status).hasNonNull("watermark_millis");
+  }
+
+  @Test
   void usesTheGatewayCredentialUnderTls(@TempDir Path directory) throws Exception {
     kafka.broker.createTopic("secured", 1, Map.of());
     kafka.sendRecords("secured", "8", 3);

@@ -180,6 +180,15 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().map(Leader::getPlanningDelayMillis).orElse(Long.MAX_VALUE);
   }
 
+  /**
+   * Has the watermark wait for a source. Returns false if this node does not lead, or has too many.
+   */
+  public boolean recordSourceBacklog(String sourceId, OptionalLong backlogAgeMillis) {
+    return getLeader()
+        .map(current -> current.recordSourceBacklog(sourceId, backlogAgeMillis))
+        .orElse(false);
+  }
+
   /** Returns the applied metadata, which the caller must not modify. */
   public Metadata getMetadata() {
     return metadata;

@@ -13,16 +13,20 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.OptionalLong;
 
 /**
  * Serves {@code GET /v1/time} and {@code POST /v1/time/accept}, whose body is a {@link
- * ControlCommand} with an id and a deadline, on the leader.
+ * ControlCommand} with an id and a deadline, on the leader. The body of {@code PUT
+ * /v1/time/sources/ID} is the age of a source's backlog in milliseconds, or {@value #FINISHED}.
  */
 public final class TimeRoutes {
   static final String TIME_PATH = "/v1/time";
   static final String ACCEPT_PATH = "/v1/time/accept";
+  static final String SOURCES_PATH = "/v1/time/sources/";
+  static final String FINISHED = "finished";
 
   private static final String UNAVAILABLE = "this coordinator does not lead or is busy";
 
@@ -42,6 +46,13 @@ public final class TimeRoutes {
     context
         .routes()
         .addRoute("POST", ACCEPT_PATH, Access.ADMIN, routes.runOnLeader(routes::acceptClocks));
+    context
+        .routes()
+        .addRoute(
+            "PUT",
+            SOURCES_PATH + "{id}",
+            Access.INGEST,
+            routes.runOnLeader(routes::recordSourceBacklog));
   }
 
   private HttpHandler runOnLeader(HttpHandler handler) {
@@ -58,6 +69,26 @@ public final class TimeRoutes {
 
   private void sendStatus(HttpRequest unusedRequest, HttpResponder responder) {
     responder.sendResponse(HttpResponse.createJson(200, Json.formatJson(getStatus())));
+  }
+
+  private void recordSourceBacklog(HttpRequest request, HttpResponder responder) {
+    String sourceId = request.getPathParameter("id");
+    String age = new String(request.body().toByteArray(), StandardCharsets.UTF_8).strip();
+    if (sourceId.length() > 100 || !age.matches("[0-9]{1,15}|" + FINISHED)) {
+      responder.sendResponse(
+          HttpResponse.createError(
+              400,
+              "id must have at most 100 characters, and the body 1 to 15 digits or " + FINISHED));
+      return;
+    }
+    boolean recorded =
+        coordinator.recordSourceBacklog(
+            sourceId,
+            age.equals(FINISHED) ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(age)));
+    responder.sendResponse(
+        recorded
+            ? HttpResponse.createJson(200, "{}")
+            : HttpResponse.createUnavailable(UNAVAILABLE));
   }
 
   private void acceptClocks(HttpRequest request, HttpResponder responder) {

@@ -8,6 +8,7 @@ import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
+import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.proto.ForkResolution;
 import java.io.IOException;

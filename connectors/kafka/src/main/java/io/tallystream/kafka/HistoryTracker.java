@@ -40,7 +40,8 @@ final class HistoryTracker {
     return snapshot;
   }
 
-  void refreshSnapshot() {
+  /** Returns whether the cluster's leader answered. */
+  boolean refreshSnapshot() {
     long requestNanos = System.nanoTime();
     Optional<HistoryProgress> progress =
         reader
@@ -57,5 +58,6 @@ final class HistoryTracker {
           clusterId);
     }
     available = progress.isPresent();
+    return available;
   }
 }

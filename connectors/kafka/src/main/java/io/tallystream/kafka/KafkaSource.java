@@ -11,16 +11,23 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -60,11 +67,14 @@ public final class KafkaSource implements AutoCloseable {
    *
    * @param clientOptions must have a schema
    * @param historyReader returns empty while no leader answers
+   * @param backlogSender takes a source's id and the age of its backlog in milliseconds, or empty
+   *     at its end
    */
   public record Target(
       String clusterId,
       ClientOptions clientOptions,
-      Supplier<Optional<HistoryProgress>> historyReader) {}
+      Supplier<Optional<HistoryProgress>> historyReader,
+      BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender) {}
 
   private final KafkaOptions options;
   private final TopicInspector inspector;
@@ -75,6 +85,7 @@ public final class KafkaSource implements AutoCloseable {
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
   private final HistoryTracker history;
   private final OffsetAuditor auditor;
+  private final BacklogReporter backlog;
   private Map<String, Uuid> knownTopicIds;
   private boolean caughtUp;
 
@@ -101,11 +112,20 @@ public final class KafkaSource implements AutoCloseable {
             inspector::readLogStart,
             metrics);
     history = new HistoryTracker(target.clusterId(), target.historyReader());
-    history.refreshSnapshot();
+    boolean leaderAnswered = history.refreshSnapshot();
     if (auditor.mayReadMirror()) {
       HistoryTracker.Snapshot snapshot = history.getSnapshot();
       auditor.checkKafkaCluster(
           inspector.readCommitsOfTopics(), snapshot == null ? null : snapshot.status());
+    }
+    // Sources that measure the same backlog replace one another's reports.
+    String identity =
+        auditor.getOwner() + " " + new TreeSet<>(options.topics()) + " " + options.group();
+    UUID sourceId = UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
+    backlog = new BacklogReporter(ageMillis -> target.backlogSender().apply(sourceId, ageMillis));
+    if (leaderAnswered) {
+      backlog.reportIfDue();
+      backlog.awaitReport();
     }
   }
 
@@ -135,8 +155,7 @@ public final class KafkaSource implements AutoCloseable {
               () -> source.runSession(target.clientOptions(), consumerIndex, deferral)));
     }
     // The consumers' last commits need the history too.
-    source.startThread(
-        "history", HISTORY_INTERVAL, source.closeSignal, source.history::refreshSnapshot);
+    source.startThread("history", HISTORY_INTERVAL, source.closeSignal, source::contactLeader);
     return source;
   }
 
@@ -195,6 +214,9 @@ public final class KafkaSource implements AutoCloseable {
   public void close() {
     stopConsumers();
     closeSignal.countDown();
+    if (caughtUp && firstFailure.get() == null) {
+      backlog.reportFinished();
+    }
     inspector.close();
   }
 
@@ -224,12 +246,20 @@ public final class KafkaSource implements AutoCloseable {
     knownTopicIds = topicIds;
   }
 
+  private void contactLeader() {
+    if (history.refreshSnapshot()) {
+      backlog.reportIfDue();
+    }
+  }
+
   private boolean isStopped() {
     return stopSignal.getCount() == 0;
   }
 
   private void measureLag() {
     HistoryTracker.Snapshot snapshot = history.getSnapshot();
+    Map<TopicPartition, Long> committedOffsets = new HashMap<>();
+    Map<TopicPartition, Long> endOffsets = new HashMap<>();
     long lagOffsets = 0;
     boolean complete = snapshot != null;
     for (TopicInspector.Progress progress : inspector.readProgress()) {
@@ -238,11 +268,25 @@ public final class KafkaSource implements AutoCloseable {
       long offset = start.cursor().getOffset();
       // A position is past the end from a truncation until its consumer has noticed it.
       lagOffsets += Math.abs(progress.endOffset() - offset);
+      boolean inHistory = snapshot != null && start.checkpoints().isContainedIn(snapshot.status());
       complete &=
           offset == auditor.getReadableEnd(progress.partition(), progress.endOffset())
               && !start.needsCommit()
-              && snapshot != null
-              && start.checkpoints().isContainedIn(snapshot.status());
+              && inHistory;
+      // Another source's commit may name a batch after the snapshot; an earlier checkpoint does
+      // not.
+      if (snapshot != null) {
+        committedOffsets.put(
+            progress.partition(),
+            inHistory
+                ? offset
+                : start.checkpoints().retainAncestors(snapshot.status()).getLastOffset());
+      }
+      endOffsets.put(progress.partition(), progress.endOffset());
+    }
+    // A cluster that has not answered since may have been restored.
+    if (snapshot != null) {
+      backlog.recordOffsets(snapshot.requestNanos(), committedOffsets, endOffsets);
     }
     metrics.lagOffsets.set(lagOffsets);
     caughtUp = complete;

@@ -182,6 +182,10 @@ public final class Leader {
     return timePlanner.getPlanningDelayMillis();
   }
 
+  public boolean recordSourceBacklog(String sourceId, OptionalLong backlogAgeMillis) {
+    return timePlanner.recordSourceBacklog(sourceId, backlogAgeMillis);
+  }
+
   public TimeStatus getTimeStatus() {
     return timePlanner.getStatus();
   }

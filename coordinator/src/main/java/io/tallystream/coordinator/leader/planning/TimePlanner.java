@@ -12,6 +12,7 @@ import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.time.BatchTimeRules;
 import io.tallystream.coordinator.time.InputProgress;
 import io.tallystream.coordinator.time.PlanClock;
+import io.tallystream.coordinator.time.SourceBacklogs;
 import io.tallystream.coordinator.time.SteadyTime;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.JobCommands;
@@ -51,6 +52,7 @@ public final class TimePlanner {
   private final PlanClock clock;
   private final WorkerClocks workerClocks;
   private final InputProgress progress;
+  private final SourceBacklogs sources;
   private final ReportTimes reportTimes = new ReportTimes();
   private OptionalLong firstExpiryTimeMillis = OptionalLong.empty();
   private Optional<StreamTimes.Stream> slowestStream = Optional.empty();
@@ -66,6 +68,8 @@ public final class TimePlanner {
     clock = new PlanClock(nodeName, coordinatorCount, context.epoch, steadyTime, nowMillis);
     workerClocks = new WorkerClocks(context, state);
     progress = new InputProgress(context.cluster.batchIntervalMillis(), nowMillis);
+    sources =
+        new SourceBacklogs(context.metadata.getLastHeader().getTimes().getHasSources(), nowMillis);
   }
 
   /** Asks the other coordinators for their clocks, now and periodically. */
@@ -142,11 +146,13 @@ public final class TimePlanner {
     BatchTimes.Builder times =
         allocation.getTimes().toBuilder()
             .clearZoneRules()
+            .setHasSources(sources.hasSources(nowMillis))
             .setExpiryDelayMillis(progress.getExpiryDelayMillis(nowMillis));
     BatchTimeRules.selectZoneRules(previous, version.getNumber(), parameters, options)
         .ifPresent(times::setZoneRules);
     if (acceptClocks) {
       progress.clearWatermarks();
+      sources.clearWatermarks();
     } else {
       advanceWatermark(allocation, firstExpiryTimeMillis.getAsLong() + previousRunningMillis);
     }
@@ -178,6 +184,11 @@ public final class TimePlanner {
   /** Returns how long an acknowledged record may have been unplanned, or {@link Long#MAX_VALUE}. */
   public long getPlanningDelayMillis() {
     return progress.findWaitMillis(context.getMonotonicMillis()).orElse(Long.MAX_VALUE);
+  }
+
+  /** See {@link SourceBacklogs#recordReport}. */
+  public boolean recordSourceBacklog(String sourceId, OptionalLong backlogAgeMillis) {
+    return sources.recordReport(sourceId, backlogAgeMillis, context.getMonotonicMillis());
   }
 
   public long getPlanTimeMillis() {
@@ -218,7 +229,12 @@ public final class TimePlanner {
     Optional<StreamTimes.Watermark> proposed =
         context.metadata.getStreamTimes().computeWatermark(times, stallMillis);
     slowestStream = proposed.flatMap(StreamTimes.Watermark::slowestStream);
-    proposed.ifPresent(watermark -> progress.proposeWatermark(watermark.timeMillis()));
+    sources
+        .delayWatermark(
+            proposed.stream().mapToLong(StreamTimes.Watermark::timeMillis).findFirst(),
+            times,
+            context.getMonotonicMillis())
+        .ifPresent(progress::proposeWatermark);
     OptionalLong released = progress.findWatermarkMillis();
     if (released.isPresent()
         && (!allocation.hasWatermarkMillis()
@@ -262,6 +278,9 @@ public final class TimePlanner {
               .toList();
       return "input that is not yet planned"
           + (unreachable.isEmpty() ? "" : ", with unreachable workers " + unreachable);
+    }
+    if (sources.hasBacklog(context.getMonotonicMillis())) {
+      return "messages that a Kafka source has not delivered";
     }
     return slowestStream.map(StreamTimes.Stream::formatStream).orElse("");
   }

@@ -1,0 +1,16 @@
+# A Kafka backlog made valid records late
+
+An independent, model-run test of the clients started a source on 20 minutes of backlog in 120 partitions, for a job with windows. Up to 4.1 of its 7.2 million
+records were rejected as `late`.
+
+The source sends one partition's fetch after another, and a stream holds the watermark only from its first record. The partitions that were read first closed
+the windows of the others.
+
+Sorting in the source would not cover several processes, an offline partition or a stream that starts later. Each source therefore reports to the leader
+how long a message may have waited for its group. A watermark takes effect only once all that was in Kafka at its time is committed, or after
+`watermark_max_lag`. A plan records whether there were sources, so that a new leader waits for their reports.
+
+With a source, windows close later by the time that a commit and its report take, and not at all in a leader's first 15 s. A stopped partition, an open transaction or a
+limited site delays them by up to `watermark_max_lag`. A source that cannot reach the leader still sends its records, without this protection.
+
+`KafkaIT.holdsTheWatermarkUntilAnUnreadMessageIsDelivered` shows it, and `SourceBacklogsTest` covers the limits.
