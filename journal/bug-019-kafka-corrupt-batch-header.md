@@ -8,12 +8,14 @@ An independent, model-run test of the connectors flipped bits that Kafka's check
 | magic | the consumer restarted every second | The exception names no partition, and is retriable. |
 | length | the partition stood still | The broker returns nothing, and the client reports nothing. |
 
-`LogProbe` is a second consumer, which reads one batch at a time, aborted or not. The source passes a gap only if the probe finds a batch at each of its
+`LogProbe` fetches the batches as the broker stores them, with markers and aborted ones. The source passes a gap only if the probe finds a batch at each of its
 offsets, and uses the probe to find the partition of an unnamed error. `StallDetector` raises the alarm for a partition whose leader has later messages
 but returns none.
 
-Each aborted batch, and each of several adjacent transaction markers, now costs a fetch. To spare one for every transaction, a gap of one offset is not
-checked once a partition has shown a marker, so there a flip of the lowest bit can still hide one message. With `--allow-compaction`, a gap is refused
-only if a later batch of the same fetch has lower offsets. A topic that was compacted earlier now needs that option.
+A first probe used a second consumer, which shows a marker only if it fetches one batch at a time. It fell behind six producers with about 55 transactions a second, each over
+eight partitions. The present one uses internal classes of the Kafka client, and takes one request for each fetch that has a gap.
+
+A topic with transactions or compaction is therefore fetched about twice. With `--allow-compaction`, a gap is refused only if the next batch of the same fetch overlaps. A topic that
+was compacted earlier now needs that option.
 
 `KafkaLogDamageIT.stopsOnlyThePartitionWithACorruptHeader` shows it with five flips.

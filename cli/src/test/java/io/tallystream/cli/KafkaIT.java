@@ -8,10 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.cluster.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -203,7 +207,15 @@ class KafkaIT {
 
   @Test
   void hasTheLibrariesOfTheOAuthLogin(@TempDir Path directory) throws IOException {
-    String tokenUrl = Files.writeString(directory.resolve("token"), "invalid").toUri().toString();
+    String token =
+        Stream.of("{\"alg\":\"none\"}", "{\"sub\":\"source\",\"iat\":1,\"exp\":9999999999}", "")
+            .map(
+                part ->
+                    Base64.getUrlEncoder()
+                        .withoutPadding()
+                        .encodeToString(part.getBytes(StandardCharsets.UTF_8)))
+            .collect(Collectors.joining("."));
+    String tokenUrl = Files.writeString(directory.resolve("token"), token).toUri().toString();
     Path properties =
         Files.write(
             directory.resolve("oauth"),
@@ -217,7 +229,9 @@ class KafkaIT {
     command
         .environment()
         .put("TALLY_JAVA_OPTS", "-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=" + tokenUrl);
-    assertThat(Tally.runProcess(command).errors()).contains("Malformed JWT");
+    assertThat(Tally.runProcess(command).errors())
+        .as("the login succeeds, and the broker has no SASL")
+        .contains("client mechanism OAUTHBEARER");
   }
 
   @Test

@@ -1,21 +1,20 @@
 package io.tallystream.cluster.node;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.api.data.ByteSlice;
-import io.tallystream.http.HttpRequest;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponse;
+import io.tallystream.protocol.HistoryProgress;
+import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.proto.ForkResolution;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
-import io.tallystream.protocol.HistoryProgress;
-import io.tallystream.protocol.HistoryStatus;
 import java.util.List;
 import java.util.Map;
 

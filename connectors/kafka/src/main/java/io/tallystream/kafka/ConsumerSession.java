@@ -88,9 +88,11 @@ final class ConsumerSession implements AutoCloseable {
     this.budget = budget;
     this.deferral = deferral;
     deferral.startSession();
-    probe = new LogProbe(context.options());
-    stalls = new StallDetector(inspector, probe, new StallListener());
     compacted = context.options().compactionAllowed();
+    probe =
+        new LogProbe(
+            new BatchFetcher(context.options(), topicIds, consumer::partitionsFor), compacted);
+    stalls = new StallDetector(inspector, probe, new StallListener());
     connectionTotal =
         consumer.metrics().values().stream()
             .filter(metric -> metric.metricName().name().equals("connection-creation-total"))

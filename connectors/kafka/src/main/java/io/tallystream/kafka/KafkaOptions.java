@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * What a {@link KafkaSource} reads.
@@ -65,17 +66,13 @@ public record KafkaOptions(
     return merged;
   }
 
-  /** For a consumer outside the group, whose every fetch returns one batch. */
-  Map<String, Object> createProbeProperties() {
+  /** The network and security settings of a {@link BatchFetcher}. */
+  ConsumerConfig createFetcherConfig() {
     Map<String, Object> merged = createAdminProperties();
-    merged.keySet().removeIf(name -> name.startsWith("group."));
-    merged.putAll(REQUIRED_PROPERTIES);
-    merged.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
-    merged.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 1);
-    merged.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Integer.MAX_VALUE);
-    merged.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 1);
-    merged.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 1);
-    return merged;
+    merged.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
+    merged.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
+    merged.putIfAbsent(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
+    return new ConsumerConfig(merged);
   }
 
   Map<String, Object> createConsumerProperties(int consumerIndex) {

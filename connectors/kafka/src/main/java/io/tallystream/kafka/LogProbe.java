@@ -1,34 +1,27 @@
 package io.tallystream.kafka;
 
-import java.time.Duration;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CorruptRecordException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Finds damage that Kafka's checksum omits, such as a batch's base offset. To the group's consumer
- * it looks like aborted messages, so a second one reads single batches, aborted or not.
+ * Finds damage that Kafka's checksum omits, such as a batch's base offset. To a consumer it looks
+ * like the gap of a transaction marker or of aborted messages.
  */
 final class LogProbe implements AutoCloseable {
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
-
-  /** After this time with one partition, the others get their turn. */
-  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(1);
+  private static final Logger LOG = LoggerFactory.getLogger(LogProbe.class);
+  private static final int FETCH_BYTES = 1 << 20;
 
   /** The Kafka client names the partition of corrupt data only in its message. */
   private static final Pattern CORRUPTION_MESSAGE =
@@ -44,12 +37,13 @@ final class LogProbe implements AutoCloseable {
    */
   record Extent(long endOffset, boolean corrupt) {}
 
-  private final KafkaOptions options;
-  private final Set<TopicPartition> transactionalPartitions = new HashSet<>();
-  private @Nullable Consumer<byte[], byte[]> consumer;
+  private final BatchFetcher fetcher;
+  private final boolean compacted;
+  private final Set<TopicPartition> failingPartitions = new HashSet<>();
 
-  LogProbe(KafkaOptions options) {
-    this.options = options;
+  LogProbe(BatchFetcher fetcher, boolean compacted) {
+    this.fetcher = fetcher;
+    this.compacted = compacted;
   }
 
   static Optional<TopicPartition> findCorruptPartition(KafkaException failure) {
@@ -68,85 +62,64 @@ final class LogProbe implements AutoCloseable {
       long startOffset,
       List<ConsumerRecord<byte[], byte[]>> records,
       long nextOffset) {
-    long deadlineNanos = System.nanoTime() + CHECK_TIMEOUT.toNanos();
-    long expectedOffset = startOffset;
-    for (ConsumerRecord<byte[], byte[]> message : records) {
-      if (message.offset() > expectedOffset) {
-        // Compaction leaves any gap, but no message beyond the end of a later batch.
-        Extent extent =
-            options.compactionAllowed() && message.offset() >= nextOffset
-                ? new Extent(expectedOffset, true)
-                : checkGap(partition, expectedOffset, message.offset(), deadlineNanos);
-        if (extent.endOffset() < message.offset()) {
-          return extent;
-        }
-      }
-      expectedOffset = message.offset() + 1;
+    long offset = startOffset;
+    for (int index = 0; index < records.size() && records.get(index).offset() == offset; index++) {
+      offset++;
     }
-    return nextOffset > expectedOffset
-        ? checkGap(partition, expectedOffset, nextOffset, deadlineNanos)
-        : new Extent(expectedOffset, false);
+    long endOffset =
+        records.isEmpty()
+            ? nextOffset
+            : Math.max(nextOffset, records.get(records.size() - 1).offset() + 1);
+    while (offset < endOffset) {
+      Extent extent = readBatches(partition, offset, FETCH_BYTES);
+      if (extent.endOffset() >= endOffset) {
+        return new Extent(endOffset, false);
+      } else if (extent.corrupt() || extent.endOffset() == offset) {
+        return extent;
+      }
+      offset = extent.endOffset();
+    }
+    return new Extent(offset, false);
   }
 
   /** Returns the end of the batch that holds {@code offset}, or else {@code offset}. */
   Extent readBatch(TopicPartition partition, long offset) {
-    if (consumer == null) {
-      consumer =
-          new KafkaConsumer<>(
-              options.createProbeProperties(),
-              new ByteArrayDeserializer(),
-              new ByteArrayDeserializer());
-    }
-    consumer.assign(List.of(partition));
-    consumer.seek(partition, offset);
-    ConsumerRecords<byte[], byte[]> batch;
-    try {
-      batch = consumer.poll(FETCH_TIMEOUT);
-    } catch (OffsetOutOfRangeException truncated) {
-      return new Extent(offset, false);
-    } catch (KafkaException failure) {
-      if (!(failure instanceof CorruptRecordException) && findCorruptPartition(failure).isEmpty()) {
-        throw failure;
-      }
-      close(); // The client keeps the corrupt fetch.
-      return new Extent(offset, true);
-    }
-    OffsetAndMetadata next = batch.nextOffsets().get(partition);
-    if (next == null) {
-      return new Extent(offset, false);
-    }
-    // A batch without messages is a transaction marker, which takes one offset.
-    long firstOffset =
-        batch.isEmpty() ? next.offset() - 1 : batch.records(partition).get(0).offset();
-    return firstOffset == offset || options.compactionAllowed()
-        ? new Extent(next.offset(), false)
-        : new Extent(offset, true);
+    return readBatches(partition, offset, 1);
   }
 
   @Override
   public void close() {
-    if (consumer != null) {
-      consumer.close(CloseOptions.timeout(Duration.ZERO));
-      consumer = null;
-    }
+    fetcher.close();
   }
 
-  private Extent checkGap(
-      TopicPartition partition, long startOffset, long endOffset, long deadlineNanos) {
-    // A fetch for every transaction's marker would limit a consumer to one for each round trip.
-    if (options.compactionAllowed()
-        || (endOffset == startOffset + 1 && transactionalPartitions.contains(partition))) {
-      return new Extent(endOffset, false);
-    }
-    long offset = startOffset;
-    do {
-      Extent batch = readBatch(partition, offset);
-      if (batch.endOffset() == offset) {
-        return batch;
+  private Extent readBatches(TopicPartition partition, long startOffset, int maxBytes) {
+    long expectedOffset = startOffset;
+    // Compaction leaves any gap, so only an overlap with the next batch shows that one was false.
+    long confirmedOffset = startOffset;
+    try {
+      for (RecordBatch batch : fetcher.fetchBatches(partition, startOffset, maxBytes)) {
+        boolean followsGap = batch.baseOffset() > expectedOffset;
+        boolean overlaps =
+            (expectedOffset == startOffset ? batch.lastOffset() : batch.baseOffset())
+                < expectedOffset;
+        if (overlaps || (followsGap && !compacted)) {
+          return new Extent(confirmedOffset, true);
+        }
+        confirmedOffset = followsGap ? expectedOffset : batch.nextOffset();
+        expectedOffset = batch.nextOffset();
       }
-      transactionalPartitions.add(partition);
-      offset = batch.endOffset();
-    } while (offset < endOffset && System.nanoTime() - deadlineNanos < 0);
-    return new Extent(Math.min(offset, endOffset), false);
+      failingPartitions.remove(partition);
+    } catch (CorruptRecordException invalidHeader) {
+      return new Extent(expectedOffset, true);
+    } catch (IOException failure) {
+      if (failingPartitions.add(partition)) {
+        LOG.warn(
+            "Cannot check the batches of {} at offset={}: {}",
+            partition,
+            startOffset,
+            failure.getMessage());
+      }
+    }
+    return new Extent(expectedOffset, false);
   }
 }

@@ -1,0 +1,138 @@
+package io.tallystream.kafka;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches record batches as a partition's leader stores them. It uses the Kafka client's internal
+ * classes, because a consumer shows neither batches nor transaction markers.
+ */
+final class BatchFetcher implements AutoCloseable {
+  private static final int TIMEOUT_MILLIS = 15_000;
+
+  private final KafkaOptions options;
+  private final Map<String, Uuid> topicIds;
+  private final Function<String, List<PartitionInfo>> partitionsByTopic;
+  private final Metrics metrics = new Metrics();
+  private @Nullable NetworkClient client;
+
+  BatchFetcher(
+      KafkaOptions options,
+      Map<String, Uuid> topicIds,
+      Function<String, List<PartitionInfo>> partitionsByTopic) {
+    this.options = options;
+    this.topicIds = topicIds;
+    this.partitionsByTopic = partitionsByTopic;
+  }
+
+  /**
+   * Returns the first batch that ends at or after {@code offset}, and further ones within {@code
+   * maxBytes}. The call or the iteration throws {@code CorruptRecordException} for an invalid
+   * header.
+   */
+  Iterable<? extends RecordBatch> fetchBatches(TopicPartition partition, long offset, int maxBytes)
+      throws IOException {
+    Node leader =
+        findLeader(partition).orElseThrow(() -> new IOException("the partition has no leader"));
+    if (client == null) {
+      client = createClient(leader);
+    }
+    if (!NetworkClientUtils.awaitReady(client, leader, Time.SYSTEM, TIMEOUT_MILLIS)) {
+      throw new IOException("cannot connect to " + leader);
+    }
+    FetchRequest.PartitionData range =
+        new FetchRequest.PartitionData(
+            Objects.requireNonNull(topicIds.get(partition.topic())),
+            offset,
+            FetchRequest.INVALID_LOG_START_OFFSET,
+            maxBytes,
+            Optional.empty());
+    FetchRequest.Builder request =
+        FetchRequest.Builder.forConsumer(
+            ApiKeys.FETCH.latestVersion(), 0, 0, Map.of(partition, range));
+    FetchResponse response =
+        (FetchResponse)
+            NetworkClientUtils.sendAndReceive(
+                    client,
+                    client.newClientRequest(
+                        leader.idString(), request, Time.SYSTEM.milliseconds(), true),
+                    Time.SYSTEM)
+                .responseBody();
+    FetchResponseData.PartitionData result =
+        response.data().responses().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "the answer is empty, with throttle_millis=" + response.throttleTimeMs()));
+    Errors error = Errors.forCode(result.errorCode());
+    if (error == Errors.CORRUPT_MESSAGE) {
+      throw error.exception();
+    } else if (error != Errors.NONE) {
+      throw new IOException("the broker answered " + error);
+    }
+    return FetchResponse.recordsOrFail(result).batches();
+  }
+
+  @Override
+  public void close() {
+    if (client != null) {
+      client.close();
+    }
+    metrics.close();
+  }
+
+  private Optional<Node> findLeader(TopicPartition partition) {
+    return partitionsByTopic.apply(partition.topic()).stream()
+        .filter(info -> info.partition() == partition.partition())
+        .findFirst()
+        .map(PartitionInfo::leader)
+        .filter(leader -> !leader.isEmpty());
+  }
+
+  private NetworkClient createClient(Node firstLeader) {
+    ConsumerConfig config = options.createFetcherConfig();
+    return ClientUtils.createNetworkClient(
+        config,
+        config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG),
+        config.getString(ConsumerConfig.CLIENT_ID_CONFIG),
+        metrics,
+        "fetcher",
+        new LogContext(),
+        new ApiVersions(),
+        Time.SYSTEM,
+        /* maxInFlightRequestsPerConnection= */ 1,
+        TIMEOUT_MILLIS,
+        /* metadata= */ null,
+        new ManualMetadataUpdater(List.of(firstLeader)),
+        new DefaultHostResolver(),
+        /* throttleTimeSensor= */ null,
+        /* clientTelemetrySender= */ null);
+  }
+}
