@@ -15,4 +15,4 @@ or Kafka reports a divergence in an earlier epoch, the source reads from the log
 This costs one more fetch for each partition and connection. Reading from the start makes records whose originals are no longer retained
 `unverified_duplicate` rejects. A commit of an older release has no checksum until a source has read its last message once.
 
-The first three tests of `KafkaLogDamageIT` show the cases, and `PartitionCursorTest` covers reconnections and transaction markers.
+`PartitionCursorTest.keepsItsLeaderEpochAfterAnEmptyFetch` shows the first case, and `KafkaLogDamageIT` the others.

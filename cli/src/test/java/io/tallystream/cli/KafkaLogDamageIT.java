@@ -45,17 +45,6 @@ class KafkaLogDamageIT {
     kafka.close();
   }
 
-  @Test
-  void keepsTheLeaderEpochOfAnIdlePartition() throws Exception {
-    kafka.broker.createTopic("idle", 2, Map.of());
-    sendRecords("idle", 0, 1, 2);
-    readTopic("idle").requireSuccess();
-    Optional<Integer> leaderEpoch = readCommit("idle").leaderEpoch();
-    sendRecords("idle", 1, 2, 2);
-    readTopic("idle").requireSuccess();
-    assertThat(readCommit("idle").leaderEpoch()).isPresent().isEqualTo(leaderEpoch);
-  }
-
   /** A restored broker has other messages under the same offsets and leader epoch. */
   @Test
   void readsALogAgainThatWasReplacedUnderTheSameLeaderEpoch() throws Exception {

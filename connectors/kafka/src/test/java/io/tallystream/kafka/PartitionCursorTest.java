@@ -1,5 +1,6 @@
 package io.tallystream.kafka;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +43,13 @@ class PartitionCursorTest {
   void detectsAMessageAtTheOffsetOfAMarker() {
     assertThat(checkFetch(7, "last")).isEqualTo(Continuity.CONTINUES);
     assertThat(checkFetch(9, "other")).isEqualTo(Continuity.DIVERGED);
+  }
+
+  @Test
+  void keepsItsLeaderEpochAfterAnEmptyFetch() {
+    cursor.advanceTo(new OffsetAndMetadata(11, Optional.of(4), ""));
+    cursor.advanceTo(new OffsetAndMetadata(11));
+    assertThat(cursor.getPosition().leaderEpoch()).contains(4);
   }
 
   @Test
