@@ -208,7 +208,10 @@ class KafkaIT {
   @Test
   void hasTheLibrariesOfTheOAuthLogin(@TempDir Path directory) throws IOException {
     String token =
-        Stream.of("{\"alg\":\"none\"}", "{\"sub\":\"source\",\"iat\":1,\"exp\":9999999999}", "")
+        Stream.of(
+                "{\"alg\":\"none\"}",
+                "{\"sub\":\"source\",\"iat\":1,\"exp\":9999999999}",
+                "signature")
             .map(
                 part ->
                     Base64.getUrlEncoder()

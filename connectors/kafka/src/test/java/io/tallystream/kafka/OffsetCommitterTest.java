@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.client.Frame;
 import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.protocol.HistoryStatus;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class OffsetCommitterTest {
   private static final TopicPartition PARTITION = new TopicPartition("usage", 0);
@@ -27,8 +29,8 @@ class OffsetCommitterTest {
           new SourceMetrics().acknowledgedMessages);
 
   @Test
-  void rewindsOnlyOnAHistoryRequestedAfterTheAssignmentAndNotBelowTheOperatorsOffset()
-      throws InterruptedException {
+  void rewindsOnlyOnAHistoryRequestedAfterTheAssignmentAndNotBelowTheOperatorsOffset(
+      @TempDir Path directory) throws InterruptedException {
     HistoryTracker tracker =
         new HistoryTracker("cluster", () -> Optional.of(new HistoryProgress(createHistory(1), 0)));
     tracker.refreshSnapshot();
@@ -43,7 +45,13 @@ class OffsetCommitterTest {
             new MockConsumer<>("none"),
             Map.of(PARTITION, state),
             pending,
-            null,
+            new OffsetAuditor(
+                new KafkaOptions(
+                    "", List.of(), "", 1, MissingIds.OFFSET, false, directory, Map.of()),
+                StoredPosition.Owner.UNKNOWN,
+                new PositionFile(directory.resolve("positions")),
+                partition -> 0,
+                new SourceMetrics()),
             tracker,
             partition -> rewindOffsets.add(state.getCursor().getOffset()));
 
