@@ -8,18 +8,16 @@ import java.util.Map;
 
 /**
  * Drops the repetition of a large message that is still in transit. MicroRaft resends on a timer,
- * and a follower answers every copy of a chunk with a request, so copies multiply on a slow link.
+ * so copies would fill a slow link.
  */
 final class RepeatFilter {
   /** {@code chunkIndex} is -1 for the entries after {@code position}. */
   private record Content(int term, RaftPosition position, int chunkIndex) {}
 
-  private record Transfer(Content content, long startMillis) {}
+  /** A link that is never idle reports no delivery. */
+  private static final long MAX_TRANSFER_MILLIS = 30_000;
 
-  /** A link that cannot connect never reports a delivery. */
-  private static final long MAX_TRANSFER_MILLIS = 5_000;
-
-  private final Map<String, Transfer> lastTransferByPeer = new HashMap<>();
+  private final Map<String, Map<Content, Long>> sendMillisByPeer = new HashMap<>();
 
   /** Returns whether {@code message}, an append or a chunk, should be sent on {@code link}. */
   boolean admitMessage(String peerName, RaftMessage message, LinkState link, long nowMillis) {
@@ -29,14 +27,10 @@ final class RepeatFilter {
             message.getTerm(),
             chunk ? message.getSnapshotChunk().getPosition() : message.getAppend().getPrevious(),
             chunk ? message.getSnapshotChunk().getChunkIndex() : -1);
-    Transfer last = lastTransferByPeer.get(peerName);
-    if (last != null
-        && last.content().equals(content)
-        && nowMillis - last.startMillis() < MAX_TRANSFER_MILLIS
-        && !link.isDelivered()) {
-      return false;
-    }
-    lastTransferByPeer.put(peerName, new Transfer(content, nowMillis));
-    return true;
+    Map<Content, Long> sendMillis =
+        sendMillisByPeer.computeIfAbsent(peerName, name -> new HashMap<>());
+    boolean delivered = link.isDelivered();
+    sendMillis.values().removeIf(millis -> delivered || nowMillis - millis >= MAX_TRANSFER_MILLIS);
+    return sendMillis.putIfAbsent(content, nowMillis) == null;
   }
 }

@@ -4,14 +4,13 @@ import static io.tallystream.coordinator.log.SimulatedGroup.LEADER_TIMEOUT_MILLI
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.proto.RaftSnapshotChunk;
 import io.tallystream.simulation.runtime.InjectedIoException;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -168,39 +167,28 @@ class RaftMetadataLogTest {
   }
 
   @Test
-  void boundsRepeatedChunksOnASlowLink() {
-    SimulatedGroup group =
-        new SimulatedGroup(
-            8, 3, Map.of(MetadataLogSettings.SNAPSHOT_INTERVAL_ENTRIES.name(), 1_000L));
-    for (int index = 0; index < 8; index++) {
-      group.checker.retainedChunks.add(ByteSlice.wrap(new byte[1 << 20]));
-    }
-    group.waitForCommits(1_010);
-    List<Integer> chunkIndexes = new ArrayList<>();
+  void sendsALargeEntryOnceWhileItIsInTransit() {
+    SimulatedGroup group = SimulatedGroup.startGroup(8, 3);
+    SimulatedHost follower = group.listFollowers().get(0);
+    group.simulator.getNetwork().setBandwidth(follower, 500_000);
+    AtomicInteger sendCount = new AtomicInteger();
     group.messageFaults.addSendListener(
         message -> {
-          RaftSnapshotChunk chunk = message.envelope().getRaft().getSnapshotChunk();
-          if (chunk.getData().size() == 1 << 20) {
-            chunkIndexes.add(chunk.getChunkIndex());
-          }
-          // A follower makes the same request for each repetition of the leader's offer.
-          if (message.envelope().getRaft().hasChunkRequest() && chunkIndexes.size() == 1) {
-            IntStream.range(0, 3).forEach(index -> group.messageFaults.deliverMessage(message));
+          if (message.recipient().equals(follower.getName())
+              && message.envelope().getSerializedSize() > 1 << 20) {
+            sendCount.incrementAndGet();
           }
         });
-    SimulatedHost follower = group.listFollowers().get(0);
-    follower.killProcess();
-    follower.getDisk().wipeDisk();
-    group.simulator.getNetwork().setBandwidth(follower, 500_000);
-    follower.restartProcess();
+    SimulatedHost leader = group.getLeader();
 
-    group.simulator.runUntil(
-        "the snapshot is installed",
-        60_000,
-        () -> group.sumMetrics().get("metadata_snapshots_installed_total") > 0);
+    leader
+        .getEnvironment()
+        .getEventLoop()
+        .execute(() -> group.getMember(leader).appendEntry(1 << 20));
+    group.simulator.runFor(1_500);
 
-    // A request that crosses the delivery of its chunk is answered again.
-    assertThat(chunkIndexes).hasSizeBetween(8, 16);
+    assertThat(sendCount).hasValue(1);
+    group.waitForConvergence();
   }
 
   @Test

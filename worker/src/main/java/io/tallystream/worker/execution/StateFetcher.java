@@ -29,7 +29,9 @@ final class StateFetcher {
   /** Bounds the memory of whole states that have been requested and are not yet loaded. */
   private static final int MAX_CONCURRENT_FETCHES = 8;
 
-  /** Each round of fetches visits every attempt, so many small states are fetched in larger ones. */
+  /**
+   * Each round of fetches visits every attempt, so many small states are fetched in larger ones.
+   */
   private static final int MAX_ROUND_COUNT = 64;
 
   private record Fetch(String node, Requests.Call call, boolean warm) {}
@@ -74,14 +76,14 @@ final class StateFetcher {
         fetches.entrySet().stream()
             .filter(entry -> isBackground(entry.getKey()) == background && !entry.getValue().warm())
             .count();
-    int maxColdCount = Math.max(MAX_CONCURRENT_FETCHES, attempts.getAttempts().size() / MAX_ROUND_COUNT);
+    int maxColdCount =
+        Math.max(MAX_CONCURRENT_FETCHES, attempts.getAttempts().size() / MAX_ROUND_COUNT);
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       if (needsState(attempt)
           && isBackground(attempt) == background
           && !fetches.containsKey(attempt)
           && !warmStates.isApplying(attempt.partition)
-          && (warmStates.findBase(attempt.partition).isPresent()
-              || coldCount++ < maxColdCount)) {
+          && (warmStates.findBase(attempt.partition).isPresent() || coldCount++ < maxColdCount)) {
         sendRequest(attempt, chooseNode(attempt));
       }
     }
