@@ -14,4 +14,6 @@ Waiting for the planned batches before the scan would have passed the first case
 
 **What remains.** A subscriber whose only records in that interval belong to a closed period has no state left to find. Its adjustment stays under day 1.
 
+**A first version** read the table back before it submitted the dated rows, so a timeout dropped them. An independent, model-run test of the fix found that; `PeriodTotalsIT.loadPlansDatedRowsBeforeItWaitsForPublication` shows it.
+
 **Test.** `PeriodTotalsIT.noLoadBillsInAPeriodThatTheSubscriberNeverHad`.

@@ -8,4 +8,6 @@
 
 **Fix.** An upload reserves its declared length at once. Only a stalled or a newer sender yields, or a very large upload to a small request; the oldest one that advances never does.
 
+**A first version** let four slow uploads keep the memory from fast ones for minutes, as an independent, model-run test of the fix found. A slow upload now yields to one of half its size (`slowUploadYieldsItsMemoryToSmallerOne`).
+
 **Tests.** `HttpServerTest.advancingUploadKeepsItsMemory` and `ConnectionLimiterTest.newestMessageYieldsToThoseThatAdvance`. The limiter's older test now lets 2 s pass, which makes its slowest sender a stalled one.

@@ -10,4 +10,6 @@
 
 **Cost.** An upgrade of a job that is not built in starts one JVM.
 
+**A first version** passed `JAVA_TOOL_OPTIONS` to the child, which then failed on the coordinator's JMX port. An independent, model-run test of the fix found that. The probe and the screening process now share `ChildJvm`.
+
 **Test.** `UpgradeProbeTest`.

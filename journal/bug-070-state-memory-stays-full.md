@@ -8,4 +8,6 @@
 
 **Fix.** The leader plans empty batches while that alarm is raised. A failed `job load` logs an abort, and the leader aborts a load that an upgrade has ended or that has been idle for 10 minutes.
 
+**Still open.** Keys that have not yet expired stay, because [expiry time stops while input is refused](bug-034-refused-input-expires-state.md). Letting it run would restart totals whose records wait at the sites, which is worse than a stop with an alarm. The first case therefore still needs more memory.
+
 **Tests.** `LeaderFaultsTest.plansBatchesWithoutInputWhileStateMemoryIsFull`, `JobRegistryTest.abortsOnlyTheNamedLoad` and `LeaderCommandsTest.abortsLoadWhoseCommandHasStopped`.

@@ -8,4 +8,6 @@
 
 **Fix.** A node refuses to start while a manifest names an existing file that `job_classpath` lacks. A directory whose identity lacks exactly those files is accepted. Following the manifest again was rejected: those files would not be hashed, and batches of cb435ba5 ran without them.
 
+**Cost.** A cluster that cb435ba5 ran without such a file does not start until the file is moved away. Its directories cannot be told from those of 0.1.
+
 **Test.** `ManifestLibrariesTest`.

@@ -155,6 +155,20 @@ class PeriodTotalsIT {
     }
   }
 
+  @Test
+  void loadPlansDatedRowsBeforeItWaitsForPublication() throws IOException {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--job", "period-totals");
+      for (int index = 0; index < 3; index++) {
+        cluster.runClusterCommand("stop", "--node", "worker-" + index).requireSuccess();
+      }
+      assertThat(loadRows(cluster, "01,15,\n02,20,2999-06-20", "--timeout=10s").errors())
+          .contains("the change is planned");
+      assertThat(runTally("job", "status", "-d", cluster.directory).requireSuccess())
+          .doesNotContain("never loaded");
+    }
+  }
+
   private Tally.Result loadRows(ClusterFixture cluster, String rows, String option)
       throws IOException {
     Path file =

@@ -42,6 +42,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int MIN_CHUNKED_CAPACITY = HttpRequest.MAX_BODY_BYTES / 64;
 
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long SLOW_UPLOAD_NANOS = TimeUnit.SECONDS.toNanos(CLIENT_TIMEOUT_SECONDS);
 
   private static final HttpResponse MEMORY_EXHAUSTED =
       HttpResponse.createUnavailable("too many request bodies are in progress; resend");
@@ -57,6 +58,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private int bodyLength;
   private int maxBodyLength;
   private int reservedBytes;
+  private long startNanos;
   private long lastContentNanos;
   private boolean lengthDeclared;
   private boolean requestComplete;
@@ -139,6 +141,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return System.nanoTime() - lastContentNanos > STALL_NANOS;
   }
 
+  /**
+   * Returns whether, at its rate so far, the upload fills its reserved bytes only after a long
+   * time.
+   */
+  boolean isSlow() {
+    long elapsedNanos = System.nanoTime() - startNanos;
+    return elapsedNanos > STALL_NANOS
+        && (double) elapsedNanos * reservedBytes > (double) SLOW_UPLOAD_NANOS * bodyLength;
+  }
+
   void refuseForMemory() {
     refuseRequest(MEMORY_EXHAUSTED, false);
   }
@@ -212,6 +224,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     maxBodyLength = HttpUtil.getContentLength(head, HttpRequest.MAX_BODY_BYTES);
     server.setIdle(this, false);
     lengthDeclared = HttpUtil.isContentLengthSet(head);
+    startNanos = System.nanoTime();
     server.setUploading(this, true);
     lastContentNanos = System.nanoTime();
     setAwaitingClient(true);

@@ -139,7 +139,7 @@ public final class HttpServer {
     if (bufferedBytes + byteCount > maxBufferedBytes) {
       List<HttpConnection> uploads = List.copyOf(uploadingConnections);
       int requesterIndex = uploads.indexOf(requester);
-      long largeBytes = LARGE_UPLOAD_FACTOR * (requester.getReservedBytes() + byteCount);
+      long requestedBytes = (long) requester.getReservedBytes() + byteCount;
       for (int index = uploads.size() - 1;
           index >= 0 && bufferedBytes + byteCount > maxBufferedBytes;
           index--) {
@@ -147,7 +147,9 @@ public final class HttpServer {
         if (index != requesterIndex
             && (upload.isStalled()
                 || index > requesterIndex
-                || (index > 0 && upload.getReservedBytes() > largeBytes))) {
+                || (index > 0
+                    && upload.getReservedBytes()
+                        > requestedBytes * (upload.isSlow() ? 2 : LARGE_UPLOAD_FACTOR)))) {
           upload.refuseForMemory();
         }
       }

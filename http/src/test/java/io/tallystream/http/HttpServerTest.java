@@ -260,6 +260,23 @@ class HttpServerTest {
   }
 
   @Test
+  void slowUploadYieldsItsMemoryToSmallerOne() throws IOException {
+    String head = "POST /upload HTTP/1.1\r\nContent-Length: %d\r\n" + CLOSE;
+    int smallLength = 1 << 20;
+    try (Socket oldest = sendText(head.formatted(HttpRequest.MAX_BODY_BYTES / 2) + "a");
+        Socket slow = sendText(head.formatted(HttpRequest.MAX_BODY_BYTES / 2) + "a")) {
+      await()
+          .untilAsserted(
+              () -> {
+                oldest.getOutputStream().write('a');
+                slow.getOutputStream().write('a');
+                assertThat(exchangeText(head.formatted(smallLength) + "a".repeat(smallLength)))
+                    .contains("<" + smallLength + ">");
+              });
+    }
+  }
+
+  @Test
   void advancingUploadKeepsItsMemory() throws IOException {
     int limit = HttpRequest.MAX_BODY_BYTES;
     String head = "POST /upload HTTP/1.1\r\nContent-Length: " + limit + "\r\n" + CLOSE;

@@ -103,6 +103,7 @@ final class CommandValidator {
     }
     LoadedJob next = loader.loadVersion(version, jar);
     if (upgrade.getJar().isEmpty() && next.name().equals(current.name())) {
+      next.checkTimeOptions();
       DeterminismScanner.checkInstalledJob(next);
     } else {
       DeterminismScanner.checkJob(next);

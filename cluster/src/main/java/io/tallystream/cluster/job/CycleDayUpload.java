@@ -5,6 +5,7 @@ import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
+import io.tallystream.cluster.ClusterException;
 import io.tallystream.formats.RowReader;
 import io.tallystream.metering.CycleDayChanges;
 import io.tallystream.metering.PeriodTotalsJob;
@@ -45,7 +46,6 @@ public final class CycleDayUpload {
   private final NavigableMap<Long, NavigableMap<Long, Integer>> changesBySubscriber =
       new TreeMap<>();
 
-  private final List<String> unchangedSubscribers = new ArrayList<>();
   private long rowCount;
   private boolean checksDates;
 
@@ -68,36 +68,7 @@ public final class CycleDayUpload {
    */
   public LookupTableUpload.Result uploadRows(LookupTableUpload.Mode mode, boolean retroactive)
       throws IOException {
-    String tableName = PeriodTotalsJob.CYCLE_DAYS.name();
-    long version = 0;
     checksDates = !retroactive;
-    readUndatedRow();
-    if (undatedRow.getRowCount() > 0 || changesBySubscriber.isEmpty()) {
-      version = uploadUndatedRows(mode, retroactive);
-    }
-    if (!changesBySubscriber.isEmpty()) {
-      LookupTableReader loadedChanges = client.openTable(CycleDayChanges.TABLE.name());
-      readChanges(
-          loadedChanges,
-          changesBySubscriber,
-          (changes, loaded) -> loaded.forEach(changes::putIfAbsent));
-      LookupTableUpload upload = new LookupTableUpload(client, CycleDayChanges.TABLE.name());
-      upload.expectVersion(loadedChanges);
-      version = upload.uploadRows(new ChangeRows(), LookupTableUpload.Mode.MERGE).version();
-    }
-    if (!unchangedSubscribers.isEmpty()) {
-      throw new MalformedDataException(
-          "%d added subscribers keep cycle_day=1, because they were first billed while the load ran: %s; the other rows are in effect from batch %d. Give those subscribers an effective_date, or use --retroactive"
-              .formatted(
-                  unchangedSubscribers.size(),
-                  unchangedSubscribers.stream().limit(MAX_NAMED_COUNT).toList(),
-                  version));
-    }
-    return new LookupTableUpload.Result(tableName, rowCount, version);
-  }
-
-  private long uploadUndatedRows(LookupTableUpload.Mode mode, boolean retroactive)
-      throws IOException {
     LookupTableUpload upload = new LookupTableUpload(client, PeriodTotalsJob.CYCLE_DAYS.name());
     LookupTableReader loadedChanges = client.openTable(CycleDayChanges.TABLE.name());
     CycleDayCheck check =
@@ -108,17 +79,56 @@ public final class CycleDayUpload {
       // The scan of the ledger cannot see the records that are planned between it and the load.
       upload.keepUsedDefaults();
     }
-    long version = upload.uploadRows(new UndatedRows(check), mode, check).version();
-    if (!retroactive && check.hasChangedRows()) {
-      client.waitUntilVisible(version);
-      client
-          .openTable(upload.getTable().name())
-          .readRows(
-              rows ->
-                  unchangedSubscribers.addAll(
-                      check.listUnchangedSubscribers(rows, upload.findLoadedKeys(rows))));
+    long version = 0;
+    readUndatedRow();
+    if (undatedRow.getRowCount() > 0 || changesBySubscriber.isEmpty()) {
+      version = upload.uploadRows(new UndatedRows(check), mode, check).version();
     }
-    return version;
+    if (!changesBySubscriber.isEmpty()) {
+      version = uploadDatedRows();
+    }
+    if (!retroactive && check.hasChangedRows()) {
+      checkAddedSubscribers(upload, check, version);
+    }
+    return new LookupTableUpload.Result(upload.getTable().name(), rowCount, version);
+  }
+
+  private long uploadDatedRows() throws IOException {
+    try {
+      LookupTableReader loadedChanges = client.openTable(CycleDayChanges.TABLE.name());
+      readChanges(
+          loadedChanges,
+          changesBySubscriber,
+          (changes, loaded) -> loaded.forEach(changes::putIfAbsent));
+      LookupTableUpload upload = new LookupTableUpload(client, CycleDayChanges.TABLE.name());
+      upload.expectVersion(loadedChanges);
+      return upload.uploadRows(new ChangeRows(), LookupTableUpload.Mode.MERGE).version();
+    } catch (ClusterException failure) {
+      throw new ClusterException(
+          "any rows without an effective_date are loaded, but the file must be loaded again for the others: "
+              + failure.getMessage(),
+          failure);
+    }
+  }
+
+  private void checkAddedSubscribers(LookupTableUpload upload, CycleDayCheck check, long version)
+      throws IOException {
+    client.waitUntilVisible(version);
+    List<String> unchangedSubscribers = new ArrayList<>();
+    client
+        .openTable(upload.getTable().name())
+        .readRows(
+            rows ->
+                unchangedSubscribers.addAll(
+                    check.listUnchangedSubscribers(rows, upload.findLoadedKeys(rows))));
+    if (!unchangedSubscribers.isEmpty()) {
+      throw new MalformedDataException(
+          "%d added subscribers keep cycle_day=1, because they were first billed while the load ran: %s; the other rows are in effect from batch %d. Give those subscribers an effective_date, or use --retroactive"
+              .formatted(
+                  unchangedSubscribers.size(),
+                  unchangedSubscribers.stream().limit(MAX_NAMED_COUNT).toList(),
+                  version));
+    }
   }
 
   /** Collects the dated rows up to the next undated one; there is none at the end of the file. */

@@ -98,6 +98,7 @@ public final class DeterminismScanner {
    * hash order}.
    */
   public static void checkJob(LoadedJob loaded) {
+    loaded.checkTimeOptions();
     DeterminismScanner scanner = scanJob(loaded, FORBIDDEN_NEW_CALL);
     HashOrderAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
     SharedStateAnalysis.checkClasses(scanner.scannedClasses);

@@ -4,7 +4,6 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
-import io.tallystream.api.job.TimeOptions;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.engine.CompiledJob;
@@ -150,7 +149,7 @@ public final class JobLoader implements JobResolver {
     String source = jar.length() == 0 ? "job_classpath=" + config.classpath() : "the JAR";
     Job job = BuiltInJobs.findJob(name).orElseGet(() -> instantiateClass(name, loader, source));
     try {
-      TimeOptions.parseOptions(parameters);
+
       Pipeline pipeline = job.definePipeline(parameters);
       JobCompiler.checkPipeline(pipeline);
       return new LoadedJob(name, job, parameters, pipeline);

@@ -33,7 +33,7 @@ public final class ManifestLibraries {
       for (Path library : listLibraries(jar)) {
         if (!listed.contains(library)) {
           throw new ConfigurationException(
-              "the manifest of %s names %s, which would not be loaded; append it to job_classpath, or move it away if the job runs without it"
+              "the manifest of %s names %s, which would not be loaded; append it to job_classpath if the cluster is new or comes directly from release 0.1, and otherwise move it away, since the job has run without it"
                   .formatted(jar, library));
         }
         remaining.remove(library);

@@ -1,6 +1,7 @@
 package io.tallystream.cluster.job;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.cluster.ChildJvm;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.JobConfig;
@@ -114,18 +115,8 @@ public final class UpgradeProbe {
   private Optional<String> runChild(Request request) throws IOException, InterruptedException {
 
     Process child =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx" + heapMebibytes + "m",
-                "-XX:+UseSerialGC",
-                "-XX:-UsePerfData",
-                "-XX:+ExitOnOutOfMemoryError",
-                JvmDefaults.CHARSET_OPTION,
-                "-cp",
-                System.getProperty("java.class.path"),
-                UpgradeProbe.class.getName())
+        ChildJvm.createCommand(UpgradeProbe.class, heapMebibytes << 20)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     try {
       try (OutputStream input = child.getOutputStream()) {

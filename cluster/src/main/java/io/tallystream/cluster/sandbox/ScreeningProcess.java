@@ -1,6 +1,7 @@
 package io.tallystream.cluster.sandbox;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.cluster.ChildJvm;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.ScreeningRequest;
@@ -9,7 +10,6 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,37 +88,12 @@ final class ScreeningProcess {
         ScreeningMain.readPart(new DataInputStream(child.getInputStream())));
   }
 
-  /** The job's calls get the stack, modules and system properties that they have in the worker. */
-  static boolean isInheritedOption(String option) {
-    return option.matches(
-        "-(Xss|XX:ThreadStackSize=|ea|-add-|-enable-|D(?!tallystream\\.|com\\.sun\\.management\\.)).*");
-  }
-
   private Process restartProcess(long engineBytes) throws IOException {
     if (process != null) {
       process.destroyForcibly();
     }
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(ScreeningProcess::isInheritedOption)
-        .forEach(command::add);
-    command.addAll(
-        List.of(
-            "-XX:+DisplayVMOutputToStderr",
-            "-Xlog:disable",
-            "-XX:+UseSerialGC",
-            "-XX:-UsePerfData",
-            "-Xmx" + ((functionBytes + engineBytes) >> 20) + "m",
-            "-cp",
-            System.getProperty("java.class.path"),
-            ScreeningMain.class.getName()));
-    ProcessBuilder builder =
-        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-    // Their options are among the input arguments, and may name a port that the worker has bound.
-    List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
-        .forEach(builder.environment()::remove);
-    Process started = builder.start();
+    Process started =
+        ChildJvm.createCommand(ScreeningMain.class, functionBytes + engineBytes).start();
     process = started;
     processEngineBytes = engineBytes;
     ScreeningMain.writeSetup(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.cluster.ChildJvm;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.engine.CompiledJob;
@@ -120,9 +121,9 @@ class ProcessSandboxTest {
     List<String> jobOptions =
         List.of("-Xss2m", "-Drate=2", "--add-opens=java.base/java.lang=ALL-UNNAMED");
 
-    assertThat(jobOptions).allMatch(ScreeningProcess::isInheritedOption);
+    assertThat(jobOptions).allMatch(ChildJvm::isInheritedOption);
     assertThat(List.of("-Dcom.sun.management.jmxremote.port=9010", "-Xmx8g"))
-        .noneMatch(ScreeningProcess::isInheritedOption);
+        .noneMatch(ChildJvm::isInheritedOption);
   }
 
   private static int countFrames(int depth) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.JobConfig;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
@@ -116,5 +118,30 @@ class SecureClusterSetupTest {
   private Credential readCredential(String host, String nodeName) {
     ClusterConfig config = readBundle(host);
     return config.readCredential(CredentialStore.getPrincipal(config.getNode(nodeName)));
+  }
+
+  @Test
+  void issuesCertificateForNewHostOnlyIfCurrentOneIsValid(@TempDir Path clusterDirectory)
+      throws IOException {
+    ClusterConfig config =
+        new ClusterTemplate().setTls(true).createConfig(clusterDirectory.resolve("cluster.conf"));
+    SecureClusterSetup.createMissingCredentials(config);
+    CredentialStore store = config.getCredentialStore();
+    NodeSpec moved = new NodeSpec("worker-0", Role.WORKER, "domain", "127.0.0.9", 1, 2, 3);
+    List<Principal> principals = List.of(CredentialStore.getPrincipal(moved));
+    store.revokePrincipals(principals);
+    for (boolean reissued : List.of(false, true)) {
+      store.issueInitialCredentials(
+          principals,
+          config
+              .spec()
+              .withNodes(
+                  config.spec().nodes().stream()
+                      .map(node -> node.name().equals(moved.name()) ? moved : node)
+                      .toList()));
+      assertThat(CredentialStore.namesHost(store.readCredential(principals.get(0)), moved.host()))
+          .isEqualTo(reissued);
+      store.issueCredentials(principals, config.spec(), CredentialStore.DEFAULT_VALIDITY);
+    }
   }
 }
