@@ -1,5 +1,16 @@
 package io.tallystream.coordinator;
 
+import io.tallystream.runtime.log.AtomicFiles;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.runtime.Disk;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tallystream.runtime.NodeEnvironment;
+import org.jspecify.annotations.Nullable;
+import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.ThrottledWarning;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.Messenger;
@@ -14,18 +25,36 @@ import java.util.function.Supplier;
  * Tells ledger nodes which nodes hold the shards. A committed view is stored on a majority, and a
  * coordinator does not answer while it stores a view that it has not applied. So the answers of any
  * majority include every view that was committed before the request, with or without a leader.
+ *
+ * <p>A view is also stored in a file before it is sent. A coordinator that has not caught up since
+ * its start answers provisionally with that one, which may come from an old disk.
  */
 final class LedgerViewServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LedgerViewServer.class);
+  private static final String FILE_NAME = "ledger-view";
+
+  private final Disk disk;
+  private final TaskExecutor writeExecutor;
+  private final ThrottledWarning writeWarning;
   private final Messenger messenger;
   private final MetadataLog log;
   private final Supplier<LedgerView> appliedView;
   private Map<String, Long> requestIdsBySender = new TreeMap<>();
-  private boolean checking;
+  private @Nullable LedgerView storedView;
+private boolean checking;
 
-  LedgerViewServer(Messenger messenger, MetadataLog log, Supplier<LedgerView> appliedView) {
+  LedgerViewServer(NodeEnvironment environment, Messenger messenger, MetadataLog log, Supplier<LedgerView> appliedView) {
     this.messenger = messenger;
     this.log = log;
     this.appliedView = appliedView;
+    disk = environment.getDisk();
+    writeExecutor = environment.createSerialExecutor(FILE_NAME);
+    writeWarning = new ThrottledWarning(LOGGER, environment.getEventLoop());
+    try {
+      storedView = AtomicFiles.readFile(disk, FILE_NAME).map(content -> ByteStrings.parseMessage(LedgerView.parser(), content)).orElse(null);
+    } catch (IOException failure) {
+      LOGGER.warn("Cannot read the file {}: {}", FILE_NAME, failure.toString());
+    }
   }
 
   void handleRequest(String sender, Envelope envelope) {
@@ -43,19 +72,45 @@ final class LedgerViewServer {
     log.confirmApplied(
         Metadata::isHolderChange,
         applied -> {
-          checking = false;
-          if (applied) {
-            requests.forEach(this::sendView);
+          if (applied && !appliedView.get().equals(storedView)) {
+            storeAndSendView(appliedView.get(), requests);
+            return;
           }
-          startCheck();
+          if (storedView != null && (applied || !log.getStatus().caughtUp())) {
+            sendView(storedView, !applied, requests);
+          }
+          finishCheck();
         });
   }
 
-  private void sendView(String recipient, long requestId) {
+  private void storeAndSendView(LedgerView view, Map<String, Long> requests) {
+    writeExecutor.submitTask(
+        () -> {
+          AtomicFiles.writeFile(disk, FILE_NAME, ByteSlice.wrap(view.toByteArray()));
+          return view;
+        },
+        written -> {
+          storedView = written;
+          sendView(written, false, requests);
+          finishCheck();
+        },
+        failure -> {
+          writeWarning.logWarning(() -> "Cannot write the file %s: %s".formatted(FILE_NAME, failure));
+          finishCheck();
+        });
+  }
+
+  private void finishCheck() {
+    checking = false;
+    startCheck();
+  }
+
+  private void sendView(LedgerView view, boolean provisional, Map<String, Long> requests) {
+    requests.forEach((recipient, requestId) ->
     messenger.sendMessage(
         recipient,
         Envelope.newBuilder()
             .setLedgerView(
-                LedgerViewMessage.newBuilder().setRequestId(requestId).setView(appliedView.get())));
+                LedgerViewMessage.newBuilder().setRequestId(requestId).setView(view).setProvisional(provisional))));
   }
 }

@@ -215,7 +215,7 @@ final class ShardSession {
         .addAllAuditCopies(archive.listCopies())
         .setFullyArchivedBatch(archive.getFullyArchivedBatch());
     archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
-    rejects.addToStatus(status);
+    rejects.addToStatus(status); context.node().router().addToStatus(status);
   }
 
   private void handlePublished() {

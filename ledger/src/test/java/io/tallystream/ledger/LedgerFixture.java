@@ -98,6 +98,10 @@ final class LedgerFixture {
     return hosts.get(name);
   }
 
+  boolean isReady(String nodeName) {
+    return getHost(nodeName).callOnEventLoop(shards.get(nodeName)::isReadable);
+  }
+
   long getMetric(String nodeName, String metricName) {
     return getHost(nodeName).getEnvironment().getMetrics().getMetric(metricName, "").value().get();
   }

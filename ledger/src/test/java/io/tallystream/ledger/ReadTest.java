@@ -192,6 +192,18 @@ class ReadTest {
     assertThat(ledger.simulator.getNowMillis()).isGreaterThanOrEqualTo(stallEndMillis);
   }
 
+  @Test
+  void nodeIsNotReadyWithoutAMajorityOfTheCoordinators() {
+    LedgerFixture ledger = new LedgerFixture(5, 2, Map.of());
+    ledger.simulator.runFor(5_000);
+    assertThat(ledger.isReady("ledger-0")).isTrue();
+
+    ledger.getHost("coordinator-1").killProcess();
+    ledger.getHost("coordinator-2").killProcess();
+    ledger.simulator.runFor(5_000);
+    assertThat(ledger.isReady("ledger-0")).isFalse();
+  }
+
   private static RowScan<List<PackedRows>> openFullScan(LedgerFixture ledger) {
     return ledger
         .<RowScan<List<PackedRows>>>runRead(

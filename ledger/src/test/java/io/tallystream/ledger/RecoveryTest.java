@@ -86,7 +86,9 @@ class RecoveryTest {
         .as("before the last seed")
         .isTrue();
     assertThat(ledger.sendPublish(0, ledger.job.getManifest(12)).getPublishedBatch()).isEqualTo(12);
-    assertThat(ledger.readStatus(0).value()).isEmpty();
+    ledger.getHost("coordinator-1").restartProcess(); // Reads need a majority.
+    ledger.simulator.runFor(5_000);
+    assertThat(ledger.readStatus(0).failure().orElseThrow().message()).contains("catching up");
 
     ledger.publishThrough(16);
     ledger.checkLedger(1, 16);

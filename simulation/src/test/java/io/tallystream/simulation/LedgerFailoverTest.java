@@ -1,5 +1,9 @@
 package io.tallystream.simulation;
 
+import io.tallystream.protocol.proto.LedgerProcess;
+import io.tallystream.protocol.proto.LedgerProcessClaim;
+import io.tallystream.runtime.NodeRefusedException;
+import io.tallystream.protocol.proto.ShardStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.http.HttpResponse;
@@ -214,6 +218,56 @@ class LedgerFailoverTest extends ScenarioTestBase {
     finishWithCompleteChanges();
   }
 
+  /** The replacement is scripted, since a simulated host runs one process of a name. */
+  @SeededTest
+  void replacedProcessAnswersNoReadAndHalts(long seed) {
+    startProtectedCluster(seed, 1);
+    SimulatedNode node = getLedgerNode(0);
+    List<Throwable> haltCauses = new ArrayList<>();
+    node.getHost().setHaltHandler(haltCauses::add);
+    Message report = waitForMessage(message -> message.envelope().hasShardStatus());
+    ActiveFault partition = separateFromOtherNodes(List.of(node));
+
+    ShardStatus status = report.envelope().getShardStatus();
+    LedgerProcess former = status.getProcessClaim().getProcess();
+    LedgerProcessClaim.Builder claim = LedgerProcessClaim.newBuilder().setReplacedStartNumber(former.getStartNumber())
+        .setProcess(former.toBuilder().setStartNumber(former.getStartNumber() + 1).setNonce(1));
+    cluster.getMessageFaults().deliverMessage(new Message(report.sender(), report.recipient(), Envelope.newBuilder().setShardStatus(status.toBuilder().setProcessClaim(claim)).build()));
+    simulator.runFor(1_000);
+    assertThat(readResource(node, "/v1/totals").status()).isEqualTo(503);
+
+    partition.endFault();
+    run.waitUntil("the halt", () -> !haltCauses.isEmpty());
+    run.finishRun();
+    assertThat(haltCauses).singleElement().isInstanceOf(NodeRefusedException.class);
+  }
+
+  @SeededTest
+  void answersReadsWhileARestartedCoordinatorAwaitsALostOne(long seed) {
+    startProtectedCluster(seed, 1 + (int) (seed % 2));
+    List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+    ActiveFault outage = faults.killNodes(coordinators.subList(0, 1));
+    faults.killNodes(coordinators.subList(1, 2)).endFault();
+    simulator.runFor(10_000);
+
+    assertThat(cluster.findLeader()).isEmpty();
+    assertThat(readResource(getLedgerNode(0), "/v1/totals").status()).isEqualTo(200);
+    outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void answersReadsOnOneSideOfABrokenLinkBetweenLedgerNodes(long seed) {
+    startProtectedCluster(seed, 2);
+    ActiveFault partition = faults.separateHosts(List.of(getLedgerNode(0).getHost()), List.of(getLedgerNode(1).getHost()));
+    simulator.runFor(30_000);
+
+    assertThat(readResource(getLedgerNode(0), "/v1/totals").status()).isEqualTo(200);
+    assertThat(waitForAlarm("does not reach every other ledger node")).contains("ledger-1");
+    partition.endFault();
+    run.finishRun();
+  }
+
   private boolean alterResentCommit(Message message, long batch) {
     CommitRequest request = message.envelope().getCommitRequest();
     for (int index = 0; index < request.getCommitsCount(); index++) {
@@ -243,11 +297,16 @@ class LedgerFailoverTest extends ScenarioTestBase {
   }
 
   private String readBatchDetails(long batch) {
+    HttpResponse response = readResource(getLedgerNode(1), "/v1/batches/" + batch);
+    assertThat(response.status()).isEqualTo(200);
+    return new String(response.body().toByteArray(), StandardCharsets.UTF_8);
+  }
+
+  private HttpResponse readResource(SimulatedNode node, String path) {
     List<HttpResponse> responses = new ArrayList<>();
-    HttpExchange.getResource(getLedgerNode(1), "/v1/batches/" + batch, responses::add);
-    run.waitUntil("the batch's details", () -> !responses.isEmpty());
-    assertThat(responses.get(0).status()).isEqualTo(200);
-    return new String(responses.get(0).body().toByteArray(), StandardCharsets.UTF_8);
+    HttpExchange.getResource(node, path, responses::add);
+    run.waitUntil("the response for " + path, () -> !responses.isEmpty());
+    return responses.get(0);
   }
 
   private static boolean isCopyQuery(Message message) {

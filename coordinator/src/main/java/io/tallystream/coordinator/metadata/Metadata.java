@@ -90,10 +90,13 @@ public final class Metadata {
     return ByteSlice.wrap(entry.setFormatVersion(FORMAT_VERSION).build().toByteArray());
   }
 
-  /** Returns whether {@code encoded} changes a shard's holder. It parses no large entry. */
+  /** Returns whether {@code encoded} changes the ledger's view. It parses no large entry. */
   public static boolean isHolderChange(ByteSlice encoded) {
-    return encoded.length() <= MAX_HOLDER_CHANGE_BYTES
-        && ByteStrings.parseMessage(MetadataEntry.parser(), encoded).hasShardHolder();
+    if (encoded.length() > MAX_HOLDER_CHANGE_BYTES) {
+      return false;
+    }
+    MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
+    return entry.hasShardHolder() || entry.hasLedgerProcess();
   }
 
   /**
@@ -139,9 +142,11 @@ public final class Metadata {
           membership = Members.replaceMembers(membership, List.of(entry.getWorkerChange()));
       case MEMBERSHIP -> applyMembership(entry.getMembership());
       case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
+case LEDGER_PROCESS -> ledgerView = LedgerViews.mergeProcess(ledgerView, entry.getLedgerProcess());
       case SHARD_HOLDER -> ledgerView = LedgerViews.mergeHolder(ledgerView, entry.getShardHolder());
       case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());
       case HOLD_END -> history.endHold(entry.getHoldEnd());
+
       case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
   }

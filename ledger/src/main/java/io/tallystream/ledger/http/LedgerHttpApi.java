@@ -105,13 +105,7 @@ public final class LedgerHttpApi {
         .handleRequest(request, responder);
   }
 
-  /** Clients poll the status often, and waking the main loop costs more than answering. */
-  private void handleStatus(HttpRequest request, HttpResponder responder) {
-    if (request.queryParameters().isEmpty() && reader.getSpec().shardCount() == 1) {
-      reader.readStatus(createStatusSender(responder), createFailureSender(responder));
-    } else {
-      startRead(this::prepareStatus, request, responder);
-    }
+  private void handleStatus(HttpRequest request, HttpResponder responder) { startRead(this::prepareStatus, request, responder);
   }
 
   private void addAuditRoute(

@@ -78,7 +78,7 @@ public final class LedgerReader {
     return spec;
   }
 
-  /** With a single shard this only reads volatile state, so any thread may call it. */
+  
   public void readStatus(Consumer<LedgerStatus> onSuccess, Consumer<ReadFailure> onFailure) {
     if (spec.shardCount() == 1) {
       queryStatus(onSuccess, onFailure);
@@ -131,7 +131,7 @@ public final class LedgerReader {
     // The counters are those of a node, which may hold several shards.
     Map<String, ShardProgress> progressByNode = new TreeMap<>();
     for (int index = 0; index < shards.size(); index++) {
-      if (shards.get(index).getViewNumber() < LedgerViews.getViewNumber(view, index)) {
+      if (shards.get(index).getViewNumber() < LedgerViews.getViewNumber(view, index) || shards.get(index).getStartNumber() < LedgerViews.getProcess(view, router.getHolderName(index)).getStartNumber()) {
         onFailure.accept(ReadFailure.createForShard(index, 0, QueryExecutor.UNAVAILABLE));
         return;
       }

@@ -1,5 +1,8 @@
 package io.tallystream.ledger.read;
 
+import io.tallystream.protocol.proto.Fence;
+import java.util.stream.IntStream;
+import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -73,12 +76,10 @@ public final class QueryRouter {
     this.nodeName = nodeName;
     this.localExecutor = localExecutor;
     this.cluster = cluster;
-    views = new ViewConfirmer(environment, cluster, messenger, this::redirectQueries);
+    views = new ViewConfirmer(environment, cluster, nodeName, messenger, this::redirectQueries);
     nodeNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
     shardCount = cluster.getShardCount();
-    if (nodeNames.size() > 1) {
-      eventLoop.scheduleRepeating(VIEW_CHECK_MILLIS / 2, this::checkView);
-    }
+    eventLoop.scheduleRepeating(VIEW_CHECK_MILLIS / 2, this::checkView);
   }
 
   /**
@@ -100,8 +101,7 @@ public final class QueryRouter {
       responder.sendFailure();
       return;
     }
-    servedQueryCount++;
-    localExecutor.accept(
+    servedQueryCount++; executeLocally(
         query,
         result -> {
           servedQueryCount--;
@@ -114,13 +114,29 @@ public final class QueryRouter {
     return shardCount;
   }
 
-  /** See {@link ViewConfirmer#confirmView}. A single ledger node needs no confirmation. */
+  public void handleFence(Fence fence) {
+    views.handleFence(fence);
+  }
+
+  /** Adds what the leader needs to know about this node's process and links. */
+  public void addToStatus(ShardStatus.Builder status) {
+    status.setProcessClaim(views.getProcessClaim()).addAllSilentNodes(views.listSilentPeers());
+  }
+
+  /** Returns whether this node has lately reached the coordinators and every shard's holder. */
+  public boolean isConnected() {
+    List<String> silentPeers = views.listSilentPeers();
+    return views.hasRecentView() && IntStream.range(0, shardCount).mapToObj(this::getHolderName).noneMatch(silentPeers::contains);
+  }
+
+  /** See {@link ViewConfirmer#confirmView}. */
   void confirmView(Consumer<Optional<LedgerView>> onResult) {
-    if (nodeNames.size() == 1) {
-      onResult.accept(Optional.of(LedgerView.getDefaultInstance()));
-    } else {
-      views.confirmView(onResult);
-    }
+    views.confirmView(onResult);
+  }
+
+  private void executeLocally(ShardQuery query, Consumer<ShardResult> onResult) {
+    long startNumber = views.getProcessClaim().getProcess().getStartNumber();
+    localExecutor.accept(query, result -> onResult.accept(result.hasProgress() ? result.toBuilder().setProgress(result.getProgress().toBuilder().setStartNumber(startNumber)).build() : result));
   }
 
   /** Returns the node that holds a shard in the last confirmed view. */
@@ -157,7 +173,7 @@ public final class QueryRouter {
 
   private void startQuery(OutgoingQuery outgoing) {
     if (outgoing.node.equals(nodeName)) {
-      localExecutor.accept(outgoing.query, outgoing.onResult);
+      executeLocally(outgoing.query, outgoing.onResult);
     } else if (outgoingQueries.size() >= MAX_QUERY_COUNT) {
       outgoing.onResult.accept(QueryExecutor.UNAVAILABLE);
     } else {

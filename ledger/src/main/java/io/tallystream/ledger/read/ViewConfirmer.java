@@ -1,5 +1,11 @@
 package io.tallystream.ledger.read;
 
+import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.LedgerProcessClaim;
+import java.util.Map;
+import java.util.stream.Stream;
+import io.tallystream.protocol.config.Timeouts;
+import java.util.TreeMap;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -20,15 +26,29 @@ import java.util.function.Consumer;
 /**
  * Asks a majority of the coordinators which nodes hold the shards. One round runs at a time, and
  * serves only the callers that arrived before it started, so no answer is cached.
+ *
+ * <p>A provisional answer may come from an old disk. It counts only if every ledger node adds the
+ * latest view that it knows, which includes each one in which it was fenced as a holder.
  */
 final class ViewConfirmer {
   private static final long ROUND_TIMEOUT_MILLIS = 1_000;
+ private static final long NEVER_MILLIS = Long.MIN_VALUE / 2;
 
   private final NodeEnvironment environment;
   private final Messenger messenger;
   private final List<String> coordinatorNames;
+  private final String nodeName;
+  private final ProcessIdentity identity;
   private final Runnable onChanged;
   private final Set<String> responders = new HashSet<>();
+  private final Set<String> provisionalResponders = new HashSet<>();
+  private final Set<String> respondingPeers = new HashSet<>();
+
+  /** When each other ledger node was last heard from. */
+  private final Map<String, Long> heardMillisByPeer = new TreeMap<>();
+
+  private LedgerView fencedView = LedgerView.getDefaultInstance();
+  private long confirmedMillis = NEVER_MILLIS;
   private List<Consumer<Optional<LedgerView>>> roundWaiters = List.of();
   private List<Consumer<Optional<LedgerView>>> nextWaiters = new ArrayList<>();
   private LedgerView view = LedgerView.getDefaultInstance();
@@ -38,14 +58,44 @@ final class ViewConfirmer {
 
   /** {@code onChanged} runs when a round has found another view than the previous one. */
   ViewConfirmer(
-      NodeEnvironment environment, ClusterSpec cluster, Messenger messenger, Runnable onChanged) {
+      NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger, Runnable onChanged) {
+    this.nodeName = nodeName;
+    identity = new ProcessIdentity(environment, nodeName);
+    cluster.getNodes(Role.LEDGER).forEach(node -> heardMillisByPeer.put(node.name(), environment.getEventLoop().getMonotonicMillis()));
+    heardMillisByPeer.remove(nodeName);
     this.environment = environment;
     this.messenger = messenger;
     this.onChanged = onChanged;
     coordinatorNames = cluster.getNodes(Role.COORDINATOR).stream().map(NodeSpec::name).toList();
     messenger.setHandler(
         Envelope.BodyCase.LEDGER_VIEW,
-        (sender, envelope) -> handleResponse(sender, envelope.getLedgerView()));
+        (sender, envelope) -> handleMessage(sender, envelope.getLedgerView()));
+    environment.getEventLoop().scheduleRepeating(Timeouts.RETRY_MILLIS, this::refreshView);
+  }
+
+  LedgerProcessClaim getProcessClaim() {
+    return identity.getClaim();
+  }
+
+  void handleFence(Fence fence) {
+    identity.handleLoggedProcess(fence.getLoggedProcess());
+    fencedView = LedgerViews.mergeHolder(fencedView, fence.getHolder());
+  }
+
+  boolean hasRecentView() {
+    return environment.getEventLoop().getMonotonicMillis() - confirmedMillis < Timeouts.MAX_PAUSE_MILLIS;
+  }
+
+  List<String> listSilentPeers() {
+    long minHeardMillis = environment.getEventLoop().getMonotonicMillis() - Timeouts.SETTLE_MILLIS;
+    return heardMillisByPeer.entrySet().stream().filter(peer -> peer.getValue() < minHeardMillis).map(Map.Entry::getKey).toList();
+  }
+
+  private void refreshView() {
+    heardMillisByPeer.keySet().forEach(peer -> sendMessage(peer, LedgerViewMessage.newBuilder()));
+    if (roundWaiters.isEmpty()) {
+      confirmView(unused -> {});
+    }
   }
 
   /** Returns the view of the last successful round, which is only a hint for routing. */
@@ -81,39 +131,64 @@ final class ViewConfirmer {
     roundWaiters = nextWaiters;
     nextWaiters = new ArrayList<>();
     roundView = LedgerView.getDefaultInstance();
-    responders.clear();
-    requestId = environment.getRandom().nextLong();
+    responders.clear(); provisionalResponders.clear(); respondingPeers.clear();
+    requestId = environment.getRandom().nextLong() | 1;
     roundMillis = environment.getEventLoop().getMonotonicMillis();
     sendRequests();
   }
 
   private void sendRequests() {
-    Envelope.Builder request =
-        Envelope.newBuilder().setLedgerView(LedgerViewMessage.newBuilder().setRequestId(requestId));
-    for (String name : coordinatorNames) {
-      if (!responders.contains(name)) {
-        messenger.sendMessage(name, request);
-      }
+    coordinatorNames.stream().filter(name -> !responders.contains(name)).forEach(this::sendRequest);
+    if (!provisionalResponders.isEmpty()) {
+      heardMillisByPeer.keySet().forEach(this::sendRequest);
     }
   }
 
-  private void handleResponse(String sender, LedgerViewMessage response) {
-    if (roundWaiters.isEmpty()
-        || response.getRequestId() != requestId
-        || !coordinatorNames.contains(sender)) {
-      return;
-    }
-    responders.add(sender);
-    for (ShardHolder holder : response.getView().getHoldersList()) {
-      roundView = LedgerViews.mergeHolder(roundView, holder);
-    }
-    if (2 * responders.size() > coordinatorNames.size()) {
-      if (!roundView.equals(view)) {
-        view = roundView;
-        environment.getEventLoop().execute(onChanged);
+  private void sendRequest(String recipient) {
+    sendMessage(recipient, LedgerViewMessage.newBuilder().setRequestId(requestId));
+  }
+
+  private void sendMessage(String recipient, LedgerViewMessage.Builder message) {
+    messenger.sendMessage(recipient, Envelope.newBuilder().setLedgerView(message));
+  }
+
+  /** Another ledger node's message with the request id 0 is only a heartbeat. */
+  private void handleMessage(String sender, LedgerViewMessage message) {
+    boolean fromPeer = heardMillisByPeer.replace(sender, environment.getEventLoop().getMonotonicMillis()) != null;
+    if (fromPeer && !message.hasView()) {
+      if (message.getRequestId() != 0 && confirmedMillis != NEVER_MILLIS) {
+        sendMessage(sender, message.toBuilder().setView(LedgerViews.mergeViews(view, fencedView)));
       }
-      finishRound(Optional.of(view));
+    } else if (!roundWaiters.isEmpty() && message.getRequestId() == requestId && (fromPeer || coordinatorNames.contains(sender))) {
+      roundView = LedgerViews.mergeViews(roundView, message.getView());
+      if (fromPeer) {
+        respondingPeers.add(sender);
+      } else if (!message.getProvisional()) {
+        responders.add(sender);
+      } else if (provisionalResponders.add(sender)) {
+        heardMillisByPeer.keySet().forEach(this::sendRequest);
+      }
+      finishRoundIfConfirmed();
     }
+  }
+
+  private void finishRoundIfConfirmed() {
+    long answerCount = Stream.concat(responders.stream(), provisionalResponders.stream()).distinct().count();
+    if (2 * responders.size() > coordinatorNames.size()) {
+      identity.handleLoggedProcess(LedgerViews.getProcess(roundView, nodeName));
+      acceptView(roundView);
+    } else if (2 * answerCount > coordinatorNames.size() && confirmedMillis != NEVER_MILLIS && respondingPeers.size() == heardMillisByPeer.size()) {
+      acceptView(LedgerViews.mergeViews(LedgerViews.mergeViews(view, fencedView), roundView));
+    }
+  }
+
+  private void acceptView(LedgerView confirmed) {
+    if (!confirmed.equals(view)) {
+      view = confirmed;
+      environment.getEventLoop().execute(onChanged);
+    }
+    confirmedMillis = environment.getEventLoop().getMonotonicMillis();
+    finishRound(Optional.of(view));
   }
 
   private void finishRound(Optional<LedgerView> result) {

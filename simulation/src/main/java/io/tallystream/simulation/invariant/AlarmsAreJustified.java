@@ -79,7 +79,7 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
       String workerName = alarm.replaceFirst(".* is free on (\\S+) .*", "$1");
       return cluster.getNode(workerName).getHost().getDisk().wasCapacityLimited();
     }
-    if (alarm.startsWith("The link between")) {
+    if (alarm.startsWith("The link between") || alarm.contains("does not reach every other ledger")) {
       // A node refuses the connections of a peer whose file disagrees.
       return hasOccurred(LINK_FAULTS) || cluster.hasHadFileError();
     }

@@ -1,5 +1,8 @@
 package io.tallystream.coordinator.leader.shards;
 
+import io.tallystream.protocol.proto.LedgerProcess;
+import io.tallystream.protocol.proto.LedgerProcessClaim;
+import io.tallystream.protocol.LedgerViews;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.history.ForkDetector;
 import io.tallystream.coordinator.leader.history.HistoryComparison;
@@ -30,6 +33,7 @@ public final class ShardRegistry {
       new AlarmType(
           "ledger_copy_missing",
           "Start or replace the ledger nodes that are down, or wait until the copy has caught up.");
+  private static final AlarmType LINK_BROKEN = new AlarmType("ledger_link_broken", "Repair the network between the ledger nodes.");
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardRegistry.class);
 
   /** A single ledger node cannot fail over, so it needs fewer fences. */
@@ -46,6 +50,10 @@ public final class ShardRegistry {
   /** The indexes of the shards whose next holder is on its way into the log. */
   private final Set<Integer> loggingIndexes = new HashSet<>();
 
+  /** The nodes whose next process is on its way into the log. */
+  private final Set<String> loggingNodes = new HashSet<>();
+
+  private final LedgerLinks links = new LedgerLinks();
   private long lastFenceMillis = Long.MIN_VALUE / 2;
 
   public ShardRegistry(LeaderContext context, ClusterState state, ForkDetector forks) {
@@ -84,7 +92,7 @@ public final class ShardRegistry {
 
   private void runRound() {
     boolean first = shards.getRequestNumber() == 0;
-    shards.startRound();
+    shards.startRound(); markIsolatedNodes();
     for (ShardReplicas replicas : replicaSets) {
       if (!forks.isHalted()) {
         replicas.removeSurplusCopies().forEach(copy -> sendFence(copy, Fence.Role.DROPPED_COPY));
@@ -96,6 +104,18 @@ public final class ShardRegistry {
         nodeNames.stream()
             .filter(name -> replicas.findView(name).isEmpty())
             .forEach(name -> sendFence(new ShardView(name, replicas.index)));
+      }
+    }
+  }
+
+  private void markIsolatedNodes() {
+    Set<String> isolatedNodes = links.startRound();
+    shards.listReplicas().forEach(view -> view.setIsolated(isolatedNodes.contains(view.name)));
+    for (String name : nodeNames) {
+      if (isolatedNodes.contains(name)) {
+        context.alarms.raiseAlarm(LINK_BROKEN, name, "%s does not reach every other ledger node, so its shards move to their hot copies.".formatted(name));
+      } else {
+        context.alarms.clearAlarm(LINK_BROKEN, name);
       }
     }
   }
@@ -143,6 +163,33 @@ public final class ShardRegistry {
     if (index < 0 || index >= replicaSets.size() || !nodeNames.contains(name)) {
       return false;
     }
+    LedgerProcessClaim claim = status.getProcessClaim();
+    long loggedStartNumber = getLoggedProcess(name).getStartNumber();
+    if (claim.getProcess().getStartNumber() < loggedStartNumber) {
+      return false; // It was replaced, or has yet to receive a fence.
+    }
+    links.recordReport(name, status.getSilentNodesList());
+    boolean newlyFenced = applyStatus(name, status);
+    if (claim.getProcess().getStartNumber() > loggedStartNumber
+        && claim.getReplacedStartNumber() == loggedStartNumber
+        && !forks.isHalted()
+        && loggingNodes.add(name)) {
+      context.appendEntry(
+          MetadataEntry.newBuilder().setLedgerProcess(claim.getProcess().toBuilder().setNode(name)),
+          () -> {
+            loggingNodes.remove(name);
+            replicaSets.forEach(replicas -> replicas.findView(name).ifPresent(this::sendFence));
+          });
+    }
+    return newlyFenced;
+  }
+
+  private LedgerProcess getLoggedProcess(String nodeName) {
+    return LedgerViews.getProcess(context.metadata.getLedgerView(), nodeName);
+  }
+
+  private boolean applyStatus(String name, ShardStatus status) {
+    int index = status.getShardIndex();
     ShardReplicas replicas = replicaSets.get(index);
     if (!status.hasHeartbeat()) {
       ShardView view = replicas.getView(name);
@@ -226,14 +273,14 @@ public final class ShardRegistry {
         Fence.newBuilder()
             .setEpoch(shards.getShards().get(shard.index).getEpoch(context.epoch))
             .setHolder(replicaSets.get(shard.index).getAssignment())
-            .setRole(role)
+            .setRole(role).setLoggedProcess(getLoggedProcess(shard.name))
             .setLoggedBatch(context.metadata.getIntentBatch())
             .setRequestNumber(shards.takeRequestNumber());
     HistoryComparison comparison = forks.getComparison();
     // Without the nonce, a fence only asks for a status.
     if (forks.isForked()) {
       fence.setStartNonce(shard.getConfirmedNonce()).setForked(true);
-    } else if (shard.getStatus().getStartNonce() == shard.getConfirmedNonce()
+    } else if (shard.getStatus().getStartNonce() == shard.getConfirmedNonce() && shard.getStatus().getProcessClaim().getProcess().equals(fence.getLoggedProcess())
         && (shard.getStatus().getFenced() || forks.canFenceStartedShard())
         && comparison.compareShard(shard.name, shard.getStatus()).isEmpty()) {
       comparison.addAbandonCommands(

@@ -222,8 +222,8 @@ public final class ShardReplicas {
     if (failed) {
       return best.filter(view -> isCurrent(view) || missedStatusCount >= REBUILD_ROUNDS);
     }
-    if (holder.degraded) {
-      return best.filter(view -> isCurrent(view) && !view.degraded);
+    if (holder.degraded || holder.isolated) {
+      return best.filter(view -> isCurrent(view) && !view.degraded && !view.isolated);
     }
     return findView(nodes.get(0).name())
         .filter(first -> first != holder)
@@ -345,7 +345,7 @@ public final class ShardReplicas {
             ? MAX_FAILBACK_BACKOFF_SHIFT
             : Math.min(Math.max(0, failoverCount - 1), MAX_FAILBACK_BACKOFF_SHIFT);
     return copy == preferredCopy
-        && !copy.degraded
+        && !copy.degraded && !copy.isolated
         && !copy.besideDegradedWorker
         && copy.currentRounds >= FAILBACK_ROUNDS << shift
         && isAnswering(copy)

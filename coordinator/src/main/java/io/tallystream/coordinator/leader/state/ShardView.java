@@ -56,6 +56,9 @@ public final class ShardView {
 
   boolean besideDegradedWorker;
 
+  /** Whether the node is to hold no shard, because other ledger nodes do not reach it. */
+  boolean isolated;
+
   /** Whether the node is to keep a copy. */
   boolean selected;
 
@@ -170,6 +173,10 @@ public final class ShardView {
 
   public void setBesideDegradedWorker(boolean beside) {
     besideDegradedWorker = beside;
+  }
+
+  public void setIsolated(boolean newIsolated) {
+    isolated = newIsolated;
   }
 
   public void setDegraded(boolean newDegraded) {

@@ -1,0 +1,9 @@
+# A broken link between two ledger nodes failed every read
+
+Found by an independent, model-run test of the core. Both nodes answered 503 and stayed ready, and no alarm named the link.
+
+A read needs every holder, and the leader knew only its own links and the workers'.
+
+Ledger nodes now exchange heartbeats and report the silent ones. The leader moves the shards of one end to their hot copies and raises `ledger_link_broken`; a node that does not reach a holder is not ready. A shard without a current copy stays where it is.
+
+`LedgerFailoverTest.answersReadsOnOneSideOfABrokenLinkBetweenLedgerNodes` shows it.
