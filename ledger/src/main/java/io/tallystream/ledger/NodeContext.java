@@ -25,4 +25,9 @@ record NodeContext(
   long getUptimeMillis() {
     return environment.getEventLoop().getMonotonicMillis() - startMillis;
   }
+
+  /** A node stores a copy for each of its shards, and twice as many while another node is down. */
+  int getMaxStoredShardCount() {
+    return (int) Math.min(cluster.getShardCount(), 4 * cluster.getSetting(ClusterSpec.SHARDS_PER_NODE));
+  }
 }

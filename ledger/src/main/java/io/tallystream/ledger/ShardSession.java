@@ -39,6 +39,9 @@ import java.util.function.LongConsumer;
 final class ShardSession {
   private static final long TICK_MILLIS = 250;
 
+  /** For the writer's and the readers' audit state, whose arrays grow by doubling. */
+  private static final long HEAP_BYTES_PER_SITE = 384;
+
   /** What outlives a session. */
   record Context(
       NodeContext node,
@@ -215,7 +218,11 @@ final class ShardSession {
         .addAllAuditCopies(archive.listCopies())
         .setFullyArchivedBatch(archive.getFullyArchivedBatch());
     archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
-    rejects.addToStatus(status); context.node().router().addToStatus(status);
+    rejects.addToStatus(status);
+    long siteCount = auditTrail.getSiteCount();
+    if (siteCount * HEAP_BYTES_PER_SITE * context.node().getMaxStoredShardCount() > context.node().environment().getMaxHeapBytes() / 4) {
+      status.setExcessiveSiteCount(siteCount);
+    } context.node().router().addToStatus(status);
   }
 
   private void handlePublished() {

@@ -34,11 +34,7 @@ record ShardStorage(
                       context,
                       spec.shardIndex(),
                       cluster.getSettingPerShard(LedgerSettings.AUDIT_BYTES)));
-          // A node stores a copy for each of its shards, and twice as many while another node is
-          // down.
-          int storeCount =
-              (int)
-                  Math.min(spec.shardCount(), 4 * cluster.getSetting(ClusterSpec.SHARDS_PER_NODE));
+          int storeCount = node.getMaxStoredShardCount();
           store.limitIndexToHeap(node.environment().getMaxHeapBytes(), storeCount);
           AuditTrail trail =
               new AuditTrail(

@@ -19,6 +19,8 @@ import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.table.RowHashTable;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -64,7 +66,9 @@ final class AuditState {
   private final long hashSalt;
   private final int maxRecentCount;
   private final Columns sites = new Columns(AuditSchemas.SITE_COUNTERS, 0);
-  private final Map<Long, Integer> siteRows = new HashMap<>();
+  
+/** Keys are salted, so that a sender cannot choose site ids that collide. */
+private final Long2IntMap siteRows = new Long2IntOpenHashMap();
   private final LongSet correctingSites = new LongOpenHashSet();
   private final List<RejectFilter> dismissals = new ArrayList<>();
   private StreamDictionary dictionary;
@@ -99,7 +103,7 @@ final class AuditState {
           input, input.readCount((int) Math.min(Integer.MAX_VALUE, 8L * encoded.length())));
     }
     for (int row = 0; row < state.sites.getRowCount(); row++) {
-      state.siteRows.put(state.sites.getLong(0, row), row);
+      state.siteRows.put(state.sites.getLong(0, row) ^ hashSalt, row);
     }
     for (int row = 0; row < streamRows.getRowCount(); row++) {
       state.addStream(streamRows.getLong(0, row), streamRows.getLong(1, row));
@@ -148,7 +152,7 @@ final class AuditState {
       }
     }
     ByteWriter output =
-        new ByteWriter(Math.toIntExact(64 + 40L * streams.size() + 80L * sites.getRowCount()));
+        new ByteWriter(Math.toIntExact(64 + 40L * streams.size() + 24L * sites.getRowCount()));
     output.writeVarLong(processedCount);
     for (Columns table : List.of(sites, streamRows, intervals)) {
       output.writeVarLong(table.getRowCount());
@@ -181,8 +185,7 @@ final class AuditState {
   }
 
   boolean hasReusedIds(long siteId) {
-    Integer row = siteRows.get(siteId);
-    return row != null && sites.getLong(CONFLICTS_FIELD, row) > 0;
+    int row = siteRows.getOrDefault(siteId ^ hashSalt, -1); return row >= 0 && sites.getLong(CONFLICTS_FIELD, row) > 0;
   }
 
   /** Returns a batch after which no reject was corrected or dismissed. */
@@ -195,7 +198,9 @@ final class AuditState {
     return processedCount;
   }
 
-  long getBatch() {
+  int getSiteCount() { return sites.getRowCount(); }
+
+long getBatch() {
     return batch;
   }
 
@@ -380,8 +385,7 @@ final class AuditState {
   }
 
   private int findOrAddSite(long siteId) {
-    return siteRows.computeIfAbsent(
-        siteId,
+    return siteRows.computeIfAbsent(siteId ^ hashSalt,
         key -> {
           appendValues(sites, siteId, 0, 0, 0, 0, 0, 0, 0, 0);
           return sites.getRowCount() - 1;

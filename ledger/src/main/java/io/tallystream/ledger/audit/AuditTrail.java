@@ -51,7 +51,8 @@ public final class AuditTrail {
 
   private AuditState writerState;
   private AuditState readerState;
-  private volatile HistoryMark publishedMark = HistoryMark.getDefaultInstance();
+  private volatile int siteCount;
+private volatile HistoryMark publishedMark = HistoryMark.getDefaultInstance();
 
   public AuditTrail(SinkSpec spec, Sink sink, AuditStore store, Options options) {
     this.spec = spec;
@@ -88,7 +89,7 @@ public final class AuditTrail {
       if (summary == null) {
         break;
       }
-      writerState.applySummary(summary, runs);
+      writerState.applySummary(summary, runs); siteCount = writerState.getSiteCount();
       recentRunsByBatch.put(batch, RowCodec.encodeRows(runs));
       recentRunsByBatch.headMap(batch - CACHED_MANIFEST_COUNT, true).clear();
       if (batch == storedBatch + 1) {
@@ -125,6 +126,11 @@ public final class AuditTrail {
     } catch (DamagedItemException awaitingRepair) {
       return new RejectStep(rejects.findReport(), false);
     }
+  }
+
+  /** Returns the number of sites that have ever sent a record. Any thread may call this. */
+  public int getSiteCount() {
+    return siteCount;
   }
 
   /** Sets the least space that a coordinator has for rejects. Any thread may call this. */
@@ -251,7 +257,7 @@ public final class AuditTrail {
     long storedBatch = store.getPosition().getBatch();
     if (writerState.getBatch() != storedBatch) {
       rejects.discardCounts();
-      writerState = seekState(writerState, storedBatch);
+      writerState = seekState(writerState, storedBatch); siteCount = writerState.getSiteCount();
     }
     return writerState;
   }

@@ -119,6 +119,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
           .settings()
           .containsKey(CoordinatorSettings.MIN_ADMISSION_RATE.name());
     }
+    if (alarm.contains("site ids may take")) {
+      return cluster.listNodes(Role.LEDGER).stream().anyMatch(node -> node.getHost().getMaxHeapBytes() < SimulatedHost.DEFAULT_HEAP_BYTES);
+    }
     if (alarm.startsWith("The unreleased plans")) {
       return cluster.listNodes(Role.COORDINATOR).stream()
           .anyMatch(node -> node.getHost().getMaxHeapBytes() < SimulatedHost.DEFAULT_HEAP_BYTES);

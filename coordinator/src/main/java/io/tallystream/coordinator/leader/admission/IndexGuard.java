@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.admission;
 
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -8,6 +10,8 @@ import io.tallystream.protocol.proto.WorkerPoll;
 
 /** Reports the size of the id index, and passes the decisions of {@link IndexPolicy} on. */
 public final class IndexGuard {
+  private static final AlarmType SITE_TABLE_FULL = new AlarmType("site_table_full", "Stop the sender that invents site ids, raise -Xmx in jvm_options.ledger, and restart the ledger nodes one at a time.");
+
   private final LeaderContext context;
   private final ClusterState state;
   private final IndexPolicy policy;
@@ -36,6 +40,13 @@ public final class IndexGuard {
     IndexPolicy.Decision decision =
         policy.checkIndex(index.intervalCount(), index.byteCount(), context.getMonotonicMillis());
     decision.alarm().ifPresent(context.alarms::raiseAlarm);
+    for (ShardView shard : state.shards.getShards()) {
+      long siteCount = shard.getStatus().getExcessiveSiteCount();
+      if (siteCount > 0) {
+        context.alarms.raiseAlarm(SITE_TABLE_FULL, shard.name, "The counters of %d site ids may take over a quarter of the heap of %s. Sites may open only a few streams and gaps.".formatted(siteCount, shard.name));
+        decision = new IndexPolicy.Decision(1, decision.alarm());
+      }
+    }
     workerOpeningsPerHour =
         decision.openingsPerHour() == 0
             ? 0
