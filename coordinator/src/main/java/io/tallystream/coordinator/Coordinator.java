@@ -134,7 +134,8 @@ public final class Coordinator implements MetadataLog.StateMachine {
                     leader -> leader.handleHistoryReport(sender, envelope.getHistoryReport())));
     messenger.setHandler(
         Envelope.BodyCase.LEDGER_VIEW,
-        new LedgerViewServer(environment, messenger, log, () -> coordinator.metadata.getLedgerView())
+        new LedgerViewServer(
+                environment, messenger, log, () -> coordinator.metadata.getLedgerView())
             ::handleRequest);
     log.start(coordinator);
     environment

@@ -1,25 +1,25 @@
 package io.tallystream.coordinator;
 
-import io.tallystream.runtime.log.AtomicFiles;
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.ByteStrings;
-import io.tallystream.runtime.Disk;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.tallystream.runtime.NodeEnvironment;
-import org.jspecify.annotations.Nullable;
-import io.tallystream.runtime.TaskExecutor;
-import io.tallystream.runtime.ThrottledWarning;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.LedgerViewMessage;
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.ThrottledWarning;
+import io.tallystream.runtime.log.AtomicFiles;
+import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells ledger nodes which nodes hold the shards. A committed view is stored on a majority, and a
@@ -41,9 +41,13 @@ final class LedgerViewServer {
   private final Supplier<LedgerView> appliedView;
   private Map<String, Long> requestIdsBySender = new TreeMap<>();
   private @Nullable LedgerView storedView;
-private boolean checking;
+  private boolean checking;
 
-  LedgerViewServer(NodeEnvironment environment, Messenger messenger, MetadataLog log, Supplier<LedgerView> appliedView) {
+  LedgerViewServer(
+      NodeEnvironment environment,
+      Messenger messenger,
+      MetadataLog log,
+      Supplier<LedgerView> appliedView) {
     this.messenger = messenger;
     this.log = log;
     this.appliedView = appliedView;
@@ -51,7 +55,10 @@ private boolean checking;
     writeExecutor = environment.createSerialExecutor(FILE_NAME);
     writeWarning = new ThrottledWarning(LOGGER, environment.getEventLoop());
     try {
-      storedView = AtomicFiles.readFile(disk, FILE_NAME).map(content -> ByteStrings.parseMessage(LedgerView.parser(), content)).orElse(null);
+      storedView =
+          AtomicFiles.readFile(disk, FILE_NAME)
+              .map(content -> ByteStrings.parseMessage(LedgerView.parser(), content))
+              .orElse(null);
     } catch (IOException failure) {
       LOGGER.warn("Cannot read the file {}: {}", FILE_NAME, failure.toString());
     }
@@ -95,7 +102,8 @@ private boolean checking;
           finishCheck();
         },
         failure -> {
-          writeWarning.logWarning(() -> "Cannot write the file %s: %s".formatted(FILE_NAME, failure));
+          writeWarning.logWarning(
+              () -> "Cannot write the file %s: %s".formatted(FILE_NAME, failure));
           finishCheck();
         });
   }
@@ -106,11 +114,15 @@ private boolean checking;
   }
 
   private void sendView(LedgerView view, boolean provisional, Map<String, Long> requests) {
-    requests.forEach((recipient, requestId) ->
-    messenger.sendMessage(
-        recipient,
-        Envelope.newBuilder()
-            .setLedgerView(
-                LedgerViewMessage.newBuilder().setRequestId(requestId).setView(view).setProvisional(provisional))));
+    requests.forEach(
+        (recipient, requestId) ->
+            messenger.sendMessage(
+                recipient,
+                Envelope.newBuilder()
+                    .setLedgerView(
+                        LedgerViewMessage.newBuilder()
+                            .setRequestId(requestId)
+                            .setView(view)
+                            .setProvisional(provisional))));
   }
 }

@@ -111,7 +111,8 @@ final class HostedShard {
               .setRequestNumber(fence.getRequestNumber())
               .setHeartbeat(Heartbeat.newBuilder().setSharesSink(sharesSink).setHosted(hosted))
               .setUptimeMillis(node.getUptimeMillis());
-      node.router().addToStatus(heartbeat); node.messenger().sendMessage(sender, Envelope.newBuilder().setShardStatus(heartbeat));
+      node.router().addToStatus(heartbeat);
+      node.messenger().sendMessage(sender, Envelope.newBuilder().setShardStatus(heartbeat));
     }
   }
 

@@ -116,15 +116,18 @@ public final class LedgerNode {
   }
 
   /**
-   * Returns whether a leader has fenced the node's shards, those that it holds have caught up, and it reaches the nodes that a read needs.
-   * Call it on the main event loop.
+   * Returns whether a leader has fenced the node's shards, those that it holds have caught up, and
+   * it reaches the nodes that a read needs. Call it on the main event loop.
    */
   public boolean isReadable() {
     return fenceReceived && router.isConnected() && shards.stream().allMatch(HostedShard::isReady);
   }
 
   private void handleWrite(String sender, Envelope envelope) {
-    if (envelope.hasFence()) { fenceReceived = true; router.handleFence(envelope.getFence()); }
+    if (envelope.hasFence()) {
+      fenceReceived = true;
+      router.handleFence(envelope.getFence());
+    }
     int shardIndex =
         switch (envelope.getBodyCase()) {
           case FENCE -> envelope.getFence().getHolder().getShardIndex();

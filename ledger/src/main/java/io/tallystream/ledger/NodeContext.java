@@ -28,6 +28,7 @@ record NodeContext(
 
   /** A node stores a copy for each of its shards, and twice as many while another node is down. */
   int getMaxStoredShardCount() {
-    return (int) Math.min(cluster.getShardCount(), 4 * cluster.getSetting(ClusterSpec.SHARDS_PER_NODE));
+    return (int)
+        Math.min(cluster.getShardCount(), 4 * cluster.getSetting(ClusterSpec.SHARDS_PER_NODE));
   }
 }

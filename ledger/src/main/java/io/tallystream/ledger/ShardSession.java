@@ -220,9 +220,11 @@ final class ShardSession {
     archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
     rejects.addToStatus(status);
     long siteCount = auditTrail.getSiteCount();
-    if (siteCount * HEAP_BYTES_PER_SITE * context.node().getMaxStoredShardCount() > context.node().environment().getMaxHeapBytes() / 4) {
+    if (siteCount * HEAP_BYTES_PER_SITE * context.node().getMaxStoredShardCount()
+        > context.node().environment().getMaxHeapBytes() / 4) {
       status.setExcessiveSiteCount(siteCount);
-    } context.node().router().addToStatus(status);
+    }
+    context.node().router().addToStatus(status);
   }
 
   private void handlePublished() {

@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
@@ -147,5 +148,19 @@ class ContractTest {
       assertThat(ledger.commitOutput(candidate.build())).isEqualTo(COMMIT_STATUS_CHECKSUM_CONFLICT);
     }
     assertThat(ledger.fenceShard(0).getCommittedBatchesList()).containsOnly(0L);
+  }
+
+  @Test
+  void conflictEndsWhenALaterJobVersionIsPublished() {
+    ledger.publishThrough(1);
+    ledger.commitOutput(job.getOutput(1, 0).toBuilder().setOutputHash(5).build());
+    ledger.publishThrough(2);
+    assertThat(ledger.fenceShard(0).getConflict()).isNotEmpty();
+
+    ledger.commitBatch(3);
+    Manifest.Builder upgrade = job.getManifest(3).toBuilder();
+    upgrade.setHeader(
+        upgrade.getHeader().toBuilder().setJobVersion(JobVersion.newBuilder().setNumber(2)));
+    assertThat(ledger.sendPublish(0, upgrade.build()).getConflict()).isEmpty();
   }
 }

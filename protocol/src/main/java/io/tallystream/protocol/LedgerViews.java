@@ -1,7 +1,7 @@
 package io.tallystream.protocol;
 
-import io.tallystream.protocol.proto.LedgerProcess;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.LedgerProcess;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.ShardHolder;
 
@@ -37,7 +37,9 @@ public final class LedgerViews {
     if (holder.getViewNumber() <= getViewNumber(view, holder.getShardIndex())) {
       return view;
     }
-    return view.toBuilder().clearHolders().addAllHolders(
+    return view.toBuilder()
+        .clearHolders()
+        .addAllHolders(
             view.getHoldersList().stream()
                 .filter(other -> other.getShardIndex() != holder.getShardIndex())
                 .toList())
@@ -47,7 +49,10 @@ public final class LedgerViews {
 
   /** Returns the logged process of {@code nodeName}, whose start number is 0 if there is none. */
   public static LedgerProcess getProcess(LedgerView view, String nodeName) {
-    return view.getProcessesList().stream().filter(process -> process.getNode().equals(nodeName)).findAny().orElse(LedgerProcess.getDefaultInstance());
+    return view.getProcessesList().stream()
+        .filter(process -> process.getNode().equals(nodeName))
+        .findAny()
+        .orElse(LedgerProcess.getDefaultInstance());
   }
 
   /** Returns {@code view} with {@code process}, unless it has that start number or a later one. */
@@ -55,9 +60,14 @@ public final class LedgerViews {
     if (process.getStartNumber() <= getProcess(view, process.getNode()).getStartNumber()) {
       return view;
     }
-    return view.toBuilder().clearProcesses()
-        .addAllProcesses(view.getProcessesList().stream().filter(other -> !other.getNode().equals(process.getNode())).toList())
-        .addProcesses(process).build();
+    return view.toBuilder()
+        .clearProcesses()
+        .addAllProcesses(
+            view.getProcessesList().stream()
+                .filter(other -> !other.getNode().equals(process.getNode()))
+                .toList())
+        .addProcesses(process)
+        .build();
   }
 
   /** Returns the later holder of each shard, and the later process of each node. */

@@ -1,9 +1,5 @@
 package io.tallystream.simulation;
 
-import io.tallystream.protocol.proto.LedgerProcess;
-import io.tallystream.protocol.proto.LedgerProcessClaim;
-import io.tallystream.runtime.NodeRefusedException;
-import io.tallystream.protocol.proto.ShardStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.http.HttpResponse;
@@ -13,8 +9,12 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.LedgerProcess;
+import io.tallystream.protocol.proto.LedgerProcessClaim;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.ShardQuery;
+import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.runtime.NodeRefusedException;
 import io.tallystream.simulation.cluster.HttpExchange;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
@@ -230,9 +230,19 @@ class LedgerFailoverTest extends ScenarioTestBase {
 
     ShardStatus status = report.envelope().getShardStatus();
     LedgerProcess former = status.getProcessClaim().getProcess();
-    LedgerProcessClaim.Builder claim = LedgerProcessClaim.newBuilder().setReplacedStartNumber(former.getStartNumber())
-        .setProcess(former.toBuilder().setStartNumber(former.getStartNumber() + 1).setNonce(1));
-    cluster.getMessageFaults().deliverMessage(new Message(report.sender(), report.recipient(), Envelope.newBuilder().setShardStatus(status.toBuilder().setProcessClaim(claim)).build()));
+    LedgerProcessClaim.Builder claim =
+        LedgerProcessClaim.newBuilder()
+            .setReplacedStartNumber(former.getStartNumber())
+            .setProcess(former.toBuilder().setStartNumber(former.getStartNumber() + 1).setNonce(1));
+    cluster
+        .getMessageFaults()
+        .deliverMessage(
+            new Message(
+                report.sender(),
+                report.recipient(),
+                Envelope.newBuilder()
+                    .setShardStatus(status.toBuilder().setProcessClaim(claim))
+                    .build()));
     simulator.runFor(1_000);
     assertThat(readResource(node, "/v1/totals").status()).isEqualTo(503);
 
@@ -259,7 +269,9 @@ class LedgerFailoverTest extends ScenarioTestBase {
   @SeededTest
   void answersReadsOnOneSideOfABrokenLinkBetweenLedgerNodes(long seed) {
     startProtectedCluster(seed, 2);
-    ActiveFault partition = faults.separateHosts(List.of(getLedgerNode(0).getHost()), List.of(getLedgerNode(1).getHost()));
+    ActiveFault partition =
+        faults.separateHosts(
+            List.of(getLedgerNode(0).getHost()), List.of(getLedgerNode(1).getHost()));
     simulator.runFor(30_000);
 
     assertThat(readResource(getLedgerNode(0), "/v1/totals").status()).isEqualTo(200);

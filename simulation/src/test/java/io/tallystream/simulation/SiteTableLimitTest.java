@@ -1,9 +1,11 @@
 package io.tallystream.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class SiteTableLimitTest extends ScenarioTestBase {
   @Test
   void limitsOpeningsWhileTheSitesExceedTheirShareOfTheLedgersHeap() {

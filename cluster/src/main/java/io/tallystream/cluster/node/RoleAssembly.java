@@ -107,7 +107,8 @@ final class RoleAssembly {
     return () ->
         shard.isReadable()
             ? Optional.empty()
-            : Optional.of("the shard is not fenced by a leader or is catching up, or the coordinators or another shard's holder do not answer");
+            : Optional.of(
+                "the shard is not fenced by a leader or is catching up, or the coordinators or another shard's holder do not answer");
   }
 
   private static Sink.Factory createPostgresFactory(

@@ -142,7 +142,8 @@ public final class Metadata {
           membership = Members.replaceMembers(membership, List.of(entry.getWorkerChange()));
       case MEMBERSHIP -> applyMembership(entry.getMembership());
       case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
-case LEDGER_PROCESS -> ledgerView = LedgerViews.mergeProcess(ledgerView, entry.getLedgerProcess());
+      case LEDGER_PROCESS ->
+          ledgerView = LedgerViews.mergeProcess(ledgerView, entry.getLedgerProcess());
       case SHARD_HOLDER -> ledgerView = LedgerViews.mergeHolder(ledgerView, entry.getShardHolder());
       case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());
       case HOLD_END -> history.endHold(entry.getHoldEnd());

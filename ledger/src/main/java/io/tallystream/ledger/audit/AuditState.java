@@ -25,9 +25,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Every stream's accepted sequences and every site's counters as of one batch. It is also the
@@ -66,9 +64,10 @@ final class AuditState {
   private final long hashSalt;
   private final int maxRecentCount;
   private final Columns sites = new Columns(AuditSchemas.SITE_COUNTERS, 0);
-  
-/** Keys are salted, so that a sender cannot choose site ids that collide. */
-private final Long2IntMap siteRows = new Long2IntOpenHashMap();
+
+  /** Keys are salted, so that a sender cannot choose site ids that collide. */
+  private final Long2IntMap siteRows = new Long2IntOpenHashMap();
+
   private final LongSet correctingSites = new LongOpenHashSet();
   private final List<RejectFilter> dismissals = new ArrayList<>();
   private StreamDictionary dictionary;
@@ -185,7 +184,8 @@ private final Long2IntMap siteRows = new Long2IntOpenHashMap();
   }
 
   boolean hasReusedIds(long siteId) {
-    int row = siteRows.getOrDefault(siteId ^ hashSalt, -1); return row >= 0 && sites.getLong(CONFLICTS_FIELD, row) > 0;
+    int row = siteRows.getOrDefault(siteId ^ hashSalt, -1);
+    return row >= 0 && sites.getLong(CONFLICTS_FIELD, row) > 0;
   }
 
   /** Returns a batch after which no reject was corrected or dismissed. */
@@ -198,9 +198,11 @@ private final Long2IntMap siteRows = new Long2IntOpenHashMap();
     return processedCount;
   }
 
-  int getSiteCount() { return sites.getRowCount(); }
+  int getSiteCount() {
+    return sites.getRowCount();
+  }
 
-long getBatch() {
+  long getBatch() {
     return batch;
   }
 
@@ -385,7 +387,8 @@ long getBatch() {
   }
 
   private int findOrAddSite(long siteId) {
-    return siteRows.computeIfAbsent(siteId ^ hashSalt,
+    return siteRows.computeIfAbsent(
+        siteId ^ hashSalt,
         key -> {
           appendValues(sites, siteId, 0, 0, 0, 0, 0, 0, 0, 0);
           return sites.getRowCount() - 1;

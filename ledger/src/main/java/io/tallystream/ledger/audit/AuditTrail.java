@@ -52,7 +52,7 @@ public final class AuditTrail {
   private AuditState writerState;
   private AuditState readerState;
   private volatile int siteCount;
-private volatile HistoryMark publishedMark = HistoryMark.getDefaultInstance();
+  private volatile HistoryMark publishedMark = HistoryMark.getDefaultInstance();
 
   public AuditTrail(SinkSpec spec, Sink sink, AuditStore store, Options options) {
     this.spec = spec;
@@ -89,7 +89,8 @@ private volatile HistoryMark publishedMark = HistoryMark.getDefaultInstance();
       if (summary == null) {
         break;
       }
-      writerState.applySummary(summary, runs); siteCount = writerState.getSiteCount();
+      writerState.applySummary(summary, runs);
+      siteCount = writerState.getSiteCount();
       recentRunsByBatch.put(batch, RowCodec.encodeRows(runs));
       recentRunsByBatch.headMap(batch - CACHED_MANIFEST_COUNT, true).clear();
       if (batch == storedBatch + 1) {
@@ -257,7 +258,8 @@ private volatile HistoryMark publishedMark = HistoryMark.getDefaultInstance();
     long storedBatch = store.getPosition().getBatch();
     if (writerState.getBatch() != storedBatch) {
       rejects.discardCounts();
-      writerState = seekState(writerState, storedBatch); siteCount = writerState.getSiteCount();
+      writerState = seekState(writerState, storedBatch);
+      siteCount = writerState.getSiteCount();
     }
     return writerState;
   }

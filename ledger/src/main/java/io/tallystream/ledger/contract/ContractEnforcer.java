@@ -79,6 +79,12 @@ public final class ContractEnforcer {
   private String conflict = "";
   private long conflictBatch;
 
+  /** The latest batch whose outputs differed. A job version that starts later ends the conflict. */
+  private long differingBatch;
+
+  /** The job version of the published batch; the maximum until this start has published one. */
+  private long jobVersionNumber = Long.MAX_VALUE;
+
   /** The leader that fenced this start of the shard; empty until one has, and at a fork. */
   private String leader = "";
 
@@ -218,6 +224,10 @@ public final class ContractEnforcer {
     } else {
       metrics.rejectedRecords().add(sumNextTotals().getRejected());
     }
+    if (header.getJobVersion().getNumber() > jobVersionNumber && differingBatch < batch) {
+      conflict = "";
+    }
+    jobVersionNumber = header.getJobVersion().getNumber();
     chains.forEach(chain -> chain.publishCommits(batch));
     publishedBatch = batch;
     publishedPlanHash = header.getPlanHash();
@@ -361,6 +371,7 @@ public final class ContractEnforcer {
       PartitionChain chain = findChain(output.getPartition(), output.getBatch(), 1);
       CommitStatus status = chain.classifyOutput(output);
       if (status == COMMIT_STATUS_CHECKSUM_CONFLICT) {
+        differingBatch = Math.max(differingBatch, output.getBatch());
         throw new MalformedDataException(
             output.getBatch() > chain.getLastBatch()
                 ? "previous_hash differs from the committed predecessor's"

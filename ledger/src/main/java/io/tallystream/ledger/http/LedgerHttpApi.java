@@ -105,7 +105,8 @@ public final class LedgerHttpApi {
         .handleRequest(request, responder);
   }
 
-  private void handleStatus(HttpRequest request, HttpResponder responder) { startRead(this::prepareStatus, request, responder);
+  private void handleStatus(HttpRequest request, HttpResponder responder) {
+    startRead(this::prepareStatus, request, responder);
   }
 
   private void addAuditRoute(

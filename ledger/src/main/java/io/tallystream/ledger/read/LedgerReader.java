@@ -78,7 +78,6 @@ public final class LedgerReader {
     return spec;
   }
 
-  
   public void readStatus(Consumer<LedgerStatus> onSuccess, Consumer<ReadFailure> onFailure) {
     if (spec.shardCount() == 1) {
       queryStatus(onSuccess, onFailure);
@@ -131,7 +130,9 @@ public final class LedgerReader {
     // The counters are those of a node, which may hold several shards.
     Map<String, ShardProgress> progressByNode = new TreeMap<>();
     for (int index = 0; index < shards.size(); index++) {
-      if (shards.get(index).getViewNumber() < LedgerViews.getViewNumber(view, index) || shards.get(index).getStartNumber() < LedgerViews.getProcess(view, router.getHolderName(index)).getStartNumber()) {
+      if (shards.get(index).getViewNumber() < LedgerViews.getViewNumber(view, index)
+          || shards.get(index).getStartNumber()
+              < LedgerViews.getProcess(view, router.getHolderName(index)).getStartNumber()) {
         onFailure.accept(ReadFailure.createForShard(index, 0, QueryExecutor.UNAVAILABLE));
         return;
       }

@@ -1,8 +1,5 @@
 package io.tallystream.ledger.read;
 
-import io.tallystream.protocol.proto.Fence;
-import java.util.stream.IntStream;
-import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -10,11 +7,13 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.QueryRequest;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.protocol.transport.Requests.Deadline;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Sends queries to the holder of any shard, and serves those of the other ledger nodes. */
 public final class QueryRouter {
@@ -101,7 +101,8 @@ public final class QueryRouter {
       responder.sendFailure();
       return;
     }
-    servedQueryCount++; executeLocally(
+    servedQueryCount++;
+    executeLocally(
         query,
         result -> {
           servedQueryCount--;
@@ -126,7 +127,10 @@ public final class QueryRouter {
   /** Returns whether this node has lately reached the coordinators and every shard's holder. */
   public boolean isConnected() {
     List<String> silentPeers = views.listSilentPeers();
-    return views.hasRecentView() && IntStream.range(0, shardCount).mapToObj(this::getHolderName).noneMatch(silentPeers::contains);
+    return views.hasRecentView()
+        && IntStream.range(0, shardCount)
+            .mapToObj(this::getHolderName)
+            .noneMatch(silentPeers::contains);
   }
 
   /** See {@link ViewConfirmer#confirmView}. */
@@ -136,7 +140,15 @@ public final class QueryRouter {
 
   private void executeLocally(ShardQuery query, Consumer<ShardResult> onResult) {
     long startNumber = views.getProcessClaim().getProcess().getStartNumber();
-    localExecutor.accept(query, result -> onResult.accept(result.hasProgress() ? result.toBuilder().setProgress(result.getProgress().toBuilder().setStartNumber(startNumber)).build() : result));
+    localExecutor.accept(
+        query,
+        result ->
+            onResult.accept(
+                result.hasProgress()
+                    ? result.toBuilder()
+                        .setProgress(result.getProgress().toBuilder().setStartNumber(startNumber))
+                        .build()
+                    : result));
   }
 
   /** Returns the node that holds a shard in the last confirmed view. */

@@ -1,27 +1,26 @@
 package io.tallystream.ledger.read;
 
-import io.tallystream.protocol.proto.Fence;
-import io.tallystream.protocol.proto.LedgerProcessClaim;
-import java.util.Map;
-import java.util.stream.Stream;
-import io.tallystream.protocol.config.Timeouts;
-import java.util.TreeMap;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.LedgerProcessClaim;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.LedgerViewMessage;
-import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Asks a majority of the coordinators which nodes hold the shards. One round runs at a time, and
@@ -32,7 +31,7 @@ import java.util.function.Consumer;
  */
 final class ViewConfirmer {
   private static final long ROUND_TIMEOUT_MILLIS = 1_000;
- private static final long NEVER_MILLIS = Long.MIN_VALUE / 2;
+  private static final long NEVER_MILLIS = Long.MIN_VALUE / 2;
 
   private final NodeEnvironment environment;
   private final Messenger messenger;
@@ -58,10 +57,19 @@ final class ViewConfirmer {
 
   /** {@code onChanged} runs when a round has found another view than the previous one. */
   ViewConfirmer(
-      NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger, Runnable onChanged) {
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      String nodeName,
+      Messenger messenger,
+      Runnable onChanged) {
     this.nodeName = nodeName;
     identity = new ProcessIdentity(environment, nodeName);
-    cluster.getNodes(Role.LEDGER).forEach(node -> heardMillisByPeer.put(node.name(), environment.getEventLoop().getMonotonicMillis()));
+    cluster
+        .getNodes(Role.LEDGER)
+        .forEach(
+            node ->
+                heardMillisByPeer.put(
+                    node.name(), environment.getEventLoop().getMonotonicMillis()));
     heardMillisByPeer.remove(nodeName);
     this.environment = environment;
     this.messenger = messenger;
@@ -83,12 +91,16 @@ final class ViewConfirmer {
   }
 
   boolean hasRecentView() {
-    return environment.getEventLoop().getMonotonicMillis() - confirmedMillis < Timeouts.MAX_PAUSE_MILLIS;
+    return environment.getEventLoop().getMonotonicMillis() - confirmedMillis
+        < Timeouts.MAX_PAUSE_MILLIS;
   }
 
   List<String> listSilentPeers() {
     long minHeardMillis = environment.getEventLoop().getMonotonicMillis() - Timeouts.SETTLE_MILLIS;
-    return heardMillisByPeer.entrySet().stream().filter(peer -> peer.getValue() < minHeardMillis).map(Map.Entry::getKey).toList();
+    return heardMillisByPeer.entrySet().stream()
+        .filter(peer -> peer.getValue() < minHeardMillis)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void refreshView() {
@@ -131,7 +143,9 @@ final class ViewConfirmer {
     roundWaiters = nextWaiters;
     nextWaiters = new ArrayList<>();
     roundView = LedgerView.getDefaultInstance();
-    responders.clear(); provisionalResponders.clear(); respondingPeers.clear();
+    responders.clear();
+    provisionalResponders.clear();
+    respondingPeers.clear();
     requestId = environment.getRandom().nextLong() | 1;
     roundMillis = environment.getEventLoop().getMonotonicMillis();
     sendRequests();
@@ -154,12 +168,15 @@ final class ViewConfirmer {
 
   /** Another ledger node's message with the request id 0 is only a heartbeat. */
   private void handleMessage(String sender, LedgerViewMessage message) {
-    boolean fromPeer = heardMillisByPeer.replace(sender, environment.getEventLoop().getMonotonicMillis()) != null;
+    boolean fromPeer =
+        heardMillisByPeer.replace(sender, environment.getEventLoop().getMonotonicMillis()) != null;
     if (fromPeer && !message.hasView()) {
       if (message.getRequestId() != 0 && confirmedMillis != NEVER_MILLIS) {
         sendMessage(sender, message.toBuilder().setView(LedgerViews.mergeViews(view, fencedView)));
       }
-    } else if (!roundWaiters.isEmpty() && message.getRequestId() == requestId && (fromPeer || coordinatorNames.contains(sender))) {
+    } else if (!roundWaiters.isEmpty()
+        && message.getRequestId() == requestId
+        && (fromPeer || coordinatorNames.contains(sender))) {
       roundView = LedgerViews.mergeViews(roundView, message.getView());
       if (fromPeer) {
         respondingPeers.add(sender);
@@ -173,11 +190,14 @@ final class ViewConfirmer {
   }
 
   private void finishRoundIfConfirmed() {
-    long answerCount = Stream.concat(responders.stream(), provisionalResponders.stream()).distinct().count();
+    long answerCount =
+        Stream.concat(responders.stream(), provisionalResponders.stream()).distinct().count();
     if (2 * responders.size() > coordinatorNames.size()) {
       identity.handleLoggedProcess(LedgerViews.getProcess(roundView, nodeName));
       acceptView(roundView);
-    } else if (2 * answerCount > coordinatorNames.size() && confirmedMillis != NEVER_MILLIS && respondingPeers.size() == heardMillisByPeer.size()) {
+    } else if (2 * answerCount > coordinatorNames.size()
+        && confirmedMillis != NEVER_MILLIS
+        && respondingPeers.size() == heardMillisByPeer.size()) {
       acceptView(LedgerViews.mergeViews(LedgerViews.mergeViews(view, fencedView), roundView));
     }
   }

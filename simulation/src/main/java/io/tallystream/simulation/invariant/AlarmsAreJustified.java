@@ -79,7 +79,8 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
       String workerName = alarm.replaceFirst(".* is free on (\\S+) .*", "$1");
       return cluster.getNode(workerName).getHost().getDisk().wasCapacityLimited();
     }
-    if (alarm.startsWith("The link between") || alarm.contains("does not reach every other ledger")) {
+    if (alarm.startsWith("The link between")
+        || alarm.contains("does not reach every other ledger")) {
       // A node refuses the connections of a peer whose file disagrees.
       return hasOccurred(LINK_FAULTS) || cluster.hasHadFileError();
     }
@@ -120,7 +121,8 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
           .containsKey(CoordinatorSettings.MIN_ADMISSION_RATE.name());
     }
     if (alarm.contains("site ids may take")) {
-      return cluster.listNodes(Role.LEDGER).stream().anyMatch(node -> node.getHost().getMaxHeapBytes() < SimulatedHost.DEFAULT_HEAP_BYTES);
+      return cluster.listNodes(Role.LEDGER).stream()
+          .anyMatch(node -> node.getHost().getMaxHeapBytes() < SimulatedHost.DEFAULT_HEAP_BYTES);
     }
     if (alarm.startsWith("The unreleased plans")) {
       return cluster.listNodes(Role.COORDINATOR).stream()

@@ -1,16 +1,19 @@
 package io.tallystream.coordinator.leader.admission;
 
-import io.tallystream.protocol.AlarmType;
-import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.WorkerPoll;
 
 /** Reports the size of the id index, and passes the decisions of {@link IndexPolicy} on. */
 public final class IndexGuard {
-  private static final AlarmType SITE_TABLE_FULL = new AlarmType("site_table_full", "Stop the sender that invents site ids, raise -Xmx in jvm_options.ledger, and restart the ledger nodes one at a time.");
+  private static final AlarmType SITE_TABLE_FULL =
+      new AlarmType(
+          "site_table_full",
+          "Stop the sender that invents site ids, raise -Xmx in jvm_options.ledger, and restart the ledger nodes one at a time.");
 
   private final LeaderContext context;
   private final ClusterState state;
@@ -43,7 +46,11 @@ public final class IndexGuard {
     for (ShardView shard : state.shards.getShards()) {
       long siteCount = shard.getStatus().getExcessiveSiteCount();
       if (siteCount > 0) {
-        context.alarms.raiseAlarm(SITE_TABLE_FULL, shard.name, "The counters of %d site ids may take over a quarter of the heap of %s. Sites may open only a few streams and gaps.".formatted(siteCount, shard.name));
+        context.alarms.raiseAlarm(
+            SITE_TABLE_FULL,
+            shard.name,
+            "The counters of %d site ids may take over a quarter of the heap of %s. Sites may open only a few streams and gaps."
+                .formatted(siteCount, shard.name));
         decision = new IndexPolicy.Decision(1, decision.alarm());
       }
     }

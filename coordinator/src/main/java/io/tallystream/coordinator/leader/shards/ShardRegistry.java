@@ -1,8 +1,5 @@
 package io.tallystream.coordinator.leader.shards;
 
-import io.tallystream.protocol.proto.LedgerProcess;
-import io.tallystream.protocol.proto.LedgerProcessClaim;
-import io.tallystream.protocol.LedgerViews;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.history.ForkDetector;
 import io.tallystream.coordinator.leader.history.HistoryComparison;
@@ -12,12 +9,15 @@ import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.LedgerProcess;
+import io.tallystream.protocol.proto.LedgerProcessClaim;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -33,7 +33,8 @@ public final class ShardRegistry {
       new AlarmType(
           "ledger_copy_missing",
           "Start or replace the ledger nodes that are down, or wait until the copy has caught up.");
-  private static final AlarmType LINK_BROKEN = new AlarmType("ledger_link_broken", "Repair the network between the ledger nodes.");
+  private static final AlarmType LINK_BROKEN =
+      new AlarmType("ledger_link_broken", "Repair the network between the ledger nodes.");
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardRegistry.class);
 
   /** A single ledger node cannot fail over, so it needs fewer fences. */
@@ -92,7 +93,8 @@ public final class ShardRegistry {
 
   private void runRound() {
     boolean first = shards.getRequestNumber() == 0;
-    shards.startRound(); markIsolatedNodes();
+    shards.startRound();
+    markIsolatedNodes();
     for (ShardReplicas replicas : replicaSets) {
       if (!forks.isHalted()) {
         replicas.removeSurplusCopies().forEach(copy -> sendFence(copy, Fence.Role.DROPPED_COPY));
@@ -113,7 +115,11 @@ public final class ShardRegistry {
     shards.listReplicas().forEach(view -> view.setIsolated(isolatedNodes.contains(view.name)));
     for (String name : nodeNames) {
       if (isolatedNodes.contains(name)) {
-        context.alarms.raiseAlarm(LINK_BROKEN, name, "%s does not reach every other ledger node, so its shards move to their hot copies.".formatted(name));
+        context.alarms.raiseAlarm(
+            LINK_BROKEN,
+            name,
+            "%s does not reach every other ledger node, so its shards move to their hot copies."
+                .formatted(name));
       } else {
         context.alarms.clearAlarm(LINK_BROKEN, name);
       }
@@ -273,14 +279,16 @@ public final class ShardRegistry {
         Fence.newBuilder()
             .setEpoch(shards.getShards().get(shard.index).getEpoch(context.epoch))
             .setHolder(replicaSets.get(shard.index).getAssignment())
-            .setRole(role).setLoggedProcess(getLoggedProcess(shard.name))
+            .setRole(role)
+            .setLoggedProcess(getLoggedProcess(shard.name))
             .setLoggedBatch(context.metadata.getIntentBatch())
             .setRequestNumber(shards.takeRequestNumber());
     HistoryComparison comparison = forks.getComparison();
     // Without the nonce, a fence only asks for a status.
     if (forks.isForked()) {
       fence.setStartNonce(shard.getConfirmedNonce()).setForked(true);
-    } else if (shard.getStatus().getStartNonce() == shard.getConfirmedNonce() && shard.getStatus().getProcessClaim().getProcess().equals(fence.getLoggedProcess())
+    } else if (shard.getStatus().getStartNonce() == shard.getConfirmedNonce()
+        && shard.getStatus().getProcessClaim().getProcess().equals(fence.getLoggedProcess())
         && (shard.getStatus().getFenced() || forks.canFenceStartedShard())
         && comparison.compareShard(shard.name, shard.getStatus()).isEmpty()) {
       comparison.addAbandonCommands(

@@ -345,7 +345,8 @@ public final class ShardReplicas {
             ? MAX_FAILBACK_BACKOFF_SHIFT
             : Math.min(Math.max(0, failoverCount - 1), MAX_FAILBACK_BACKOFF_SHIFT);
     return copy == preferredCopy
-        && !copy.degraded && !copy.isolated
+        && !copy.degraded
+        && !copy.isolated
         && !copy.besideDegradedWorker
         && copy.currentRounds >= FAILBACK_ROUNDS << shift
         && isAnswering(copy)
