@@ -8,4 +8,6 @@ A block now also stores the span of each frame's event times, if any span exceed
 
 It costs block version 3, another pass over each frame's times, a few bytes per run in blocks with long frames, and one batch interval more before a stream is idle. A record that is misdated to the present still advances its stream, since it looks like a stream that has caught up.
 
-Tests: three cases of `StreamTimesTest`, and `ClockFaultsTest.followsTheSlowestStreamWithABatchIntervalAboveTheIdleTimeout`. The test of the lag limit had used a stream an hour ahead as its current one; that stream is now 5 s ahead.
+That first fix gave a site whose clock is over 10 s fast no stream at all. In an independent, model-run check of it, 16 of such a site's 40 ordered records were `late` after a short outage of its link. A run that is wholly ahead now keeps its stream active. A new stream starts at plan time, which its next current run replaces, and a stream follows plan time after an idle timeout of only such runs. Snapshots store that deadline. Such a stream delays windows by one idle timeout at its start.
+
+Tests: several cases of `StreamTimesTest`, and `ClockFaultsTest.followsTheSlowestStreamWithABatchIntervalAboveTheIdleTimeout`. In the test of the lag limit, a stream that is an hour ahead now makes the limit apply one idle timeout later.

@@ -18,6 +18,9 @@ import java.util.OptionalLong;
  * them: that of the slowest stream, unless that is more than a limit behind the others both in
  * event time and in expiry time. A backfill spans days of event time in minutes.
  *
+ * <p>A future-dated run keeps its stream active. It may be misdated, so it advances the stream to
+ * plan time only once all of the stream's runs have been future-dated for the idle timeout.
+ *
  * <p>The number of tracked streams is bounded. Those of a batch that find no room share one row
  * with the least of their times, which holds the watermark until it is idle. That can delay the
  * watermark, and never advances it.
@@ -51,12 +54,20 @@ public final class StreamTimes {
   private static final int STREAM_ID = 1;
   private static final int EVENT_TIME = 2;
   private static final int LAST_ACTIVE = 3;
+
+  /** The expiry time from which future-dated runs advance the stream. */
+  private static final int FUTURE_DEADLINE = 4;
+
+  /** The {@link #FUTURE_DEADLINE} of a stream whose last run was not future-dated. */
+  private static final long NO_DEADLINE = 0;
+
   private static final Schema SCHEMA =
       Schema.of(
           Field.ofInteger("site_id"),
           Field.ofInteger("stream_id"),
           Field.ofInteger("event_time"),
-          Field.ofInteger("last_active"));
+          Field.ofInteger("last_active"),
+          Field.ofInteger("future_deadline"));
 
   private final RowHashTable streams = new RowHashTable(SCHEMA, 2);
   private final Columns updates = new Columns(SCHEMA, 0);
@@ -75,7 +86,7 @@ public final class StreamTimes {
         Math.min(
             times.getLatestArrivalMillis() + EventTimeLimits.CLOCK_TOLERANCE_MILLIS,
             times.getMaxEventTimeMillis());
-    boolean hasFutureRun = false;
+    int futureRunCount = 0;
     for (int runIndex = 0; runIndex < acceptedRuns.getRunCount(); runIndex++) {
       long timeMillis = acceptedRuns.getMaxEventTime(runIndex);
       if (timeMillis > currentMillis) {
@@ -86,19 +97,21 @@ public final class StreamTimes {
       if (timeMillis == 0 || !EventTimeLimits.isValid(timeMillis, times)) {
         continue;
       }
+      long deadlineMillis = NO_DEADLINE;
       if (timeMillis > currentMillis) {
-        hasFutureRun = true;
-      } else {
-        addUpdate(
-            acceptedRuns.getSiteId(runIndex),
-            acceptedRuns.getStreamId(runIndex),
-            Math.min(timeMillis, cutTimeMillis),
-            times.getExpiryTimeMillis());
+        futureRunCount++;
+        deadlineMillis = times.getExpiryTimeMillis() + times.getIdleTimeoutMillis();
       }
+      addUpdate(
+          acceptedRuns.getSiteId(runIndex),
+          acceptedRuns.getStreamId(runIndex),
+          Math.min(timeMillis, cutTimeMillis),
+          times.getExpiryTimeMillis(),
+          deadlineMillis);
     }
-    if (updates.getRowCount() > 0) {
+    if (updates.getRowCount() > futureRunCount) {
       futureSinceMillis = OptionalLong.empty();
-    } else if (hasFutureRun) {
+    } else if (futureRunCount > 0) {
       addFutureBatch(cutTimeMillis, times);
     }
     if (streams.getRowCount() + updates.getRowCount() > MAX_STREAM_COUNT) {
@@ -156,7 +169,8 @@ public final class StreamTimes {
           .addSiteIds(rows.getLong(SITE_ID, row))
           .addStreamIds(rows.getLong(STREAM_ID, row))
           .addEventTimeMillis(rows.getLong(EVENT_TIME, row))
-          .addLastActiveMillis(rows.getLong(LAST_ACTIVE, row));
+          .addLastActiveMillis(rows.getLong(LAST_ACTIVE, row))
+          .addFutureDeadlineMillis(rows.getLong(FUTURE_DEADLINE, row));
     }
     samples.writeSnapshot(snapshot);
     futureSinceMillis.ifPresent(snapshot::setFutureSinceMillis);
@@ -166,7 +180,9 @@ public final class StreamTimes {
   /** Fills this empty table from {@code snapshot}. */
   public void readSnapshot(StreamTimesSnapshot snapshot) {
     int streamCount = snapshot.getSiteIdsCount();
+    boolean hasDeadlines = snapshot.getFutureDeadlineMillisCount() > 0;
     if (snapshot.getStreamIdsCount() != streamCount
+        || (hasDeadlines && snapshot.getFutureDeadlineMillisCount() != streamCount)
         || snapshot.getEventTimeMillisCount() != streamCount
         || snapshot.getLastActiveMillisCount() != streamCount) {
       throw new MalformedDataException(
@@ -177,7 +193,8 @@ public final class StreamTimes {
           snapshot.getSiteIds(index),
           snapshot.getStreamIds(index),
           snapshot.getEventTimeMillis(index),
-          snapshot.getLastActiveMillis(index));
+          snapshot.getLastActiveMillis(index),
+          hasDeadlines ? snapshot.getFutureDeadlineMillis(index) : NO_DEADLINE);
     }
     applyUpdates();
     samples.readSnapshot(snapshot);
@@ -216,12 +233,13 @@ public final class StreamTimes {
         >= times.getIdleTimeoutMillis();
   }
 
-  private void addUpdate(long siteId, long streamId, long eventTimeMillis, long activeMillis) {
+  private void addUpdate(long siteId, long streamId, long eventTimeMillis, long activeMillis, long deadlineMillis) {
     int index = updates.addRows(1);
     updates.setLong(SITE_ID, index, siteId);
     updates.setLong(STREAM_ID, index, streamId);
     updates.setLong(EVENT_TIME, index, eventTimeMillis);
     updates.setLong(LAST_ACTIVE, index, activeMillis);
+    updates.setLong(FUTURE_DEADLINE, index, deadlineMillis);
   }
 
   /** Gives the updates of the new streams that do not fit the key of their batch's shared row. */
@@ -251,15 +269,28 @@ public final class StreamTimes {
       int row = rowIndexes[index];
       long timeMillis = updates.getLong(EVENT_TIME, index);
       long previousMillis = rows.getLong(EVENT_TIME, row);
+      long activeMillis = updates.getLong(LAST_ACTIVE, index);
+      long deadlineMillis = updates.getLong(FUTURE_DEADLINE, index);
+      boolean followsFutureRun = rows.getLong(FUTURE_DEADLINE, row) != NO_DEADLINE;
+      if (followsFutureRun && deadlineMillis != NO_DEADLINE) {
+        deadlineMillis = rows.getLong(FUTURE_DEADLINE, row);
+      }
+      boolean showsProgress = deadlineMillis == NO_DEADLINE || activeMillis >= deadlineMillis;
 
-      boolean shared = updates.getLong(SITE_ID, index) == UNTRACKED_SITE_ID;
       // A new row has the time 0.
-      if (previousMillis == 0
-          || (shared ? timeMillis < previousMillis : timeMillis > previousMillis)) {
+      if (previousMillis == 0) {
+        rows.setLong(EVENT_TIME, row, timeMillis);
+      } else if (updates.getLong(SITE_ID, index) == UNTRACKED_SITE_ID) {
+        rows.setLong(EVENT_TIME, row, Math.min(previousMillis, timeMillis));
+      } else if (showsProgress && (followsFutureRun || timeMillis > previousMillis)) {
+        // After a future-dated run, previousMillis may be a plan time that no record has reached.
         rows.setLong(EVENT_TIME, row, timeMillis);
       }
-      rows.setLong(LAST_ACTIVE, row, updates.getLong(LAST_ACTIVE, index));
-      latestEventTimeMillis = Math.max(latestEventTimeMillis, timeMillis);
+      rows.setLong(LAST_ACTIVE, row, activeMillis);
+      rows.setLong(FUTURE_DEADLINE, row, deadlineMillis);
+      if (showsProgress) {
+        latestEventTimeMillis = Math.max(latestEventTimeMillis, timeMillis);
+      }
     }
   }
 }

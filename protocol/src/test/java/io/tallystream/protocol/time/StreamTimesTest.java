@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.BatchTimes;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamTimesTest {
@@ -32,15 +33,17 @@ class StreamTimesTest {
     assertThat(computeWatermark(restored, MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS - 5);
   }
 
-  @Test
-  void trailsByAtMostTheLimitOnceItHasPassedAndNeverPassesPlanTime() {
+  @ParameterizedTest
+  @CsvSource({"5000, 0", "3600000, 60000"})
+  void trailsByAtMostTheLimitOnceItHasPassedAndNeverPassesPlanTime(
+      long clockOffsetMillis, long expectedDelayMillis) {
     for (long elapsedMillis = 0;
         elapsedMillis <= 3 * HOUR_MILLIS;
         elapsedMillis += MINUTE_MILLIS / 2) {
       long nowMillis = NOW_MILLIS + elapsedMillis;
-      addBatchAt(elapsedMillis, nowMillis, nowMillis + 5_000, nowMillis - 5 * HOUR_MILLIS);
+      addBatchAt(elapsedMillis, nowMillis, nowMillis + clockOffsetMillis, nowMillis - 5 * HOUR_MILLIS);
       assertThat(nowMillis - computeWatermark(streams, elapsedMillis).timeMillis())
-          .isEqualTo(elapsedMillis < HOUR_MILLIS ? 5 * HOUR_MILLIS : HOUR_MILLIS);
+          .isEqualTo(elapsedMillis < HOUR_MILLIS + expectedDelayMillis ? 5 * HOUR_MILLIS : HOUR_MILLIS);
     }
     assertThat(streams.writeSnapshot().getSampleEventTimesCount()).isLessThanOrEqualTo(66);
   }
@@ -114,6 +117,48 @@ class StreamTimesTest {
   }
 
   @Test
+  void streamWithFastClockHoldsTheWatermarkUntilItIsIdle() {
+    addBatch(NOW_MILLIS, NOW_MILLIS, NOW_MILLIS + 15_000);
+    addBatchAt(30_000, NOW_MILLIS + 30_000, NOW_MILLIS + 30_000, NOW_MILLIS + 45_000);
+    addBatchAt(89_000, NOW_MILLIS + 89_000, NOW_MILLIS + 89_000);
+
+    assertThat(computeWatermark(streams, 89_999).timeMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(computeWatermark(streams, 90_000).timeMillis()).isEqualTo(NOW_MILLIS + 89_000);
+  }
+
+  @Test
+  void streamWithFastClockFollowsPlanTimeAfterTheIdleTimeoutAlsoAfterASnapshot() {
+    addBatch(NOW_MILLIS, NOW_MILLIS, NOW_MILLIS + 15_000);
+    addBatchAt(30_000, NOW_MILLIS + 30_000, NOW_MILLIS + 30_000, NOW_MILLIS + 45_000);
+    StreamTimes restored = new StreamTimes();
+    restored.readSnapshot(streams.writeSnapshot());
+
+    long nowMillis = NOW_MILLIS + MINUTE_MILLIS;
+    restored.addBatch(
+        nowMillis, createTimes(MINUTE_MILLIS, nowMillis), createRuns(nowMillis, nowMillis + 15_000));
+
+    assertThat(computeWatermark(restored, MINUTE_MILLIS).timeMillis()).isEqualTo(nowMillis);
+  }
+
+  @Test
+  void followsSlowStreamWhoseFirstRecordWasMisdated() {
+    addBatch(NOW_MILLIS, NOW_MILLIS, NOW_MILLIS + HOUR_MILLIS);
+    addBatch(NOW_MILLIS, NOW_MILLIS, NOW_MILLIS - 20 * MINUTE_MILLIS);
+
+    assertThat(computeWatermark(streams, 0).timeMillis())
+        .isEqualTo(NOW_MILLIS - 20 * MINUTE_MILLIS);
+  }
+
+  @Test
+  void readsSnapshotWithoutFutureDeadlines() {
+    addBatch(NOW_MILLIS, NOW_MILLIS - 5, NOW_MILLIS - 9);
+    StreamTimes restored = new StreamTimes();
+    restored.readSnapshot(streams.writeSnapshot().toBuilder().clearFutureDeadlineMillis().build());
+
+    assertThat(restored.writeSnapshot()).isEqualTo(streams.writeSnapshot());
+  }
+
+  @Test
   void forgetsTimesAfterAResetPlanTime() {
     addBatch(2 * NOW_MILLIS, 2 * NOW_MILLIS);
     addBatch(NOW_MILLIS, NOW_MILLIS - 1);
@@ -144,11 +189,16 @@ class StreamTimesTest {
   }
 
   private void addBatchAt(long expiryTimeMillis, long planTimeMillis, long... eventTimes) {
+    streams.addBatch(
+        planTimeMillis, createTimes(expiryTimeMillis, planTimeMillis), createRuns(eventTimes));
+  }
+
+  private static RunList createRuns(long... eventTimes) {
     RunList runs = new RunList();
     for (int siteId = 0; siteId < eventTimes.length; siteId++) {
       runs.addRun(siteId, 0, 0, 1, eventTimes[siteId]);
     }
-    streams.addBatch(planTimeMillis, createTimes(expiryTimeMillis, planTimeMillis), runs);
+    return runs;
   }
 
   private static BatchTimes createTimes(long expiryTimeMillis, long planTimeMillis) {
