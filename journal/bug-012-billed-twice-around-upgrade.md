@@ -6,4 +6,6 @@ A file that 0.1 had begun kept its stream only while its first rows were unchang
 
 `send --assign-ids` asked the id index, which lacks acknowledged records that are not planned yet. It now waits until all earlier input is planned. That costs about two batch intervals per send, and the command fails while planning stands still. `AssignedIdsIT` shows it.
 
+An independent, model-run check found that this wait never ended with one worker down and another restarted, because it used the watermark's [distrust of restarted workers](bug-001-silent-worker-removed.md). For `send`, the leader now assumes that their disks are intact; the watermark, removals and Kafka's offsets do not. A file is therefore not recognized while it is unplanned, one copy is lost and the other is unreachable. See `UnreportedInputTest.reportsPlannedInputToSendersAfterRestartBesideStoppedWorker`.
+
 The `tally` of 0.1 derives other ids for files and corrections, and the cluster cannot tell them from a user's. `cluster.conf` now has `format_version`, which earlier releases refuse as unknown, and `cluster start` adds it. A copy of the file without that key still lets an old `tally` bill twice. See `ClusterConfigTest.addsFormatVersionOnceAndRefusesALaterOne`.

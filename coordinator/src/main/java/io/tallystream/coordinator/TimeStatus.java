@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param clockMillis the time on which a majority of the coordinators' clocks agree, if any
  * @param workerClockMillis the time of most workers' clocks, if it contradicts both of these
  * @param watermarkMillis the latest batch's watermark, if it has one
- * @param planningDelayMillis all input that was acknowledged longer ago is planned; null if unknown
+ * @param planningDelayMillis all input that was acknowledged longer ago is planned, unless a
+ *     reachable worker has lost its copy and the other is unreachable; null if unknown
  * @param watermarkHeldBy the stream or backlog that keeps the watermark back; empty if none does
  */
 public record TimeStatus(

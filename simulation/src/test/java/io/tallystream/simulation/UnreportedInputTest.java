@@ -2,6 +2,8 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
@@ -93,6 +95,24 @@ class UnreportedInputTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void reportsPlannedInputToSendersAfterRestartBesideStoppedWorker(long seed) {
+    startSixWorkers(seed);
+    ActiveFault outage = faults.killNodes(List.of(getWorker(4)));
+    ActiveFault restart = faults.killNodes(List.of(getWorker(1)));
+    simulator.runFor(20_000);
+    assertThat(getStatusPlanningDelayMillis()).isGreaterThan(15_000);
+
+    restart.endFault();
+    waitForAlarm("may exist only");
+
+    run.waitUntil("a short planning delay", () -> getStatusPlanningDelayMillis() < 5_000);
+    long sourceDelayMillis = getLeader().callCoordinator(Coordinator::getPlanningDelayMillis);
+    assertThat(sourceDelayMillis).isGreaterThan(15_000);
+    outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
   void stopsExpiryTimeWhileOneOfTwoDomainsIsDown(long seed) {
     startIdleCluster(seed);
     assertExpiryTimeStopsDuring(faults.killNodes(List.of(getWorker(1))));
@@ -106,6 +126,13 @@ class UnreportedInputTest extends ScenarioTestBase {
     disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes()));
     assertExpiryTimeStopsDuring(
         () -> disks.forEach(disk -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES)));
+  }
+
+  private long getStatusPlanningDelayMillis() {
+    return getLeader()
+        .callCoordinator(Coordinator::findTimeStatus)
+        .map(TimeStatus::planningDelayMillis)
+        .orElse(Long.MAX_VALUE);
   }
 
   /** A block that a fault leaves with one copy would stop expiry time as a backlog. */

@@ -233,7 +233,8 @@ public final class StreamTimes {
         >= times.getIdleTimeoutMillis();
   }
 
-  private void addUpdate(long siteId, long streamId, long eventTimeMillis, long activeMillis, long deadlineMillis) {
+  private void addUpdate(
+      long siteId, long streamId, long eventTimeMillis, long activeMillis, long deadlineMillis) {
     int index = updates.addRows(1);
     updates.setLong(SITE_ID, index, siteId);
     updates.setLong(STREAM_ID, index, streamId);

@@ -41,9 +41,11 @@ class StreamTimesTest {
         elapsedMillis <= 3 * HOUR_MILLIS;
         elapsedMillis += MINUTE_MILLIS / 2) {
       long nowMillis = NOW_MILLIS + elapsedMillis;
-      addBatchAt(elapsedMillis, nowMillis, nowMillis + clockOffsetMillis, nowMillis - 5 * HOUR_MILLIS);
+      addBatchAt(
+          elapsedMillis, nowMillis, nowMillis + clockOffsetMillis, nowMillis - 5 * HOUR_MILLIS);
       assertThat(nowMillis - computeWatermark(streams, elapsedMillis).timeMillis())
-          .isEqualTo(elapsedMillis < HOUR_MILLIS + expectedDelayMillis ? 5 * HOUR_MILLIS : HOUR_MILLIS);
+          .isEqualTo(
+              elapsedMillis < HOUR_MILLIS + expectedDelayMillis ? 5 * HOUR_MILLIS : HOUR_MILLIS);
     }
     assertThat(streams.writeSnapshot().getSampleEventTimesCount()).isLessThanOrEqualTo(66);
   }
@@ -135,7 +137,9 @@ class StreamTimesTest {
 
     long nowMillis = NOW_MILLIS + MINUTE_MILLIS;
     restored.addBatch(
-        nowMillis, createTimes(MINUTE_MILLIS, nowMillis), createRuns(nowMillis, nowMillis + 15_000));
+        nowMillis,
+        createTimes(MINUTE_MILLIS, nowMillis),
+        createRuns(nowMillis, nowMillis + 15_000));
 
     assertThat(computeWatermark(restored, MINUTE_MILLIS).timeMillis()).isEqualTo(nowMillis);
   }

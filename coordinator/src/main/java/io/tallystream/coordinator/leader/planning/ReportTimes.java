@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** How recent each worker's inventory is, on the leader's monotonic clock. */
 final class ReportTimes {
@@ -40,6 +41,12 @@ final class ReportTimes {
    * a worker of another domain may have lost its copy.
    */
   OptionalLong findReportedUntilMillis(Collection<WorkerView> workers, int durableDomainCount) {
+    return findReportedUntilMillis(workers, durableDomainCount, WorkerView::isReconciled);
+  }
+
+  /** As above, where {@code hasIntactDisk} selects the workers that have lost no copy. */
+  OptionalLong findReportedUntilMillis(
+      Collection<WorkerView> workers, int durableDomainCount, Predicate<WorkerView> hasIntactDisk) {
     Map<String, Long> timesByDomain = new HashMap<>();
     for (WorkerView worker : workers) {
       long reportedMillis = updateProgress(worker).reportedMillis;
@@ -56,7 +63,7 @@ final class ReportTimes {
     String slowestDomain = times.get(0).getKey();
     boolean othersHaveCopies =
         workers.stream()
-            .allMatch(worker -> worker.isReconciled() || worker.domain.equals(slowestDomain));
+            .allMatch(worker -> hasIntactDisk.test(worker) || worker.domain.equals(slowestDomain));
     long timeMillis =
         times.get(othersHaveCopies ? Math.min(durableDomainCount, times.size()) - 1 : 0).getValue();
     return timeMillis == NEVER ? OptionalLong.empty() : OptionalLong.of(timeMillis);

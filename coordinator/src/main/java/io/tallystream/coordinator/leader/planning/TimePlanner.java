@@ -52,6 +52,10 @@ public final class TimePlanner {
   private final PlanClock clock;
   private final WorkerClocks workerClocks;
   private final InputProgress progress;
+
+  /** Assumes that no restarted worker has lost blocks, so a restart does not block senders. */
+  private final InputProgress senderProgress;
+
   private final SourceBacklogs sources;
   private final ReportTimes reportTimes = new ReportTimes();
   private OptionalLong firstExpiryTimeMillis = OptionalLong.empty();
@@ -68,6 +72,7 @@ public final class TimePlanner {
     clock = new PlanClock(nodeName, coordinatorCount, context.epoch, steadyTime, nowMillis);
     workerClocks = new WorkerClocks(context, state);
     progress = new InputProgress(context.cluster.batchIntervalMillis(), nowMillis);
+    senderProgress = new InputProgress(context.cluster.batchIntervalMillis(), nowMillis);
     sources =
         new SourceBacklogs(context.metadata.getLastHeader().getTimes().getHasSources(), nowMillis);
   }
@@ -207,7 +212,7 @@ public final class TimePlanner {
     PlanClock.Reading reading = readClock();
     BatchHeader header = context.metadata.getLastHeader();
     OptionalLong workerMillis = workerClocks.findDifferingMillis();
-    OptionalLong waitMillis = progress.findWaitMillis(context.getMonotonicMillis());
+    OptionalLong waitMillis = senderProgress.findWaitMillis(context.getMonotonicMillis());
     return new TimeStatus(
         reading.planTimeMillis(),
         reading.agreedMillis().isPresent() ? reading.agreedMillis().getAsLong() : null,
@@ -261,6 +266,11 @@ public final class TimePlanner {
             new InputProgress.Unplanned(spans.get(0).start(), spans.get(spans.size() - 1).end()));
       }
     }
+    senderProgress.startAllocation(
+        nowMillis,
+        unplanned,
+        reportTimes.findReportedUntilMillis(
+            state.workers.getWorkers(), durableDomainCount, worker -> true));
     progress.startAllocation(
         nowMillis,
         unplanned,
