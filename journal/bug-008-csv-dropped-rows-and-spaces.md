@@ -6,4 +6,6 @@ Titles are now checked under every delimiter, and the rebuilt row loses its empt
 
 The header search also used U+FFFF as a quote that never occurs, so a value that began with it threw an unhandled exception. It now uses a low surrogate, with which no decoded value starts.
 
-`CsvRowReaderTest` shows each case.
+Trimming also changed a value with a space before its opening quote, which 0.1 had read with its quotes. A reading of the fix found that such a file of 0.1 got new ids from `--assign-ids`, and would be billed again. A second parser with the earlier settings now supplies the values for that hash. It parses a file with strings twice, but only for a cluster that has files of 0.1.
+
+`CsvRowReaderTest` and `PaddedQuotesTest` show each case.

@@ -2,6 +2,7 @@ package io.tallystream.formats;
 
 import io.tallystream.api.data.Columns;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class ContentHash {
   ContentHash(LongSet knownSiteIds, RowReader reader) {
     this.knownSiteIds = knownSiteIds;
     this.reader = reader;
+    reader.startTrackingPadding();
   }
 
   /** Returns the identity of a source that the user has named. */
@@ -56,12 +58,13 @@ public final class ContentHash {
   }
 
   /** Adds the reader's latest row. */
-  void addRow(Columns rows, int rowIndex) {
+  void addRow(Columns rows, int rowIndex) throws IOException {
     rowDigest.addRow(rows, rowIndex);
     StreamIdentity rowIdentity = parseIdentity(rowDigest.finishHash());
     sampleRow(rowIdentity.siteId());
     rowCount++;
     if (rowCount > 1 && knownSiteIds.isEmpty()) {
+      reader.stopTrackingPadding();
       return;
     }
     paddedPrefixDigest.addRow(rows, rowIndex, reader::findPaddedString);

@@ -10,9 +10,9 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import java.io.ByteArrayInputStream;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -88,31 +88,19 @@ record CsvHeader(
 
   private static CsvRecord readRow(byte[] prefix, char delimiter, long lineNumber) {
     try {
-      return parseRow(createParserBuilder(delimiter), prefix, lineNumber).orElseThrow();
+      CsvReader<CsvRecord> parser =
+          createParserBuilder(delimiter).ofCsvRecord(new ByteArrayInputStream(prefix));
+      parser.skipLines((int) lineNumber - 1);
+      return parser.stream().findFirst().orElseThrow();
     } catch (CsvParseException invalid) {
       throw createLineError(lineNumber, "invalid CSV: the header has a misplaced quote");
     }
   }
 
-  /** Returns a row's values as earlier releases read them, with a quote after padding as text. */
-  List<String> readPaddedValues(byte[] prefix, long rowLineNumber) {
-    try {
-      return parseRow(
-              createParserBuilder(delimiter).trimWhitespacesAroundQuotes(false),
-              prefix,
-              rowLineNumber)
-          .map(CsvRecord::getFields)
-          .orElse(List.of());
-    } catch (CsvParseException invalidOrBeyondPrefix) {
-      return List.of();
-    }
-  }
-
-  private static Optional<CsvRecord> parseRow(
-      CsvReader.CsvReaderBuilder builder, byte[] prefix, long lineNumber) {
-    CsvReader<CsvRecord> parser = builder.ofCsvRecord(new ByteArrayInputStream(prefix));
+  /** Returns the rows of {@code parser} from the header on. A title need not be valid CSV. */
+  <T> Iterator<T> skipTitleRows(CsvReader<T> parser) {
     parser.skipLines((int) lineNumber - 1);
-    return parser.stream().findFirst();
+    return parser.iterator();
   }
 
   private static List<CsvRecord> readLeadingRows(byte[] prefix, char delimiter) {

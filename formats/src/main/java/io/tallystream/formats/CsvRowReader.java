@@ -5,7 +5,6 @@ import static io.tallystream.formats.FieldNames.createLineError;
 
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.RecordType;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
@@ -18,7 +17,6 @@ import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,36 +28,55 @@ final class CsvRowReader implements RowReader {
   private final CsvHeader header;
   private final int[] absentFields;
   private final RowBuffer row;
-  private final Iterator<RowBuffer> rows;
-  private final byte[] prefix;
-  private long rowCount;
+  private InputStream content;
+  private @Nullable Iterator<RowBuffer> rows;
+  private @Nullable UntrimmedCsvReader untrimmedReader;
 
   CsvRowReader(InputStream input, FieldNames names) throws IOException {
     this.names = names;
     schema = names.getSchema();
-    prefix = input.readNBytes(CsvHeader.SEARCH_BYTES);
+    byte[] prefix = input.readNBytes(CsvHeader.SEARCH_BYTES);
     header = CsvHeader.findHeader(prefix, names);
     absentFields =
         IntStream.range(0, schema.getFieldCount())
             .filter(field -> Arrays.stream(header.fieldIndexes()).noneMatch(each -> each == field))
             .toArray();
     row = new RowBuffer(header);
-    CsvReader<RowBuffer> parser =
-        CsvHeader.createParserBuilder(header.delimiter())
-            .build(row, new SequenceInputStream(new ByteArrayInputStream(prefix), input));
-    // A title need not be valid CSV.
-    parser.skipLines((int) header.lineNumber() - 1);
-    rows = parser.iterator();
+    content = new SequenceInputStream(new ByteArrayInputStream(prefix), input);
+  }
+
+  @Override
+  public void startTrackingPadding() {
+    if (schema.fields().stream().anyMatch(field -> field.type() == FieldType.STRING)) {
+      InputTee tee = new InputTee(content);
+      content = tee.getFirstBranch();
+      untrimmedReader = new UntrimmedCsvReader(tee.getSecondBranch(), header);
+    }
+  }
+
+  @Override
+  public void stopTrackingPadding() throws IOException {
+    if (untrimmedReader != null) {
+      untrimmedReader.stopReading();
+      untrimmedReader = null;
+    }
   }
 
   @Override
   public boolean readRow(Columns target) throws IOException {
     try {
+      if (rows == null) {
+        rows =
+            header.skipTitleRows(
+                CsvHeader.createParserBuilder(header.delimiter()).build(row, content));
+      }
       while (rows.hasNext()) {
         rows.next();
+        if (untrimmedReader != null) {
+          untrimmedReader.advanceToLine(row.lineNumber);
+        }
         if (row.lineNumber > header.lineNumber() && row.valueColumnCount > 0) {
           parseRow(target);
-          rowCount++;
           return true;
         }
       }
@@ -84,12 +101,10 @@ final class CsvRowReader implements RowReader {
 
   @Override
   public @Nullable String findPaddedString(int fieldIndex) {
-    List<String> values =
-        rowCount == 1 ? header.readPaddedValues(prefix, row.lineNumber) : List.of();
     for (int columnIndex = 0; columnIndex < header.namedColumnCount(); columnIndex++) {
       if (header.fieldIndexes()[columnIndex] == fieldIndex) {
-        if (row.quotedColumns[columnIndex] && values.size() == row.columnCount) {
-          return values.get(columnIndex);
+        if (row.quotedColumns[columnIndex] && untrimmedReader != null) {
+          return untrimmedReader.findValue(row.lineNumber, columnIndex);
         }
         return hasRemovablePadding(columnIndex) ? row.getValue(columnIndex) : null;
       }

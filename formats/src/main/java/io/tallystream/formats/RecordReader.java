@@ -132,7 +132,7 @@ public final class RecordReader {
     return new Lines(rows, lineNumbers);
   }
 
-  private void handleMissingId(Columns rows, int rowIndex) {
+  private void handleMissingId(Columns rows, int rowIndex) throws IOException {
     if (contentHash == null) {
       String missingNames =
           IntStream.rangeClosed(siteField, sequenceField)

@@ -19,6 +19,12 @@ public interface RowReader {
   /** Returns the physical line, from 1, on which the latest row started. */
   long getLineNumber();
 
+  /** Enables {@link #findPaddedString}. It must be called before the first row is read. */
+  default void startTrackingPadding() {}
+
+  /** Disables {@link #findPaddedString}, and so avoids its cost for the remaining rows. */
+  default void stopTrackingPadding() throws IOException {}
+
   /** Returns a string of the latest row with its padding, or null if none was removed. */
   default @Nullable String findPaddedString(int fieldIndex) {
     return null;
