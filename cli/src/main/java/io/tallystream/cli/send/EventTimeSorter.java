@@ -29,12 +29,22 @@ final class EventTimeSorter implements Closeable {
   /** Fewer consecutive records than this that are dated ahead do not delay the ones after them. */
   private static final int LOOKAHEAD_ROW_COUNT = 16;
 
+  /**
+   * Limits the runs that reordering within streams adds to a file. Each may open a sequence gap,
+   * which counts toward {@code max_site_openings_per_hour}.
+   */
+  private static final int MAX_EXTRA_RUN_COUNT = 40_000;
+
+  private static final int BASE_EXTRA_RUN_COUNT = 16;
+  private static final int MIN_ROWS_PER_EXTRA_RUN = 256;
+
   private final ChunkSpool source;
   private final ChunkSpool parts;
   private final int timeField;
   private final int bucketRowCount;
   private final long nowMillis;
   private final NavigableMap<Integer, LongArrayFIFOQueue> partPositionsByBucket = new TreeMap<>();
+  private int remainingExtraRunCount = MAX_EXTRA_RUN_COUNT;
 
   /** The schema of {@code source} must have an event time. */
   EventTimeSorter(ChunkSpool source, int bucketRowCount, long nowMillis) throws IOException {
@@ -99,9 +109,10 @@ final class EventTimeSorter implements Closeable {
     LongArrayList samples = new LongArrayList();
     source.restartReading();
     while (source.hasNextChunk()) {
-      for (long key : computeSortKeys(source.readChunk())) {
+      Columns records = source.readChunk().records();
+      for (int row = 0; row < records.getRowCount(); row++) {
         if (random.nextInt(sampleInterval) == 0) {
-          samples.add(key);
+          samples.add(Math.min(records.getLong(timeField, row), nowMillis));
         }
       }
     }
@@ -119,7 +130,7 @@ final class EventTimeSorter implements Closeable {
   }
 
   private Map<Integer, List<Run>> splitRuns(Chunk chunk, long[] boundaries) {
-    long[] keys = computeSortKeys(chunk);
+    long[] keys = computeSortKeys(chunk, boundaries);
     Map<Integer, List<Run>> runsByBucket = new TreeMap<>();
     for (Run run : chunk.runs()) {
       int endRow = run.firstRow() + run.rowCount();
@@ -144,12 +155,8 @@ final class EventTimeSorter implements Closeable {
     return runsByBucket;
   }
 
-  /**
-   * Returns each row's event time, smoothed so that it never falls within a stream. Sorting by the
-   * time itself would cut a stream with jitter into many frames and gaps. Rows in the future go
-   * last.
-   */
-  private long[] computeSortKeys(Chunk chunk) {
+  /** Returns the time at which to send each row. Rows in the future go last. */
+  private long[] computeSortKeys(Chunk chunk, long[] boundaries) {
     long[] times = chunk.records().getColumn(timeField);
     long[] keys = new long[chunk.records().getRowCount()];
     List<Run> runs = chunk.runs();
@@ -161,21 +168,93 @@ final class EventTimeSorter implements Closeable {
           && runs.get(runIndex + 1).streamId() == run.streamId()) {
         continue;
       }
-      int endRow = run.firstRow() + run.rowCount();
-      long key = Long.MIN_VALUE;
-      for (int row = runs.get(firstRunIndex).firstRow(); row < endRow; row++) {
-        long leastMillis = times[row];
-        for (int next = row + 1; next < Math.min(endRow, row + LOOKAHEAD_ROW_COUNT); next++) {
-          leastMillis = Math.min(leastMillis, times[next]);
-        }
-        if (leastMillis <= nowMillis) {
-          key = Math.max(key, leastMillis);
-        }
-        keys[row] = leastMillis <= nowMillis ? key : nowMillis;
-      }
+      int firstRow = runs.get(firstRunIndex).firstRow();
+      long[] streamTimes = Arrays.copyOfRange(times, firstRow, run.firstRow() + run.rowCount());
+      long[] streamKeys = selectStreamKeys(streamTimes, boundaries);
+      System.arraycopy(streamKeys, 0, keys, firstRow, streamKeys.length);
       firstRunIndex = runIndex + 1;
     }
     return keys;
+  }
+
+  /**
+   * Returns the keys closest to one stream's {@code times} that fit its share of {@link
+   * #MAX_EXTRA_RUN_COUNT}. The times themselves would cut a stream with jitter into many runs.
+   */
+  private long[] selectStreamKeys(long[] times, long[] boundaries) {
+    long[] monotonicKeys = computeMonotonicKeys(times);
+    double maxErrorMillis = 0;
+    for (int row = 0; row < times.length; row++) {
+      double errorMillis = (double) Math.min(times[row], nowMillis) - (double) monotonicKeys[row];
+      maxErrorMillis = Math.max(maxErrorMillis, Math.abs(errorMillis));
+    }
+    int monotonicRunCount = countRuns(monotonicKeys, boundaries);
+    // Half of the limit is shared by row count, and the other half covers the base allowances.
+    long rowsPerExtraRun =
+        Math.max(MIN_ROWS_PER_EXTRA_RUN, 2 * source.getRecordCount() / MAX_EXTRA_RUN_COUNT);
+    long allowedRunCount =
+        Math.min(remainingExtraRunCount, BASE_EXTRA_RUN_COUNT + times.length / rowsPerExtraRun);
+    for (double toleranceMillis = 0;
+        toleranceMillis < maxErrorMillis / 2;
+        toleranceMillis = Math.max(16, 2 * toleranceMillis)) {
+      long[] keys = computeKeysWithinTolerance(times, (long) toleranceMillis);
+      int extraRunCount = Math.max(0, countRuns(keys, boundaries) - monotonicRunCount);
+      if (extraRunCount <= allowedRunCount) {
+        remainingExtraRunCount -= extraRunCount;
+        return keys;
+      }
+    }
+    return monotonicKeys;
+  }
+
+  /**
+   * Returns the running maximum, which restarts at a time over {@code toleranceMillis} below it.
+   */
+  private long[] computeKeysWithinTolerance(long[] times, long toleranceMillis) {
+    long[] keys = new long[times.length];
+    long key = Long.MIN_VALUE;
+    for (int row = 0; row < times.length; row++) {
+      if (times[row] <= nowMillis && (times[row] > key || key - times[row] > toleranceMillis)) {
+        key = times[row];
+      }
+      keys[row] = times[row] <= nowMillis ? key : nowMillis;
+    }
+    return keys;
+  }
+
+  /**
+   * Returns {@code times}, smoothed so that they never fall. No key exceeds the time of the same
+   * rank, so that rows that are dated ahead do not delay all rows after them.
+   */
+  private long[] computeMonotonicKeys(long[] times) {
+    long[] sortedTimes = times.clone();
+    Arrays.sort(sortedTimes);
+    long[] keys = new long[times.length];
+    long key = Long.MIN_VALUE;
+    for (int row = 0; row < times.length; row++) {
+      long leastMillis = times[row];
+      for (int next = row + 1; next < Math.min(times.length, row + LOOKAHEAD_ROW_COUNT); next++) {
+        leastMillis = Math.min(leastMillis, times[next]);
+      }
+      if (leastMillis <= nowMillis) {
+        key = Math.max(key, Math.min(leastMillis, sortedTimes[row]));
+      }
+      keys[row] = leastMillis <= nowMillis ? key : nowMillis;
+    }
+    return keys;
+  }
+
+  private static int countRuns(long[] keys, long[] boundaries) {
+    int runCount = 0;
+    int previousBucket = -1;
+    for (long key : keys) {
+      int bucket = findBucket(boundaries, key);
+      if (bucket != previousBucket) {
+        runCount++;
+      }
+      previousBucket = bucket;
+    }
+    return runCount;
   }
 
   private static int findBucket(long[] boundaries, long key) {

@@ -13,7 +13,9 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,45 +25,93 @@ class EventTimeSorterTest {
 
   /** Three sites follow each other with the times 0 to 999, except for one misdated record. */
   @ParameterizedTest
-  @ValueSource(longs = {100, 900, 1_000_000})
-  void noChunkPrecedesTheTimesOfAnEarlierOne(long misdatedMillis) throws IOException {
+  @ValueSource(ints = {100, 900, 1_000_000})
+  void noChunkPrecedesTheTimesOfAnEarlierOne(int misdatedMillis) throws IOException {
+    List<Long> indexes = new ArrayList<>();
+    long latestMillis = 0;
+    for (Chunk chunk : sortRows(1_000, index -> index == 100 ? misdatedMillis : index % 1_000)) {
+      long watermarkMillis = latestMillis;
+      for (Run run : chunk.runs()) {
+        for (int offset = 0; offset < run.rowCount(); offset++) {
+          long index = chunk.records().getLong(1, run.firstRow() + offset);
+          assertThat(run.siteId() * 1_000 + run.firstSequence() + offset).isEqualTo(index);
+          long timeMillis = index == 100 ? misdatedMillis : index % 1_000;
+          assertThat(timeMillis).isGreaterThanOrEqualTo(watermarkMillis);
+          latestMillis = Math.max(latestMillis, timeMillis);
+          indexes.add(index);
+        }
+      }
+    }
+    assertThat(indexes.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, 3_000).boxed().toList());
+  }
+
+  /** A row may be sent early by the jitter, and another one late by it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void consecutiveMisdatedRowsDoNotDelayTheirStream(int jitterMillis) throws IOException {
+    List<Chunk> chunks =
+        sortRows(
+            1_000,
+            index ->
+                index >= 100 && index < 120 ? 1_900 : index % 1_000 + index % 2 * jitterMillis);
+    assertThat(measureMaxLatenessMillis(chunks)).isLessThanOrEqualTo(2L * jitterMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void sortsOneStreamWhoseTimeRestarts(int jitterMillis) throws IOException {
+    List<Chunk> chunks = sortRows(3_000, index -> index % 1_000 + index % 2 * jitterMillis);
+    assertThat(measureMaxLatenessMillis(chunks)).isLessThanOrEqualTo(2L * jitterMillis);
+  }
+
+  @Test
+  void limitsTheRunCountOfAnUnorderedStream() throws IOException {
+    List<Chunk> chunks = sortRows(3_000, index -> index * 617 % 1_000);
+    assertThat(chunks.stream().mapToInt(chunk -> chunk.runs().size()).sum()).isLessThan(150);
+  }
+
+  /** Sorts 3,000 rows, in which the sites follow each other. */
+  private static List<Chunk> sortRows(int rowsPerSite, IntUnaryOperator timeByIndex)
+      throws IOException {
     StringBuilder file = new StringBuilder("site_id,stream_id,sequence,time,index\n");
     for (int index = 0; index < 3_000; index++) {
       file.append(
           "%d,1,%d,%d,%d\n"
               .formatted(
-                  index / 1_000,
-                  index % 1_000,
-                  index == 100 ? misdatedMillis : index % 1_000,
-                  index));
+                  index / rowsPerSite, index % rowsPerSite, timeByIndex.applyAsInt(index), index));
     }
     RecordReader reader =
         new RecordReader(
             TextFormat.CSV, new ByteArrayInputStream(file.toString().getBytes(UTF_8)), SCHEMA);
-    List<Long> indexes = new ArrayList<>();
+    List<Chunk> chunks = new ArrayList<>();
     try (ChunkSpool spool = new ChunkSpool(SCHEMA);
         EventTimeSorter sorter = new EventTimeSorter(spool, 200, 2_000)) {
       while (spool.getRecordCount() < 3_000) {
         spool.writeChunk(reader.readChunk(700, 50));
       }
       sorter.distributeRecords();
-
-      long latestMillis = 0;
       while (sorter.hasNextChunk()) {
-        long watermarkMillis = latestMillis;
-        Chunk chunk = sorter.readChunk();
-        for (Run run : chunk.runs()) {
-          for (int offset = 0; offset < run.rowCount(); offset++) {
-            long index = chunk.records().getLong(1, run.firstRow() + offset);
-            assertThat(run.siteId() * 1_000 + run.firstSequence() + offset).isEqualTo(index);
-            assertThat(index % 1_000).isGreaterThanOrEqualTo(watermarkMillis);
-            latestMillis = Math.max(latestMillis, index % 1_000);
-            indexes.add(index);
-          }
-        }
+        chunks.add(sorter.readChunk());
       }
     }
-    assertThat(indexes.stream().sorted().toList())
-        .isEqualTo(LongStream.range(0, 3_000).boxed().toList());
+    assertThat(chunks.stream().mapToInt(chunk -> chunk.records().getRowCount()).sum())
+        .isEqualTo(3_000);
+    return chunks;
+  }
+
+  /** Returns how far any row is behind the latest time of the chunks before its own. */
+  private static long measureMaxLatenessMillis(List<Chunk> chunks) {
+    long latestMillis = 0;
+    long maxLatenessMillis = 0;
+    for (Chunk chunk : chunks) {
+      long watermarkMillis = latestMillis;
+      for (int row = 0; row < chunk.records().getRowCount(); row++) {
+        long timeMillis = chunk.records().getLong(0, row);
+        maxLatenessMillis = Math.max(maxLatenessMillis, watermarkMillis - timeMillis);
+        latestMillis = Math.max(latestMillis, timeMillis);
+      }
+    }
+    return maxLatenessMillis;
   }
 }
