@@ -9,3 +9,5 @@ On a slow link, each run resent a large file from its start, because only a file
 `tally spool status` as root created files that the agent could not open. Inspection now changes nothing, and `--remove` refuses another user than the owner.
 
 `SpoolTest.holdsWritesWhileDiskIsFull`, `SpoolTest.resendsNoAcknowledgedFrameAfterRestart` and `SpoolAccidentTest.inspectionLeavesTheFilesUnchanged` show it.
+
+An independent, model-run check found that the wait never ended on ramfs, which reports a size of 0. Such a file system now counts as unlimited, also for nodes. `FileSystemDiskTest` shows it.

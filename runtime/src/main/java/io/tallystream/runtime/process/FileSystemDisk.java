@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -30,6 +31,9 @@ import java.util.stream.Stream;
 /** A directory of the file system, locked against use by a second process. */
 public final class FileSystemDisk implements Disk, Closeable {
   private static final String LOCK_FILE_NAME = ".lock";
+
+  /** Small enough that callers can add byte counts to it without overflow. */
+  private static final long UNLIMITED_USABLE_BYTES = 1L << 50;
 
   /**
    * Channels whose lock another channel of this JVM holds, by file key. Closing any descriptor of a
@@ -181,9 +185,18 @@ public final class FileSystemDisk implements Disk, Closeable {
 
   @Override
   public long getUsableBytes() throws IOException {
+    return measureUsableBytes(directory);
+  }
+
+  /** A file system that reports a total size of 0, such as ramfs, counts as unlimited. */
+  static long measureUsableBytes(Path directory) throws IOException {
     // The cheaper call also returns 0 after an I/O error, which the other one reports.
     long usableBytes = directory.toFile().getUsableSpace();
-    return usableBytes > 0 ? usableBytes : Files.getFileStore(directory).getUsableSpace();
+    if (usableBytes > 0) {
+      return usableBytes;
+    }
+    FileStore store = Files.getFileStore(directory);
+    return store.getTotalSpace() == 0 ? UNLIMITED_USABLE_BYTES : store.getUsableSpace();
   }
 
   /** Releases the lock. Open files stay open. */
