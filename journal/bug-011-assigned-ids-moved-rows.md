@@ -9,3 +9,5 @@ Sending the overlap first and awaiting its verdicts would fail once the original
 The cost: up to eleven filtered ids per send, and `--allow-changed-rows` for a file that is corrected and grows at once. An unnamed file in which the first and all sampled rows changed is still a new file, and a file of an earlier release has no markers until it is sent again.
 
 `IdAssignerTest` shows it.
+
+An independent, model-run check found that `audit gaps` listed the markers' site as silent since 1970. It now skips a site that has only correction streams. See `AssignedIdsIT.auditReportsNoSilentSiteForMarkers`.

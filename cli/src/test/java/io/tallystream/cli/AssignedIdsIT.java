@@ -28,4 +28,23 @@ class AssignedIdsIT {
           .contains("0 new, 2 with a duplicate id");
     }
   }
+
+  @Test
+  void auditReportsNoSilentSiteForMarkers(@TempDir Path directory) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("usage.csv"),
+            "subscriber_id,event_time,uplink_bytes,downlink_bytes\n01,1767225600000,1,1\n");
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createClusterWithDefaults("--partitions=8", "--coordinators=1", "--workers=2");
+      cluster.sendFile(file, "--assign-ids").requireSuccess();
+      cluster.waitForTotals("01", 1, 1, 1);
+
+      assertThat(
+              Tally.runTally(
+                      "audit", "gaps", "--silent-after=24h", "--directory", cluster.directory)
+                  .requireSuccess())
+          .doesNotContain("silent_site");
+    }
+  }
 }

@@ -79,7 +79,8 @@ final class AuditGapsCommand extends ReadCommand {
     long silentBeforeMillis = System.currentTimeMillis() - silentAfter.toMillis();
     for (int row = 0; row < sites.rows().getRowCount(); row++) {
       long timeMillis = sites.getLong("last_batch_time", row);
-      if (timeMillis < silentBeforeMillis) {
+      // last_batch_time is 0 for a site with only correction streams, such as SourceMarkers.
+      if (timeMillis != 0 && timeMillis < silentBeforeMillis) {
         addFinding(
             findings,
             "silent_site",
