@@ -9,3 +9,5 @@ A file that 0.1 had begun kept its stream only while its first rows were unchang
 An independent, model-run check found that this wait never ended with one worker down and another restarted, because it used the watermark's [distrust of restarted workers](bug-001-silent-worker-removed.md). For `send`, the leader now assumes that their disks are intact; the watermark, removals and Kafka's offsets do not. A file is therefore not recognized while it is unplanned, one copy is lost and the other is unreachable. See `UnreportedInputTest.reportsPlannedInputToSendersAfterRestartBesideStoppedWorker`.
 
 The `tally` of 0.1 derives other ids for files and corrections, and the cluster cannot tell them from a user's. `cluster.conf` now has `format_version`, which earlier releases refuse as unknown, and `cluster start` adds it. A copy of the file without that key still lets an old `tally` bill twice. See `ClusterConfigTest.addsFormatVersionOnceAndRefusesALaterOne`.
+
+An independent, model-run check found that a correction still billed a file again if 0.1 had sent it in two lengths: the shorter one matched, and took precedence over the stored stream. The stream that has more of the file's positions now wins. Always preferring the stored one would bill rows again when the shorter copy is sent first; in that order, a later correction still does. See `IdAssignerTest.keepsTheLongerOfTwoVersionOneStreamsAfterACorrection`.

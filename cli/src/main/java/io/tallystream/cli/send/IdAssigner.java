@@ -48,8 +48,11 @@ final class IdAssigner {
         sourceName == null
             ? hash.findFirstRowIdentity().orElseThrow()
             : ContentHash.deriveFromName(sourceName);
-    Optional<Prefix> prefix = hash.findKnownPrefix().filter(known -> isUsed(known.identity()));
     Optional<StreamIdentity> alias = markers.findAlias(source);
+    Optional<Prefix> prefix =
+        hash.findKnownPrefix()
+            .filter(known -> isUsed(known.identity()))
+            .filter(known -> alias.isEmpty() || !isSuperseded(known, alias.get()));
     StreamIdentity stream =
         prefix
             .map(Prefix::identity)
@@ -89,6 +92,15 @@ final class IdAssigner {
             .filter(count -> countAccepted(stream, count) == count)
             .orElse(0L);
     return new AssignedIds(stream, skippedCount);
+  }
+
+  /**
+   * Returns whether {@code alias} has rows of this file after {@code prefix}, which the prefix's
+   * stream would bill again. Release 0.1 gave each length of a file its own stream.
+   */
+  private boolean isSuperseded(Prefix prefix, StreamIdentity alias) {
+    return countAccepted(alias, hash.getRowCount())
+        > countAccepted(prefix.identity(), hash.getRowCount());
   }
 
   /** A changed file bills nothing if all of its ids are used: each changed row becomes a reject. */

@@ -90,6 +90,19 @@ class IdAssignerTest {
     assertThat(billedValues).containsExactly("a", " b", "c", "d");
   }
 
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "name")
+  void keepsTheLongerOfTwoVersionOneStreamsAfterACorrection(@Nullable String name)
+      throws Exception {
+    addRecords(new StreamIdentity(79501042639814777L, 2170018609243147905L), "a", "b");
+    addRecords(new StreamIdentity(7132083163177171652L, 2023258311244422607L), "a", "b", "c");
+    for (String file : List.of("a/b/c/d/e", "a/b", "a/b/x/d/e", "a/b/x/d/e/f")) {
+      sendFile(file, name, false);
+    }
+    assertThat(billedValues).containsExactly("a", "b", "a", "b", "c", "d", "e", "f");
+  }
+
   @Test
   void keepsTheStreamThatVersionTwoDerivedFromAPaddedString() throws Exception {
     addRecord(new StreamIdentity(6775470660950056985L, 3766504767L), 0, " a");
@@ -135,6 +148,12 @@ class IdAssignerTest {
           }
         }
       }
+    }
+  }
+
+  private void addRecords(StreamIdentity stream, String... values) {
+    for (int index = 0; index < values.length; index++) {
+      addRecord(stream, index, values[index]);
     }
   }
 
