@@ -73,7 +73,8 @@ class DecoderInventoryTest {
           entry(
               "TwoSlotFile",
               "TwoSlotFileTest.recoversThePreviousValueAfterAnyDamageToTheLaterSlot"),
-          entry("StateImages", "DecoderFuzzTest.fuzzesCheckpoints"));
+          entry("StateImages", "DecoderFuzzTest.fuzzesCheckpoints"),
+          entry("StringDictionary", "ColumnsTest.decodesOrRefusesMutatedDictionary"));
 
   @Test
   void everyDecoderHasFuzzTest() throws IOException {
@@ -100,8 +101,9 @@ class DecoderInventoryTest {
     }
     // It reads only the unlinked, checksummed file that the same process has just written.
     decoders.remove("ChunkSpool");
-    // It decodes only what it has encoded in memory.
+    // They decode only what their process has encoded in memory.
     decoders.remove("FrameIndex");
+    decoders.remove("RejectBuffer");
     // It passes on rows that another reader has parsed.
     decoders.remove("CycleDayUpload");
     assertThat(decoders).isNotEmpty().allMatch(FUZZ_TESTS_BY_DECODER::containsKey);

@@ -145,4 +145,25 @@ class ColumnsTest {
     assertThat(Digits.isValid(encoded * 2)).isFalse();
     assertThat(Digits.decodeDigits(encoded)).isEqualTo(text);
   }
+
+  @Property(tries = 5_000, seed = "1")
+  void decodesOrRefusesMutatedDictionary(
+      @ForAll @IntRange(max = 99) int offset, @ForAll byte value) {
+    Columns rows = new Columns(Schema.of(Field.ofString("reason")), 0);
+    for (int index = 0; index < 20; index++) {
+      rows.setString(0, rows.addRows(1), "r" + index % 3);
+    }
+    ByteWriter output = new ByteWriter(0);
+    StringDictionary.writeColumn(rows, 0, output);
+    byte[] bytes = output.asSlice().toByteArray();
+    bytes[offset % bytes.length] = value;
+    try {
+      rows.readRows(new ByteReader(ByteSlice.wrap(bytes)), 20);
+      for (int index = 20; index < 40; index++) {
+        assertThat(rows.getUtf8(0, index).length()).isLessThan(bytes.length);
+      }
+    } catch (MalformedDataException refusal) {
+      assertThat(refusal.getMessage()).isNotBlank();
+    }
+  }
 }

@@ -27,6 +27,10 @@ final class RemovedHolders {
   }
 
   void handleDeliveredMessage(Message message) {
+    if (message.envelope().hasMembershipRequest()) {
+      // It may make a removed worker a member again before any plan has shown the removal.
+      readRemovals();
+    }
     if (message.envelope().getStorage().hasReplicateBlock()) {
       Set<String> holders =
           holdersByBlock.computeIfAbsent(
