@@ -229,6 +229,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().filter(Leader::isForked).isPresent();
   }
 
+  /** Passes whether a quorum confirms this node as the leader. A deposed one may lack changes. */
+  public void confirmLeadership(Consumer<Boolean> onResult) {
+    log.confirmLeadership(confirmed -> onResult.accept(confirmed && isLeading()));
+  }
+
   /** Passes the history once a quorum has confirmed this leader; otherwise nothing. */
   public void readHistory(Consumer<Optional<HistoryStatus>> onResult) {
     log.confirmLeadership(

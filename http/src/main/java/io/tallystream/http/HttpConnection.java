@@ -204,7 +204,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         ReferenceCountUtil.release(message);
       }
     }
-    channel.config().setAutoRead(pipelinedInput.isEmpty());
+    // Netty closes a channel that is read again after the end of its input.
+    channel.config().setAutoRead(pipelinedInput.isEmpty() && !inputClosed);
     if (inputClosed
         && !requestComplete
         && pipelinedInput.isEmpty()

@@ -361,4 +361,25 @@ class HttpServerTest {
       assertThat(uploadCount).hasValue(0);
     }
   }
+
+  @Test
+  void answersEveryPipelinedRequestAfterHalfClose() throws IOException {
+    routes.addRoute(
+        "GET",
+        "/delayed",
+        Access.READ,
+        HttpHandler.runOnLoop(
+            environment.getEventLoop(),
+            (request, responder) ->
+                environment
+                    .getEventLoop()
+                    .schedule(
+                        100,
+                        () -> responder.sendResponse(HttpResponse.createJson(200, "<done>")))));
+    try (Socket socket = sendText("GET /delayed HTTP/1.1\r\n\r\n".repeat(3))) {
+      socket.shutdownOutput();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).split("<done>", -1))
+          .hasSize(4);
+    }
+  }
 }

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.cluster.Json;
+import io.tallystream.cluster.node.LeaderHandlers;
 import io.tallystream.cluster.node.NodeContext;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.leader.state.JobAlarms;
@@ -74,10 +75,11 @@ public final class JobRoutes {
   }
 
   private HttpHandler runOnLeader(HttpHandler handler) {
-    return HttpHandler.runOnLoop(
+    return LeaderHandlers.runOnLeader(
         environment.getEventLoop(),
+        coordinator,
         (request, responder) -> {
-          if (coordinator.isLeading() && validationCount < MAX_VALIDATION_COUNT) {
+          if (validationCount < MAX_VALIDATION_COUNT) {
             handler.handleRequest(request, responder);
           } else {
             responder.sendResponse(createUnavailable());

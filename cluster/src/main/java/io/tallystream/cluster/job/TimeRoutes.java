@@ -2,6 +2,7 @@ package io.tallystream.cluster.job;
 
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.Json;
+import io.tallystream.cluster.node.LeaderHandlers;
 import io.tallystream.cluster.node.NodeContext;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.TimeStatus;
@@ -56,15 +57,7 @@ public final class TimeRoutes {
   }
 
   private HttpHandler runOnLeader(HttpHandler handler) {
-    return HttpHandler.runOnLoop(
-        context.environment().getEventLoop(),
-        (request, responder) -> {
-          if (coordinator.isLeading()) {
-            handler.handleRequest(request, responder);
-          } else {
-            responder.sendResponse(HttpResponse.createUnavailable(UNAVAILABLE));
-          }
-        });
+    return LeaderHandlers.runOnLeader(context.environment().getEventLoop(), coordinator, handler);
   }
 
   private void sendStatus(HttpRequest unusedRequest, HttpResponder responder) {

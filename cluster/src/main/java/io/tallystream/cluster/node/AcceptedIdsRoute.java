@@ -76,17 +76,12 @@ public final class AcceptedIdsRoute {
       NodeContext context,
       Coordinator coordinator,
       BiFunction<Metadata, HttpRequest, HttpResponse> query) {
-    return (request, responder) ->
-        context
-            .environment()
-            .getEventLoop()
-            .execute(
-                () ->
-                    answerRequest(
-                        context,
-                        coordinator,
-                        metadata -> query.apply(metadata, request),
-                        responder));
+    return LeaderHandlers.runOnLeader(
+        context.environment().getEventLoop(),
+        coordinator,
+        (request, responder) ->
+            answerRequest(
+                context, coordinator, metadata -> query.apply(metadata, request), responder));
   }
 
   private static void answerRequest(
@@ -94,10 +89,7 @@ public final class AcceptedIdsRoute {
       Coordinator coordinator,
       Function<Metadata, HttpResponse> query,
       HttpResponder responder) {
-    if (!coordinator.isLeading()) {
-      responder.sendResponse(NOT_LEADING);
-      return;
-    }
+
     Metadata metadata = coordinator.getMetadata();
     context
         .environment()

@@ -103,6 +103,11 @@ class SecureClusterSetupTest {
 
     peers.recordUse(site, now.plus(Duration.ofDays(31)).toEpochMilli());
     assertThat(monitor.listAlarms(now)).isEmpty();
+
+    // A second host of the site still has the earlier one.
+    peers.recordUse(site, expiry.toEpochMilli());
+    peers.recordUse(site, now.plus(Duration.ofDays(31)).toEpochMilli());
+    assertThat(monitor.listAlarms(now)).hasSize(1);
   }
 
   private void writeBundles() throws IOException {

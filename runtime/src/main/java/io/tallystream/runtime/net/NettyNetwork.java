@@ -14,7 +14,6 @@ import io.tallystream.runtime.EventLoop.Timer;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.SiteReadQueue;
-import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.ThrottledWarning;
 import io.tallystream.runtime.net.SocketConnection.SocketSetup;
 import io.tallystream.runtime.process.ProcessEnvironment;
@@ -50,7 +49,7 @@ public final class NettyNetwork implements Network {
   private final ConnectionLimiter limiter;
   private final ThrottledWarning tlsWarning;
   private final @Nullable TlsContext tls;
-  private @Nullable TaskExecutor resolver;
+  private @Nullable AddressCache resolver;
   private SecretHandshake.@Nullable Context nodeSecret;
 
   /** The node's own address if it is one of several on loopback, so that firewalls can match it. */
@@ -141,11 +140,14 @@ public final class NettyNetwork implements Network {
       executeLater(() -> openChannel(literal, endpoint, audience, connection));
     } else {
       if (resolver == null) {
-        resolver = environment.createSerialExecutor("resolver");
+        resolver =
+            new AddressCache(
+                environment.createSerialExecutor("resolver"),
+                environment.createSerialExecutor("resolver-refresh"));
       }
-      resolver.submitTask(
-          () -> InetAddress.getByName(endpoint.host()),
-          address -> openChannel(address, endpoint, audience, connection),
+      resolver.resolveHost(
+          endpoint.host(),
+          address -> executeLater(() -> openChannel(address, endpoint, audience, connection)),
           failure -> connection.close());
     }
     return connection;

@@ -13,7 +13,15 @@ public final class ExpiringPeers {
   /** A peer, and when its certificate expires. */
   public record Peer(Principal principal, Instant expiry) {}
 
-  private record Use(long expiryMillis, long horizonMillis) {}
+  /** What later certificates of the same holder say about an expiring one. */
+  private enum Renewal {
+    NONE,
+    REPLACED,
+    /** It was used again after a later one, so another host still has it. */
+    PARTIAL
+  }
+
+  private record Use(long expiryMillis, long horizonMillis, Renewal renewal) {}
 
   /** How long a peer stays listed after its last use, unless it presents a later certificate. */
   private static final Duration RETENTION = Duration.ofHours(1);
@@ -29,9 +37,20 @@ public final class ExpiringPeers {
   public void recordUse(Principal peer, long expiryMillis) {
     long currentMillis = horizonMillis;
     if (expiryMillis < currentMillis) {
-      usesByPeer.put(peer, new Use(expiryMillis, currentMillis));
+      usesByPeer.compute(
+          peer,
+          (key, use) ->
+              new Use(
+                  expiryMillis,
+                  currentMillis,
+                  use == null || use.renewal() == Renewal.NONE ? Renewal.NONE : Renewal.PARTIAL));
     } else {
-      usesByPeer.remove(peer);
+      usesByPeer.computeIfPresent(
+          peer,
+          (key, use) ->
+              use.renewal() == Renewal.NONE
+                  ? new Use(use.expiryMillis(), use.horizonMillis(), Renewal.REPLACED)
+                  : use);
     }
   }
 
@@ -45,6 +64,7 @@ public final class ExpiringPeers {
         .values()
         .removeIf(use -> use.horizonMillis() < oldestMillis || use.expiryMillis() >= horizonMillis);
     return usesByPeer.entrySet().stream()
+        .filter(entry -> entry.getValue().renewal() != Renewal.REPLACED)
         .map(
             entry ->
                 new Peer(entry.getKey(), Instant.ofEpochMilli(entry.getValue().expiryMillis())))
