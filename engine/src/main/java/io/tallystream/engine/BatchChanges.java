@@ -182,7 +182,7 @@ final class BatchChanges {
     } finally {
       monitor.finishStep();
     }
-    List<LookupChange> tombstoneChanges = tombstones.takeChanges();
+    List<LookupChange> tombstoneChanges = tombstones.takeChanges(state.lookups);
     tombstoneChanges.forEach(state.lookups::applyChange);
     recorder.recordLookupChanges(tombstoneChanges);
     rows.compactStrings();
@@ -305,7 +305,8 @@ final class BatchChanges {
     }
     evictRow(rows, rowIndex);
     if (keepsFinalOutput && needsTombstone) {
-      tombstones.addKey(stateRow.getReadKeyMask(), finalOutput, finalOutput.getRowCount() - 1);
+      tombstones.addKey(
+          state.lookups, stateRow.getReadKeyMask(), finalOutput, finalOutput.getRowCount() - 1);
     }
     return true;
   }

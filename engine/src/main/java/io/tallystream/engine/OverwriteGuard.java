@@ -6,7 +6,6 @@ import io.tallystream.api.data.FieldType;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a call that may restart a total: one that reads state which expiry or {@code clearState}
@@ -20,7 +19,8 @@ final class OverwriteGuard {
   private final BitSet writtenFields = new BitSet();
   private boolean hasPrivateLoss;
   private boolean hasReadResetState;
-  private @Nullable Field overwrittenField;
+  private final BitSet overwrittenFields = new BitSet();
+  private boolean isProbe;
 
   OverwriteGuard(StateLayout layout, List<Field> overwritableFields) {
     this.layout = layout;
@@ -39,10 +39,12 @@ final class OverwriteGuard {
     return StateLayout.hasOnlyOutput(status) || StateLayout.hasPrivateLoss(status);
   }
 
-  void startCall(long status) {
+  /** If {@code isProbe}, the read of a private field that was reset throws. */
+  void startCall(long status, boolean isProbe) {
+    this.isProbe = isProbe;
     hasPrivateLoss = StateLayout.hasPrivateLoss(status);
     hasReadResetState = false;
-    overwrittenField = null;
+    overwrittenFields.clear();
     readFields.clear();
     writtenFields.clear();
   }
@@ -56,6 +58,13 @@ final class OverwriteGuard {
     readFields.set(fieldIndex);
     hasReadResetState |=
         hasPrivateLoss && fieldIndex >= firstPrivateField && !writtenFields.get(fieldIndex);
+    if (isProbe && hasReadResetState) {
+      throw new IllegalStateException("the call has read a private field that was reset");
+    }
+  }
+
+  boolean hasReadResetState() {
+    return hasReadResetState;
   }
 
   void recordLongWrite(int fieldIndex, long previous, long next) {
@@ -76,9 +85,9 @@ final class OverwriteGuard {
     recordWrite(fieldIndex, length == 0, startsWithPrevious);
   }
 
-  /** Returns the first field whose total the call may have restarted. */
-  @Nullable Field findOverwrittenField() {
-    return overwrittenField;
+  /** Returns the indexes of the fields whose totals the call may have restarted. */
+  BitSet getOverwrittenFields() {
+    return overwrittenFields;
   }
 
   /** Returns whether the private fields may still differ from those of a key without a reset. */
@@ -90,11 +99,10 @@ final class OverwriteGuard {
   private void recordWrite(int fieldIndex, boolean wasEmpty, boolean extendsValue) {
     writtenFields.set(fieldIndex);
     if (hasReadResetState
-        && overwrittenField == null
         && guardedFields.get(fieldIndex)
         && !wasEmpty
         && !(extendsValue && readFields.get(fieldIndex))) {
-      overwrittenField = layout.outputSchema.getField(fieldIndex);
+      overwrittenFields.set(fieldIndex);
     }
   }
 }

@@ -57,9 +57,9 @@ final class StateRow extends RowView implements KeyedState {
   /**
    * Returns a guard that observes the current row, which has {@code status}, until the next move.
    */
-  OverwriteGuard startGuard(long status) {
+  OverwriteGuard startGuard(long status, boolean isProbe) {
     guarded = true;
-    guard.startCall(status);
+    guard.startCall(status, isProbe);
     return guard;
   }
 

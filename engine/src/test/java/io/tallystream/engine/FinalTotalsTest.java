@@ -17,6 +17,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Neither expiry, an upgrade nor a time that decreases restarts a total or changes a final one. */
@@ -122,6 +124,74 @@ class FinalTotalsTest {
   }
 
   @Test
+  void overwritesOutputsThatWouldHaveTheSameValuesWithoutExpiry() {
+    Field lastAmount = Field.ofInteger("last_amount");
+    Field lastText = Field.ofString("last_text");
+    Field sessionCount = Field.ofInteger("session_count");
+    Pipeline pipeline =
+        KEYED.process(
+            List.of(TOTAL, lastAmount, lastText, sessionCount),
+            List.of(PRIVATE_VALUE),
+            (row, state) -> {
+              state.addLong(sessionCount, state.isNew() ? 1 : 0);
+              state.addLong(TOTAL, row.getLong(AMOUNT));
+              state.setLong(lastAmount, row.getLong(AMOUNT));
+              state.setString(lastText, "amount " + row.getLong(AMOUNT));
+            });
+    for (boolean sweeps : List.of(false, true)) {
+      JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), sweeps);
+
+      assertThat(runRecord(tester.addRecord("a", 1, 7), 5)).isEmpty();
+      assertThat(tester.getLedgerRows())
+          .containsExactly(List.of("a", 1L, 112L, 5L, "amount 5", 2L));
+    }
+  }
+
+  @Test
+  void rejectsAnOverwriteThatWouldReadADroppedFieldWithoutExpiry() {
+    Pipeline pipeline =
+        createPipeline(
+            (row, state) -> {
+              long total = row.getLong(AMOUNT) + (state.isNew() ? 0 : state.getLong(PRIVATE_VALUE));
+              state.setLong(PRIVATE_VALUE, total).setLong(TOTAL, total);
+            });
+
+    assertThat(runRecord(createExpiredKey(pipeline.expireAfter(HOUR), true), 5))
+        .containsExactly(RESTART_REASON);
+  }
+
+  @Test
+  void reopenedAccountAcceptsThePeriodsThatHadNoTotal() {
+    JobTester tester = createReopenedAccount(IntStream.range(0, 20).map(index -> 2 * index));
+    IntStream.range(0, 50).forEach(period -> tester.addRecord("a", period, 5));
+
+    assertThat(tester.runBatch().getRejectReasons()).hasSize(20).containsOnly("key_finalized");
+    assertThat(tester.getLedgerRows()).hasSize(50);
+  }
+
+  @Test
+  void reopenedAccountWithManyFinalKeysAcceptsLaterPeriods() {
+    int finalCount = 30_000;
+    JobTester tester = createReopenedAccount(IntStream.range(0, finalCount));
+    IntStream.range(0, finalCount + 20).forEach(period -> tester.addRecord("a", period, 5));
+
+    assertThat(tester.runBatch().getRejectReasons().size()).isEqualTo(finalCount);
+    assertThat(tester.getLedgerRows().size()).isEqualTo(finalCount + 20);
+  }
+
+  @Test
+  void reopenedPeriodKeepsTheTotalsOfManyAccountsFinal() {
+    int finalCount = 30_000;
+    JobTester tester = createTester(SUMS);
+    IntStream.range(0, finalCount).forEach(index -> tester.addRecord("b" + index, 1, 100));
+    finalizeAndReopenKeys(tester, row -> row.getLong(PERIOD) == 1);
+    IntStream.range(0, finalCount).forEach(index -> tester.addRecord("b" + index, 1, 5));
+
+    assertThat(runRecord(tester, 5).size()).isEqualTo(finalCount);
+    assertThat(tester.getLedgerRows().size()).isEqualTo(finalCount + 1);
+  }
+
+  @Test
   void overwritesAnOutputThatTheJobDeclaresAsALatestValue() {
     Pipeline pipeline = createPipeline(FinalTotalsTest::copyPrivateTotal);
     JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
@@ -208,6 +278,21 @@ class FinalTotalsTest {
             .containsExactly(createRow("a", 1, idleHours == 22 ? 105 : 5));
       }
     }
+  }
+
+  private static JobTester createReopenedAccount(IntStream finalPeriods) {
+    JobTester tester = createTester(SUMS);
+    finalPeriods.forEach(period -> tester.addRecord("a", period, 100));
+    finalizeAndReopenKeys(tester, row -> row.getString(ACCOUNT).equals("a"));
+    return tester;
+  }
+
+  private static void finalizeAndReopenKeys(JobTester tester, Predicate<Row> predicate) {
+    tester.runBatch();
+    upgradeJob(tester, SUMS.finalizeWhen(predicate));
+    IntStream.range(0, 20).forEach(unused -> tester.runBatch());
+    assertThat(tester.getKeyCount()).isZero();
+    upgradeJob(tester, SUMS).runBatch();
   }
 
   private static void copyPrivateTotal(Row row, KeyedState state) {

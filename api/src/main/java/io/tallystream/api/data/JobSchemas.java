@@ -20,6 +20,9 @@ public record JobSchemas(
   /** The reason of a rejected record whose id another record already had. */
   public static final String CONFLICT_REASON = "sequence_conflict";
 
+  /** The start of the reason of a record that would restart a total from state that was reset. */
+  public static final String RESTART_REASON = "total_would_restart";
+
   /** The reason of a rejected record whose id is taken by a record that is no longer retained. */
   public static final String UNVERIFIED_REASON = "unverified_duplicate";
 

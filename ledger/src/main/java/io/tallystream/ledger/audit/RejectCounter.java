@@ -14,11 +14,13 @@ import java.util.List;
  */
 final class RejectCounter {
   /** One site's open rejects; {@code byteCount} is their share of the stored bytes. */
-  record SiteRejects(long siteId, long count, long conflictCount, long byteCount) {}
+  record SiteRejects(
+      long siteId, long count, long conflictCount, long restartCount, long byteCount) {}
 
   private static final class Counts {
     long count;
     long conflictCount;
+    long restartCount;
     double byteCount;
   }
 
@@ -86,6 +88,7 @@ final class RejectCounter {
                     site.getLongKey(),
                     site.getValue().count,
                     site.getValue().conflictCount,
+                    site.getValue().restartCount,
                     Math.round(site.getValue().byteCount)))
         .toList();
   }
@@ -97,6 +100,8 @@ final class RejectCounter {
         Counts counts = countsBySite.computeIfAbsent(rejects.getSiteId(row), key -> new Counts());
         counts.count++;
         counts.conflictCount += rejects.getReason(row).equals(JobSchemas.CONFLICT_REASON) ? 1 : 0;
+        counts.restartCount +=
+            rejects.getReason(row).startsWith(JobSchemas.RESTART_REASON + ":") ? 1 : 0;
         counts.byteCount += rowBytes;
         byteCount += rowBytes;
       }

@@ -20,6 +20,10 @@ public record RejectReport(
       new AlarmType(
           "reject_budget_low",
           "Correct (`tally ledger rejects`) or dismiss (`tally ledger dismiss`) them before input is refused.");
+  private static final AlarmType TOTAL_WOULD_RESTART =
+      new AlarmType(
+          "total_would_restart",
+          "`tally ledger rejects` names the output field. Upgrade the job so that it adds to that field, or declares it with allowOverwrite if it is not a total. Then send the rejects again.");
 
   static RejectReport createReport(String shardName, List<SiteRejects> sites, long budgetBytes) {
     List<SiteRejects> largestFirst =
@@ -57,6 +61,14 @@ public record RejectReport(
                     "Site %d reused record ids: %s has %d open rejects with reason sequence_conflict."
                         .formatted(site.siteId(), shardName, site.conflictCount())))
         .forEach(alarms::add);
+    long restartCount = sites.stream().mapToLong(SiteRejects::restartCount).sum();
+    if (restartCount > 0) {
+      alarms.add(
+          TOTAL_WOULD_RESTART.createAlarm(
+              shardName,
+              "The job overwrites an output after expireAfter or clearState: %s has %d open rejects with reason total_would_restart."
+                  .formatted(shardName, restartCount)));
+    }
     return new RejectReport(
         sites.stream().mapToLong(SiteRejects::count).sum(),
         openBytes,

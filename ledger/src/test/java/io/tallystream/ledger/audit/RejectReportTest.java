@@ -31,10 +31,22 @@ class RejectReportTest {
 
   @Test
   void namesEachSiteWithAnOpenConflict() {
-    List<SiteRejects> sites = List.of(new SiteRejects(3, 5, 0, 10), new SiteRejects(17, 2, 1, 4));
+    List<SiteRejects> sites =
+        List.of(new SiteRejects(3, 5, 0, 0, 10), new SiteRejects(17, 2, 1, 0, 4));
     List<Alarm> alarms = RejectReport.createReport("ledger-0", sites, BUDGET_BYTES).alarms();
     assertThat(alarms).extracting(Alarm::getSubject).containsExactly("site 17");
     assertThat(alarms.get(0).getNextStep()).contains("--site 17 --reason sequence_conflict");
+  }
+
+  @Test
+  void raisesOneAlarmForOpenRejectsThatWouldRestartATotal() {
+    List<SiteRejects> sites =
+        List.of(new SiteRejects(3, 5, 0, 2, 10), new SiteRejects(17, 2, 0, 1, 4));
+
+    assertThat(RejectReport.createReport("ledger-0", sites, BUDGET_BYTES).alarms())
+        .singleElement()
+        .satisfies(alarm -> assertThat(alarm.getCode()).isEqualTo("total_would_restart"))
+        .satisfies(alarm -> assertThat(alarm.getCause()).contains("3 open rejects"));
   }
 
   private static List<Long> listRefusedSites(long... bytesBySite) {
@@ -45,7 +57,7 @@ class RejectReportTest {
     return RejectReport.createReport(
         "ledger-0",
         IntStream.range(0, bytesBySite.length)
-            .mapToObj(site -> new SiteRejects(site, 1, 0, bytesBySite[site]))
+            .mapToObj(site -> new SiteRejects(site, 1, 0, 0, bytesBySite[site]))
             .toList(),
         BUDGET_BYTES);
   }
