@@ -10,6 +10,8 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.BasicValue;
@@ -22,6 +24,10 @@ import org.objectweb.asm.tree.analysis.BasicValue;
  */
 final class SharedStateAnalysis extends MethodAnalysis {
   private static final BasicValue SHARED = createValue("tallystream/Shared");
+
+  /** An iterator that belongs to the call, over elements that are shared. */
+  private static final BasicValue ITERATOR = createValue("tallystream/SharedElementIterator");
+
   private static final int RESULT_INDEX = -1;
 
   private static final Pattern CHANGES_FIRST_ARGUMENT =
@@ -54,6 +60,22 @@ final class SharedStateAnalysis extends MethodAnalysis {
     functions = graph.listFunctions();
     functionCode = graph.findTransitiveCallees(functions);
     functionCode.addAll(functions);
+    graph.getMethods().forEach(caller -> caller.instructions.forEach(this::markCapturedVariables));
+  }
+
+  /** Marks the parameters in which a function receives the variables that its lambda captured. */
+  private void markCapturedVariables(AbstractInsnNode instruction) {
+    if (instruction instanceof InvokeDynamicInsnNode lambda) {
+      for (MethodNode callee : graph.listCallees(lambda)) {
+        if (functions.contains(callee)) {
+          int local = 0;
+          for (Type capturedType : Type.getArgumentTypes(lambda.desc)) {
+            sharedSlots.add(new Slot(callee, local));
+            local += capturedType.getSize();
+          }
+        }
+      }
+    }
   }
 
   /** Throws a {@code ConfigurationException} that names the first such change. */
@@ -71,7 +93,8 @@ final class SharedStateAnalysis extends MethodAnalysis {
   public @Nullable BasicValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
     return markIfShared(
         newValue(type),
-        functions.contains(method) || sharedSlots.contains(new Slot(method, local)));
+        (isInstanceMethod && local == 0 && functions.contains(method))
+            || sharedSlots.contains(new Slot(method, local)));
   }
 
   @Override
@@ -119,6 +142,16 @@ final class SharedStateAnalysis extends MethodAnalysis {
   @Override
   public @Nullable BasicValue naryOperation(
       AbstractInsnNode instruction, List<? extends BasicValue> arguments) throws AnalyzerException {
+    if (instruction instanceof MethodInsnNode call
+        && call.owner.startsWith("java/")
+        && !arguments.isEmpty()) {
+      if (call.name.equals("iterator") && SHARED.equals(arguments.get(0))) {
+        return ITERATOR;
+      }
+      if (call.name.equals("next") && ITERATOR.equals(arguments.get(0))) {
+        return SHARED;
+      }
+    }
     boolean returnsShared = false;
     if (!arguments.isEmpty() && SHARED.equals(arguments.get(0))) {
       for (CallGraph.Target target : CallGraph.listTargets(instruction)) {
@@ -145,9 +178,10 @@ final class SharedStateAnalysis extends MethodAnalysis {
 
   @Override
   public BasicValue merge(BasicValue first, BasicValue second) {
-    return first.isReference() && second.isReference() && !first.equals(second)
-        ? SHARED
-        : super.merge(first, second);
+    if (!first.isReference() || !second.isReference() || first.equals(second)) {
+      return super.merge(first, second);
+    }
+    return SHARED.equals(first) || SHARED.equals(second) ? SHARED : ITERATOR;
   }
 
   private static @Nullable BasicValue markIfShared(@Nullable BasicValue value, boolean shared) {

@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -149,6 +150,20 @@ class DeterminismScannerTest {
 
     long addCall() {
       return ++counts[0];
+    }
+  }
+
+  private static final class RuleListJob extends FilterJob {
+    private static final List<BiConsumer<Row, long[]>> RULES =
+        List.of((row, charge) -> charge[0] += row.getLong(KEY));
+
+    @Override
+    boolean keepRow(Row row) {
+      long[] charge = new long[1];
+      for (BiConsumer<Row, long[]> rule : RULES) {
+        rule.accept(row, charge);
+      }
+      return charge[0] > 0;
     }
   }
 
@@ -372,6 +387,46 @@ class DeterminismScannerTest {
     assertThatThrownBy(() -> DeterminismScanner.checkJob(JobLoader.loadJob(config)))
         .hasMessageContainingAll(
             "Rater.isBillable", "com.example.rating.Tariff, which cannot be loaded");
+  }
+
+  @Test
+  void refusesAChangeToACapturedVariable() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new Job() {
+          @Override
+          public Pipeline definePipeline(JobParameters parameters) {
+            long limit = parameters.values().size();
+            long[] counts = new long[1];
+            return Pipeline.readFrom(Schema.of(FilterJob.KEY))
+                .filter(row -> limit < ++counts[0])
+                .keyBy(FilterJob.KEY)
+                .aggregate(Aggregate.count("count"));
+          }
+        });
+  }
+
+  @Test
+  void acceptsRulesThatChangeAnObjectOfTheCall() {
+    assertThatCode(() -> checkJob(new RuleListJob())).doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesAChangeToAnElementOfASharedListInALoop() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private final List<CallCounter> counters = List.of(new CallCounter());
+
+          @Override
+          boolean keepRow(Row row) {
+            long callCount = 0;
+            for (CallCounter counter : counters) {
+              callCount += counter.addCall();
+            }
+            return callCount > 5;
+          }
+        });
   }
 
   private static void assertRefusedAsNewCode(String expectedText, Job... jobs) {
