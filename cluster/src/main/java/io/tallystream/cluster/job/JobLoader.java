@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Instantiates the configured job and its later versions. Every method throws {@link
@@ -37,7 +38,7 @@ public final class JobLoader implements JobResolver {
 
   private ClassLoader configuredLoader;
 
-  private final LoadedJob configuredJob;
+  private @Nullable LoadedJob configuredJob;
 
   /** In access order. */
   private final Map<String, ClassLoader> loadersByJarHash = new LinkedHashMap<>(16, 0.75f, true);
@@ -47,11 +48,21 @@ public final class JobLoader implements JobResolver {
   private List<JobArchive> expandedArchives = List.of();
 
   public JobLoader(JobConfig config) {
+    this(config, true);
+  }
+
+  private JobLoader(JobConfig config, boolean loadsConfiguredJob) {
     this.config = config;
     configuredArchives = config.classpath().stream().map(JobArchive::openPath).toList();
     configuredLoader = createConfiguredLoader();
-    configuredJob =
-        defineVersion(JobVersion.getDefaultInstance(), ByteSlice.EMPTY, configuredLoader);
+    if (loadsConfiguredJob) {
+      getConfiguredJob();
+    }
+  }
+
+  /** Returns a resolver that retains no pipeline, because a pipeline's tables can fill the heap. */
+  public static JobResolver createResolver(JobConfig config) {
+    return new JobLoader(config, false);
   }
 
   /** Returns version 0, whose schemas every later version shares. */
@@ -60,11 +71,15 @@ public final class JobLoader implements JobResolver {
   }
 
   public LoadedJob getConfiguredJob() {
+    if (configuredJob == null) {
+      configuredJob =
+          defineVersion(JobVersion.getDefaultInstance(), ByteSlice.EMPTY, configuredLoader);
+    }
     return configuredJob;
   }
 
   public CompiledJob compileJob(int partitionCount) {
-    return JobCompiler.compileVersions(configuredJob.pipeline(), this, partitionCount);
+    return JobCompiler.compileVersions(getConfiguredJob().pipeline(), this, partitionCount);
   }
 
   @Override
@@ -105,7 +120,7 @@ public final class JobLoader implements JobResolver {
   /** Loads {@code version} from {@code jar} or, if that is empty, from the configured code. */
   LoadedJob loadVersion(JobVersion version, ByteSlice jar) {
     return version.getNumber() == 0
-        ? configuredJob
+        ? getConfiguredJob()
         : defineVersion(version, jar, getClassLoader(jar));
   }
 

@@ -44,6 +44,9 @@ final class PoisonDetector {
   /** A function can catch a stop, so it is repeated for this many ticks. */
   private static final int MAX_STOP_COUNT = 200;
 
+  /** How long one task may reload classes after errors that the job's code throws on purpose. */
+  private static final long OPTIONAL_RELOAD_NANOS = 1_000_000_000;
+
   /** The job's frames of a stack, in one version of the job, and how a call there failed. */
   private record Site(JobVersion version, List<String> frames, String cause) {}
 
@@ -63,6 +66,7 @@ final class PoisonDetector {
   private JobVersion version = JobVersion.getDefaultInstance();
   private long maxReturnedMillis;
   private long maxReturnedBytes;
+  private long reloadNanos;
   private boolean usable = true;
   private @Nullable ReloadableFunctions functions;
 
@@ -97,6 +101,9 @@ final class PoisonDetector {
   }
 
   private CompiledJob compileJob(ScreeningRequest request) {
+    if (functions != null) {
+      functions.releaseFunctions();
+    }
     functions = new ReloadableFunctions(() -> loadPipeline(request), this::checkNotStopped);
     Pipeline pipeline = functions.createPipeline();
     return JobCompiler.compileVersions(pipeline, (unusedVersion, jar) -> pipeline, partitionCount);
@@ -132,6 +139,7 @@ final class PoisonDetector {
 
   private synchronized void startTask(JobVersion taskVersion) {
     version = taskVersion;
+    reloadNanos = 0;
   }
 
   /** Returns false if the call in progress must be stopped and cannot be. */
@@ -209,10 +217,31 @@ final class PoisonDetector {
       callStacks.forEach(
           frames -> failureCounts.merge(new Site(version, frames, cause), 1, Integer::sum));
     }
-    if (usable) {
-      Objects.requireNonNull(functions).reloadFunctions();
+    // These end a call at any instruction, or leave a class unusable. Any other error comes from a
+    // throw statement, like an exception, after which a worker also keeps its classes.
+    boolean requiresReload =
+        (observed && !stopCause.isEmpty())
+            || error instanceof OutOfMemoryError
+            || error instanceof StackOverflowError
+            || error instanceof LinkageError
+            || error.getCause() instanceof Error;
+    if (usable && (requiresReload || reloadNanos < OPTIONAL_RELOAD_NANOS)) {
+      reloadFunctions(error);
     }
     return cause;
+  }
+
+  private void reloadFunctions(Error error) {
+    // The backtrace refers to the previous classes, and so retains their static fields.
+    error.fillInStackTrace();
+    long startNanos = System.nanoTime();
+    try {
+      Objects.requireNonNull(functions).reloadFunctions();
+    } catch (OutOfMemoryError previousClassesRetained) {
+      // The task ends with the records found so far, and another process finds the rest.
+      usable = false;
+    }
+    reloadNanos += System.nanoTime() - startNanos;
   }
 
   /** Returns whether the heap was exhausted by the call, rather than by the task's own data. */

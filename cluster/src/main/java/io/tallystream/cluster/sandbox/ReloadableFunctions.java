@@ -4,10 +4,12 @@ import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;
 import io.tallystream.api.job.Transform;
+import io.tallystream.engine.operator.EngineError;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions of one job version, whose classes can be replaced between two calls of a running
@@ -16,7 +18,7 @@ import java.util.stream.IntStream;
 final class ReloadableFunctions {
   private final Supplier<Pipeline> loadPipeline;
   private final Runnable afterCall;
-  private Pipeline current;
+  private @Nullable Pipeline current;
 
   /** {@code afterCall} runs whenever a function returns or throws, and may throw in its place. */
   ReloadableFunctions(Supplier<Pipeline> loadPipeline, Runnable afterCall) {
@@ -25,34 +27,50 @@ final class ReloadableFunctions {
     current = loadPipeline.get();
   }
 
+  /** Releases the previous pipeline first, since the heap may not hold its tables twice. */
   void reloadFunctions() {
+    releaseFunctions();
     current = loadPipeline.get();
+  }
+
+  /** Drops the pipeline. A later call of a function ends the task, and makes no record poison. */
+  void releaseFunctions() {
+    current = null;
+  }
+
+  private Pipeline getPipeline() {
+    if (current == null) {
+      throw new EngineError(new IllegalStateException("the job's functions are not loaded"));
+    }
+    return current;
   }
 
   /** Returns a pipeline whose functions call those that were loaded last. */
   Pipeline createPipeline() {
-    RecordStream stream = Pipeline.readFrom(current.source().getInputSchema());
-    for (int index = 0; index < current.source().getTransforms().size(); index++) {
+    RecordStream stream = Pipeline.readFrom(getPipeline().source().getInputSchema());
+    for (int index = 0; index < getPipeline().source().getTransforms().size(); index++) {
       stream = appendStep(stream, index);
     }
     return new Pipeline(
         stream,
-        current.keyFields(),
-        current.partitionFieldCount(),
-        IntStream.range(0, current.aggregates().size()).mapToObj(this::createAggregate).toList(),
-        current.window(),
-        current.explicitOutput(),
-        current.timeToLive(),
-        current.restartsOutput(),
-        current
+        getPipeline().keyFields(),
+        getPipeline().partitionFieldCount(),
+        IntStream.range(0, getPipeline().aggregates().size())
+            .mapToObj(this::createAggregate)
+            .toList(),
+        getPipeline().window(),
+        getPipeline().explicitOutput(),
+        getPipeline().timeToLive(),
+        getPipeline().restartsOutput(),
+        getPipeline()
             .finalPredicate()
-            .map(unused -> row -> current.finalPredicate().orElseThrow().test(row)),
-        current.restartsFinalKeys(),
-        current.overwritableFields());
+            .map(unused -> row -> getPipeline().finalPredicate().orElseThrow().test(row)),
+        getPipeline().restartsFinalKeys(),
+        getPipeline().overwritableFields());
   }
 
   private RecordStream appendStep(RecordStream stream, int index) {
-    Transform transform = current.source().getTransforms().get(index);
+    Transform transform = getPipeline().source().getTransforms().get(index);
     if (transform instanceof Transform.Filter) {
       return stream.filter(
           row -> callStep(index, Transform.Filter.class, step -> step.predicate().test(row)));
@@ -89,8 +107,8 @@ final class ReloadableFunctions {
   }
 
   private Aggregate createAggregate(int index) {
-    if (!(current.aggregates().get(index) instanceof Aggregate.UserDefined aggregate)) {
-      return current.aggregates().get(index);
+    if (!(getPipeline().aggregates().get(index) instanceof Aggregate.UserDefined aggregate)) {
+      return getPipeline().aggregates().get(index);
     }
     return Aggregate.ofFunction(
         aggregate.outputFields(),
@@ -98,21 +116,21 @@ final class ReloadableFunctions {
         (row, state) ->
             runFunction(
                 () ->
-                    ((Aggregate.UserDefined) current.aggregates().get(index))
+                    ((Aggregate.UserDefined) getPipeline().aggregates().get(index))
                         .function()
                         .accept(row, state)));
   }
 
   private <T extends Transform, R> R callStep(int index, Class<T> type, Function<T, R> call) {
     try {
-      return call.apply(type.cast(current.source().getTransforms().get(index)));
+      return call.apply(type.cast(getPipeline().source().getTransforms().get(index)));
     } finally {
       afterCall.run();
     }
   }
 
   private <T extends Transform> void runStep(int index, Class<T> type, Consumer<T> call) {
-    runFunction(() -> call.accept(type.cast(current.source().getTransforms().get(index))));
+    runFunction(() -> call.accept(type.cast(getPipeline().source().getTransforms().get(index))));
   }
 
   private void runFunction(Runnable call) {

@@ -87,7 +87,7 @@ public final class ScreeningMain {
             setup.jobName(), setup.options(), setup.classpath().stream().map(Path::of).toList());
     PoisonDetector detector =
         new PoisonDetector(
-            new JobLoader(config),
+            JobLoader.createResolver(config),
             setup.partitionCount(),
             setup.timeoutMillis(),
             setup.functionBytes());

@@ -39,13 +39,16 @@ class ProcessSandboxTest {
         static final ThreadLocal<Deque<String>> QUEUE = ThreadLocal.withInitial(ArrayDeque::new);
 
         public Pipeline definePipeline(JobParameters parameters) {
+          int percent = parameters.findValue("table_percent", Integer::parseInt).orElse(0);
+          long pageCount = Runtime.getRuntime().maxMemory() * percent / 100 >> 16;
+          byte[][] table = new byte[(int) pageCount][1 << 16];
           return Pipeline.readFrom(Schema.of(DEFECT))
               .filter(row -> {
                 Deque<String> queue = QUEUE.get();
                 for (queue.add(row.getString(DEFECT)); !queue.isEmpty(); queue.remove()) {
                   runDefect(queue.peek());
                 }
-                return true;
+                return table.length >= 0;
               })
               .keyBy(DEFECT)
               .aggregate(Aggregate.count("count"));
@@ -58,6 +61,8 @@ class ProcessSandboxTest {
               return 0;
             case "stack":
               return runDefect(defect) + 1;
+            case "error":
+              throw new InternalError();
             case "caught loop":
               try {
                 return runDefect("loop");
@@ -77,6 +82,7 @@ class ProcessSandboxTest {
       }
       """;
 
+  private Path classDirectory;
   private CompiledJob job;
   private ProcessSandbox sandbox;
 
@@ -87,6 +93,7 @@ class ProcessSandboxTest {
             ToolProvider.getSystemJavaCompiler()
                 .run(null, null, null, "-proc:none", source.toString()))
         .isZero();
+    classDirectory = directory;
     JobConfig config = new JobConfig("QueueJob", Map.of(), List.of(directory));
     job = new JobLoader(config).compileJob(1);
     sandbox = new ProcessSandbox(job, config, 1_000);
@@ -97,6 +104,25 @@ class ProcessSandboxTest {
     assertThat(listPoisonRecords("stack", "none", "loop", "none"))
         .containsExactly("[0] threw java.lang.StackOverflowError", "[2] did not return");
     assertThat(listPoisonRecords("none")).isEmpty();
+  }
+
+  @Test
+  void thrownErrorMakesNoLaterRecordPoison() throws IOException {
+    assertThat(listPoisonRecords("error", "none"))
+        .containsExactly("[0] threw java.lang.InternalError");
+  }
+
+  @Test
+  void screensAJobWhoseTableFitsTheHeapOnlyOnce() throws IOException {
+    JobConfig config =
+        new JobConfig("QueueJob", Map.of("table_percent", "55"), List.of(classDirectory));
+    ProcessSandbox tableSandbox = new ProcessSandbox(job, config, 1_000);
+
+    for (int taskIndex = 0; taskIndex < 2; taskIndex++) {
+      assertThat(listPoisonRecords(tableSandbox, "stack", "none", "error"))
+          .containsExactly(
+              "[0] threw java.lang.StackOverflowError", "[2] threw java.lang.InternalError");
+    }
   }
 
   @Test
@@ -131,6 +157,11 @@ class ProcessSandboxTest {
   }
 
   private List<String> listPoisonRecords(String... defects) throws IOException {
+    return listPoisonRecords(sandbox, defects);
+  }
+
+  private List<String> listPoisonRecords(ProcessSandbox sandbox, String... defects)
+      throws IOException {
     Columns records = new Columns(job.getInputSchema(), 0);
     for (String defect : defects) {
       records.setString(0, records.addRows(1), defect);
