@@ -14,6 +14,7 @@ import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** Tracks the rows that a batch touches, collects its output, and evicts the keys that are done. */
 final class BatchChanges {
@@ -42,6 +43,7 @@ final class BatchChanges {
   private final Columns finalOutput;
   private final StateRow stateRow;
   private final KeyTombstones tombstones;
+  private final RowHashTable evictedKey;
 
   /** The output rows that expiry or a function overwrote in this batch. */
   private final Columns resetOutput;
@@ -62,8 +64,8 @@ final class BatchChanges {
     changedOutput = new Columns(layout.outputSchema, 0);
     finalOutput = new Columns(layout.outputSchema, 0);
     resetOutput = new Columns(layout.outputSchema, 0);
-    stateRow =
-        new StateRow(program, new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows());
+    evictedKey = new RowHashTable(layout.tableSchema, layout.keyFieldCount);
+    stateRow = new StateRow(program, evictedKey.getRows());
   }
 
   ChangeRecorder getRecorder() {
@@ -121,15 +123,19 @@ final class BatchChanges {
     RowStore rows = state.table.getRows();
     int count = keys.getRowCount();
     if (rows.getRowCount() > firstNewRow) {
-      tombstones.findCoveredKeys(
-          state.lookups,
-          keys,
+      IntConsumer addFinalRow =
           index -> {
             if (rowIndexes[index] >= firstNewRow) {
               finalRows.reserveRows(rows.getRowCount(), 1);
               finalRows.addRow(rowIndexes[index]);
             }
-          });
+          };
+      tombstones.findCoveredKeys(state.lookups, keys, addFinalRow);
+      FinalKeyRanges.findCoveredKeys(
+          state.lookups,
+          keys,
+          key -> keepsFinalOutput && matchesEvictedKey(key, rows, context),
+          addFinalRow);
     }
     if (!keepsFinalOutput) {
       return;
@@ -182,7 +188,8 @@ final class BatchChanges {
     } finally {
       monitor.finishStep();
     }
-    List<LookupChange> tombstoneChanges = tombstones.takeChanges(state.lookups);
+    List<LookupChange> tombstoneChanges =
+        tombstones.takeChanges(state.lookups, program.versionNumber);
     tombstoneChanges.forEach(state.lookups::applyChange);
     recorder.recordLookupChanges(tombstoneChanges);
     rows.compactStrings();
@@ -305,8 +312,7 @@ final class BatchChanges {
     }
     evictRow(rows, rowIndex);
     if (keepsFinalOutput && needsTombstone) {
-      tombstones.addKey(
-          state.lookups, stateRow.getReadKeyMask(), finalOutput, finalOutput.getRowCount() - 1);
+      tombstones.addKey(stateRow.getReadKeyMask(), finalOutput, finalOutput.getRowCount() - 1);
     }
     return true;
   }
@@ -333,6 +339,22 @@ final class BatchChanges {
     } catch (Exception | AssertionError exception) {
       // No record is at fault, and keeping the key loses nothing.
       return false;
+    }
+  }
+
+  /** Tests the predicate on one key with empty state, and moves the view back to {@code rows}. */
+  private boolean matchesEvictedKey(Columns key, RowStore rows, OperatorContext context) {
+    evictedKey.findOrAddRows(key, new int[1]);
+    stateRow.setRows(evictedKey.getRows());
+    CallMonitor monitor = CallMonitor.getCurrent();
+    monitor.startStep(STEP_NAME, stateRow, null, context);
+    try {
+      return matchesPredicate(0) && stateRow.wasOnlyKeyRead();
+    } finally {
+      monitor.finishStep();
+      stateRow.setRows(rows);
+      evictedKey.removeRow(0);
+      evictedKey.getRows().compactStrings();
     }
   }
 

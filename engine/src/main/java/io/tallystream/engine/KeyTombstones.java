@@ -28,27 +28,29 @@ import org.jspecify.annotations.Nullable;
  * <p>The first keys are stored exactly. To bound memory, later keys share one tombstone if they
  * agree in the fields that the predicate read; it has the minimum and maximum of each other field.
  * Tombstones with the same exact fields are the rows of an internal lookup table, whose name ends
- * with the fields' {@link StateRow#getReadKeyMask mask}.
+ * with the fields' {@link StateRow#getReadKeyMask mask}. Keys that exceed the limit of all tables
+ * go to {@link FinalKeyRanges}.
  */
 final class KeyTombstones {
   private static final String TABLE_PREFIX = "\0final_keys:";
   private static final long ALL_FIELDS = -1;
-  private static final int MAX_EXACT_KEY_COUNT = 4096;
+  private static final int MAX_EXACT_BYTES = 64 << 10;
+  private static final int MAX_BYTES = 512 << 10;
 
   private final List<Field> keyFields;
   private final SortedMap<Long, Columns> addedKeysByMask = new TreeMap<>();
+  private long usedBytes;
 
   KeyTombstones(List<Field> keyFields) {
     this.keyFields = keyFields;
   }
 
   static boolean isTombstoneTable(String tableName) {
-    return tableName.startsWith(TABLE_PREFIX);
+    return tableName.startsWith(TABLE_PREFIX) || tableName.equals(FinalKeyRanges.TABLE_NAME);
   }
 
   /** Adds a tombstone for a row of {@code rows}, which start with the key fields. */
-  void addKey(LookupTables lookups, long readMask, Columns rows, int rowIndex) {
-    long mask = countExactKeys(lookups) < MAX_EXACT_KEY_COUNT ? ALL_FIELDS : readMask;
+  void addKey(long mask, Columns rows, int rowIndex) {
     Columns keys =
         addedKeysByMask.computeIfAbsent(mask, unused -> new Columns(new Schema(keyFields), 0));
     int targetRow = keys.addRows(1);
@@ -58,24 +60,57 @@ final class KeyTombstones {
   }
 
   /** Returns the changes of {@code lookups} that store the keys added since the last call. */
-  List<LookupChange> takeChanges(LookupTables lookups) {
+  List<LookupChange> takeChanges(LookupTables lookups, long jobVersionNumber) {
+    if (addedKeysByMask.isEmpty()) {
+      return List.of();
+    }
+    usedBytes = 0;
+    lookups
+        .getTables()
+        .forEach(
+            (name, lookup) -> {
+              if (name.startsWith(TABLE_PREFIX)) {
+                Columns rows = exportTable(lookup.current());
+                usedBytes +=
+                    IntStream.range(0, rows.getRowCount())
+                        .mapToLong(row -> countBytes(rows, row))
+                        .sum();
+              }
+            });
     List<LookupChange> changes = new ArrayList<>();
+    Columns excessKeys = new Columns(new Schema(keyFields), 0);
     addedKeysByMask.forEach(
         (mask, keys) -> {
-          Columns tombstones = createTombstones(mask, keys, findTable(lookups, mask));
-          changes.add(
-              LookupChange.newBuilder()
-                  .setTableName(TABLE_PREFIX + mask)
-                  .setLayout(
-                      TableLayouts.describeSchema(tombstones.getSchema(), listFields(mask).length))
-                  .setFirst(true)
-                  .setLast(true)
-                  .setMerge(true)
-                  .addRows(RowCodec.encodeRows(tombstones))
-                  .build());
+          Columns inexactKeys = new Columns(keys.getSchema(), 0);
+          addChange(
+              changes,
+              ALL_FIELDS,
+              createTombstones(lookups, ALL_FIELDS, keys, MAX_EXACT_BYTES, inexactKeys));
+          addChange(
+              changes, mask, createTombstones(lookups, mask, inexactKeys, MAX_BYTES, excessKeys));
         });
+    if (excessKeys.getRowCount() > 0) {
+      changes.add(FinalKeyRanges.createChange(lookups, jobVersionNumber, excessKeys));
+    }
     addedKeysByMask.clear();
     return changes;
+  }
+
+  static LookupChange createMerge(String tableName, Columns rows, int keyFieldCount) {
+    return LookupChange.newBuilder()
+        .setTableName(tableName)
+        .setLayout(TableLayouts.describeSchema(rows.getSchema(), keyFieldCount))
+        .setFirst(true)
+        .setLast(true)
+        .setMerge(true)
+        .addRows(RowCodec.encodeRows(rows))
+        .build();
+  }
+
+  static Columns exportTable(RowHashTable table) {
+    Columns rows = new Columns(table.getSchema(), table.getRowCount());
+    table.getRows().exportRows(0, table.getRowCount(), rows);
+    return rows;
   }
 
   /** Passes the index of each row of {@code keys} that a tombstone covers to {@code consumer}. */
@@ -84,17 +119,27 @@ final class KeyTombstones {
         .getTables()
         .forEach(
             (name, lookup) -> {
-              if (isTombstoneTable(name)) {
+              if (name.startsWith(TABLE_PREFIX)) {
                 long mask = Long.parseLong(name.substring(TABLE_PREFIX.length()));
                 findKeysInTable(mask, lookup.current(), keys, consumer);
               }
             });
   }
 
-  private int countExactKeys(LookupTables lookups) {
-    RowHashTable stored = findTable(lookups, ALL_FIELDS);
-    Columns added = addedKeysByMask.get(ALL_FIELDS);
-    return (stored == null ? 0 : stored.getRowCount()) + (added == null ? 0 : added.getRowCount());
+  private void addChange(List<LookupChange> changes, long mask, Columns tombstones) {
+    if (tombstones.getRowCount() > 0) {
+      changes.add(createMerge(TABLE_PREFIX + mask, tombstones, listFields(mask).length));
+    }
+  }
+
+  /** Depends only on the row's values, so that every replay reaches a limit at the same key. */
+  private static long countBytes(Columns rows, int row) {
+    long byteCount = 0;
+    for (int field = 0; field < rows.getSchema().getFieldCount(); field++) {
+      boolean isString = rows.getSchema().getField(field).type() == FieldType.STRING;
+      byteCount += Long.BYTES + (isString ? rows.getUtf8(field, row).length() : 0);
+    }
+    return byteCount;
   }
 
   private static @Nullable RowHashTable findTable(LookupTables lookups, long mask) {
@@ -118,8 +163,13 @@ final class KeyTombstones {
     }
   }
 
-  /** Returns the tombstones that cover {@code keys}, and all that they cover in {@code stored}. */
-  private Columns createTombstones(long mask, Columns keys, @Nullable RowHashTable stored) {
+  /**
+   * Returns the new and extended tombstones. Keys that exceed {@code maxBytes} go to {@code
+   * excessKeys}.
+   */
+  private Columns createTombstones(
+      LookupTables lookups, long mask, Columns keys, int maxBytes, Columns excessKeys) {
+    RowHashTable stored = findTable(lookups, mask);
     int[] exactFields = listFields(mask);
     int[] rangeFields = listFields(~mask);
     int[] sourceFields =
@@ -137,27 +187,34 @@ final class KeyTombstones {
     Columns tombstones = createColumns(sourceFields);
     Map<Integer, Integer> rowsByGroup = new HashMap<>();
     for (int index = 0; index < keys.getRowCount(); index++) {
-      int row = rowsByGroup.computeIfAbsent(groups[index], unused -> tombstones.getRowCount());
+      int row = rowsByGroup.getOrDefault(groups[index], tombstones.getRowCount());
       if (row == tombstones.getRowCount()) {
         if (stored != null && storedRows[index] != RowHashTable.ABSENT) {
           stored.getRows().exportRows(storedRows[index], 1, tombstones);
+        } else if (usedBytes >= maxBytes) {
+          excessKeys.appendRow(keys, index);
+          continue;
         } else {
           tombstones.addRows(1);
           for (int field = 0; field < sourceFields.length; field++) {
             tombstones.copyCell(field, row, keys, sourceFields[field], index);
           }
+          usedBytes += countBytes(tombstones, row);
         }
+        rowsByGroup.put(groups[index], row);
       }
       extendRanges(tombstones, row, rangeFields, keys, index);
     }
     return tombstones;
   }
 
-  /** Makes the ranges of a tombstone include a key, and returns whether any of them changed. */
-  private boolean extendRanges(
+  /**
+   * Makes the ranges in a row's last fields include a key, and returns whether any of them changed.
+   */
+  static boolean extendRanges(
       Columns tombstones, int row, int[] rangeFields, Columns keys, int keyRow) {
     boolean changed = false;
-    int minField = keyFields.size() - rangeFields.length;
+    int minField = tombstones.getSchema().getFieldCount() - 2 * rangeFields.length;
     for (int field : rangeFields) {
       int maxField = minField + 1;
       if (CellOrder.compareCells(keys, field, keyRow, tombstones, minField, row) < 0) {

@@ -4,6 +4,7 @@ import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
@@ -12,8 +13,10 @@ import io.tallystream.api.job.KeyedStream;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Row;
 import io.tallystream.engine.testkit.JobTester;
+import io.tallystream.protocol.changelog.LookupTables;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -189,6 +192,52 @@ class FinalTotalsTest {
 
     assertThat(runRecord(tester, 5).size()).isEqualTo(finalCount);
     assertThat(tester.getLedgerRows().size()).isEqualTo(finalCount + 1);
+  }
+
+  @Test
+  void keysBeyondTheTombstoneLimitStayFinalAndRejectNoOpenKey() {
+    JobTester tester = createTester(SUMS);
+    String padding = "x".repeat(1000);
+    for (int day = 1; day <= 2; day++) {
+      int closedDay = day;
+      IntStream.range(0, 6000).forEach(index -> tester.addRecord(index + padding, closedDay, 100));
+      assertThat(tester.runBatch().getRejectReasons()).isEmpty();
+      upgradeJob(
+          tester,
+          SUMS.finalizeWhen(
+              row -> !row.getString(ACCOUNT).isEmpty() && row.getLong(PERIOD) <= closedDay));
+      IntStream.range(0, 3).forEach(unused -> tester.runBatch());
+      assertThat(tester.getKeyCount()).isZero();
+    }
+    upgradeJob(tester, SUMS).runBatch();
+    IntStream.range(0, 12_000)
+        .forEach(index -> tester.addRecord(index / 2 + padding, 1 + index % 2, 5));
+
+    assertThat(runRecord(tester, 5).size()).isEqualTo(12_000);
+    assertThat(tester.getKeyCount()).isOne();
+  }
+
+  @Test
+  void tombstonesOfUniqueKeysAreBounded() {
+    KeyTombstones tombstones = new KeyTombstones(List.of(ACCOUNT));
+    LookupTables lookups = new LookupTables();
+    Columns keys = new Columns(Schema.of(ACCOUNT), 0);
+    for (int index = 0; index < 5000; index++) {
+      keys.setString(0, keys.addRows(1), index + "x".repeat(1024));
+      tombstones.addKey(1, keys, index);
+      if (index % 100 == 99) {
+        tombstones.takeChanges(lookups, 1).forEach(lookups::applyChange);
+      }
+    }
+
+    assertThat(lookups.listVersions().stream().mapToInt(table -> table.getRowCount()).sum())
+        .isBetween(500, 513);
+    BitSet covered = new BitSet();
+    FinalKeyRanges.findCoveredKeys(lookups, keys, key -> true, covered::set);
+    assertThat(covered.cardinality()).isZero();
+    FinalKeyRanges.findCoveredKeys(lookups, keys, key -> false, covered::set);
+    tombstones.findCoveredKeys(lookups, keys, covered::set);
+    assertThat(covered.cardinality()).isEqualTo(5000);
   }
 
   @Test
