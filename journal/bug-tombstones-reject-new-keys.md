@@ -4,10 +4,10 @@ Found by an independent, model-run check of the fix for bug 28, which caused it.
 
 A tombstone had only the fields that the predicate read, so it covered every period of the account in its partition.
 
-A partition now stores its first 64 KiB of final keys exactly. Later tombstones have the minimum and maximum of each field that the predicate did not read, so later periods stay open. Storing every key would end the documented way to bound memory.
+A partition now stores its first 16 KiB of final keys exactly. Later tombstones have the minimum and maximum of each field that the predicate did not read, so later periods stay open. Storing every key would end the documented way to bound memory.
 
 What remains: past that size, a new key between the minimum and the maximum is rejected, such as a new account in a large period that was reopened.
 
-The same check found that a predicate which reads a unique field left one tombstone per key, until both workers exhausted their heaps. Tombstones now take about 512 KiB per partition at most. Further keys leave one row per job version, with their ranges and the last key. Applying those ranges always would reject open keys in plain use, so they apply only while the predicate does not match that key. The cost: for such a job, a narrower predicate that still matches it can let a final total be replaced, as before the fix of bug 28.
+The same check found that a predicate which reads a unique field left one tombstone per key, until both workers exhausted their heaps. Tombstones now take about 128 KiB per partition at most. Further keys leave one row per job version, with their ranges and the last key. Applying those ranges always would reject open keys in plain use, so they apply only while the predicate does not match that key. The cost: for such a job, a narrower predicate that still matches it can let a final total be replaced, as before the fix of bug 28.
 
 `FinalTotalsTest` shows both.

@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class KeyTombstones {
   private static final String TABLE_PREFIX = "\0final_keys:";
   private static final long ALL_FIELDS = -1;
-  private static final int MAX_EXACT_BYTES = 64 << 10;
-  private static final int MAX_BYTES = 512 << 10;
+  private static final int MAX_EXACT_BYTES = 16 << 10;
+  private static final int MAX_BYTES = 128 << 10;
 
   private final List<Field> keyFields;
   private final SortedMap<Long, Columns> addedKeysByMask = new TreeMap<>();

@@ -231,7 +231,7 @@ class FinalTotalsTest {
     }
 
     assertThat(lookups.listVersions().stream().mapToInt(table -> table.getRowCount()).sum())
-        .isBetween(500, 513);
+        .isBetween(125, 129);
     BitSet covered = new BitSet();
     FinalKeyRanges.findCoveredKeys(lookups, keys, key -> true, covered::set);
     assertThat(covered.cardinality()).isZero();
