@@ -10,6 +10,6 @@ A hold after every resolution was rejected, because it would stop clusters that 
 With the hold, a block that holds a corrected reject would be billed under the repeated upgrade, beside the correction. The resolution therefore marks such blocks
 as released; the synced export has their other records.
 
-The order of the abandoned commands among the records is not restored: all records follow the repeated commands.
+At first, all records followed the repeated commands, which [was a bug of its own](bug-hold-moves-invoiced-usage.md).
 
 `ForkIT.holdsBillingUntilTheExportIsSentAndStopsTheChangeFeed` fails without the fix. `ForkResolutionTest.acceptsButPlansNoInputUntilTheHoldEnds` adds a restart.

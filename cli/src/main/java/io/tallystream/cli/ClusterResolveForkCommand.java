@@ -1,13 +1,20 @@
 package io.tallystream.cli;
 
+import io.tallystream.api.data.Columns;
+import io.tallystream.cli.send.AcceptedIds;
 import io.tallystream.cluster.ClusterRecovery;
+import io.tallystream.cluster.Polling;
+import io.tallystream.cluster.RecordExporter;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.proto.ForkResolution;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,6 +30,9 @@ import picocli.CommandLine.Spec;
       "  tally send --directory my-cluster abandoned/records.csv"
     })
 final class ClusterResolveForkCommand implements Callable<Integer> {
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+  private static final int RUN_COUNT_FIELD = 3;
+
   @Spec private CommandSpec command;
   @Mixin private DirectoryOption directoryOption;
   @Mixin private ExportOptions exportOptions;
@@ -42,14 +52,64 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
         "The totals will return to batch %d of the metadata log, and later records must be sent again. Abandon these copies?"
             .formatted(fork.batch()),
         progress);
-    ForkResolution resolution =
-        exportOptions.exportRecords(config, Optional.of(fork), progress).resolution();
+    RecordExporter.Summary summary =
+        exportOptions.exportRecords(config, Optional.of(fork), progress);
+    ForkResolution resolution = summary.resolution();
     recovery.resolveFork(fork.historyNumber(), resolution);
     progress.println("The fork is resolved. Send the exported records; each id is billed once.");
+    boolean canRepeatCloses = waitForEarlierUsage(config, summary, progress);
     if (resolution.hasHold()) {
+      progress.printf(
+          "Billing is held. Repeat the abandoned commands%s, have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold. Pause other input until then, because it uses the log space that the export needs.%n",
+          canRepeatCloses ? "" : " except period closes");
+    }
+    if (!canRepeatCloses) {
       progress.println(
-          "Billing is held. Repeat the abandoned commands, have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold.");
+          "Do not repeat a period close yet: usage that preceded it may be unbilled, and would be charged again as an adjustment. Close the period once the export and the resends are billed. Its totals then include its abandoned adjustments, so compare them with the invoices.");
     }
     return ExitCode.SUCCESS;
+  }
+
+  /**
+   * Waits for the exempt blocks, and returns whether all usage before the last close is planned.
+   */
+  private static boolean waitForEarlierUsage(
+      ClusterConfig config, RecordExporter.Summary summary, PrintWriter progress) {
+    AcceptedIds acceptedIds = new AcceptedIds(config, null);
+    try {
+      if (summary.resolution().getHold().getExemptBlocksCount() > 0) {
+        waitUntilPlanned(
+            acceptedIds,
+            summary.exemptRuns(),
+            PROGRESS_TIMEOUT.plusMillis(3 * config.spec().batchIntervalMillis()));
+      }
+      return summary
+          .runsBeforeLastUpgrade()
+          .filter(runs -> countUnplannedIds(acceptedIds, runs) == 0)
+          .isPresent();
+    } catch (ConfigurationException missingCredential) {
+      progress.printf(
+          "Cannot ask the leader which ids are planned: %s%n", missingCredential.getMessage());
+      return false;
+    }
+  }
+
+  /** Returns once all ids of {@code runs} are in a plan, or none was added for {@code timeout}. */
+  private static void waitUntilPlanned(AcceptedIds acceptedIds, Columns runs, Duration timeout) {
+    while (true) {
+      long previousCount = countUnplannedIds(acceptedIds, runs);
+      if (previousCount == 0
+          || !Polling.waitUntil(
+              timeout, () -> countUnplannedIds(acceptedIds, runs) < previousCount)) {
+        return;
+      }
+    }
+  }
+
+  private static long countUnplannedIds(AcceptedIds acceptedIds, Columns runs) {
+    return IntStream.range(0, runs.getRowCount())
+            .mapToLong(row -> runs.getLong(RUN_COUNT_FIELD, row))
+            .sum()
+        - acceptedIds.countIds(runs, PROGRESS_TIMEOUT).orElse(0);
   }
 }

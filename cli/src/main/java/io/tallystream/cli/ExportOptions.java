@@ -47,6 +47,13 @@ final class ExportOptions {
           "%s: %d records whose id another record has, or that a correction replaces; do not send them.%n",
           outputDirectory.resolve(RecordExporter.EXCLUDED_FILE), summary.excludedCount());
     }
+    if (summary.conflictCount() > 0) {
+      progress.printf(
+          "%s: %d of those records that must become rejects again; sending %s sends this file too.%n",
+          outputDirectory.resolve(RecordExporter.CONFLICTS_FILE),
+          summary.conflictCount(),
+          RecordExporter.RECORDS_FILE);
+    }
     if (summary.abandonedIdCount() > 0 || summary.rejectCount() > 0) {
       progress.printf(
           "%s: the ids of the %d records in abandoned batches; the senders must resend any that %s lacks.%n",

@@ -3,9 +3,11 @@ package io.tallystream.cli;
 import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -181,6 +183,101 @@ class ForkIT {
       cluster.runClusterCommand("end-hold").requireSuccess();
       assertThat(runTally(followCommand).errors()).contains("no longer in the ledger's history");
     }
+  }
+
+  @Test
+  void keepsUsageOnItsSideOfAnAbandonedClose() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,500,0\n");
+      waitForRows(cluster, "/v1/totals", 1);
+      runTally("period", "close", "2024-03-01", "-d", cluster.directory).requireSuccess();
+      cluster.postCsvRows("worker-0", "1,1,1,200,2024-03-21T00:00:00Z,7,0\n");
+      waitForRows(cluster, "/v1/totals", 2);
+
+      assertThat(restoreAndResolveFork(cluster)).doesNotContain("Do not repeat a period close");
+      runTally("period", "close", "2024-03-01", "-d", cluster.directory).requireSuccess();
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/totals", 2))
+          .map(
+              row ->
+                  (row.path("adjustment_batch").asLong() == 0 ? "own=" : "adjustment=")
+                      + row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder("own=500", "adjustment=7");
+    }
+  }
+
+  @Test
+  void rejectsConflictsAgainAndPostponesCloseAfterUnbilledUsage() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,1,0\n");
+      waitForRows(cluster, "/v1/totals", 1);
+      cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,20,0\n");
+      cluster.postCsvRows(
+          "worker-0", "1,1,0,200,2024-03-20T00:00:00Z,30,0\n1,1,1,201,2024-03-20T00:00:00Z,4,0\n");
+      waitForRows(cluster, "/v1/totals", 2);
+      cluster.postCsvRows("worker-0", "1,1,1,201,2024-03-20T00:00:00Z,50,0\n");
+      waitForRows(cluster, "/v1/rejects", 3);
+      runTally("period", "close", "2024-03-01", "-d", cluster.directory).requireSuccess();
+
+      String instructions = restoreAndResolveFork(cluster);
+      String refusal =
+          runTally(
+                  "send",
+                  directory.resolve("abandoned/conflicts.csv"),
+                  "--timeout",
+                  "1s",
+                  "-d",
+                  cluster.directory)
+              .errors();
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/rejects", 3))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(20L, 30L, 50L);
+      assertThat(waitForRows(cluster, "/v1/totals", 2))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(1L, 4L);
+      assertThat(instructions).contains("Do not repeat a period close");
+      assertThat(refusal).contains("original records");
+    }
+  }
+
+  private static void startAfterBackup(ClusterFixture cluster) throws Exception {
+    cluster.createCluster(
+        "--workers", 2, "--job", "period-totals", "--set", "checkpoint_interval_millis=3600000");
+    cluster.runClusterCommand("stop").requireSuccess();
+    runShell(cluster, "cp -a data night");
+    cluster.runClusterCommand("start").requireSuccess();
+  }
+
+  /** Returns the instructions that {@code resolve-fork} printed. */
+  private String restoreAndResolveFork(ClusterFixture cluster) {
+    cluster.runClusterCommand("stop").requireSuccess();
+    runShell(cluster, "rm -r data/coordinator-* && cp -a night/coordinator-* data");
+    assertThat(cluster.runClusterCommand("start").errors()).contains("has forked");
+    var result =
+        cluster.runClusterCommand(
+            "resolve-fork", "--output", directory.resolve("abandoned"), "--yes");
+    result.requireSuccess();
+    return result.errors();
+  }
+
+  private static List<JsonNode> waitForRows(ClusterFixture cluster, String path, int rowCount) {
+    return ClusterFixture.waitUpToTimeout()
+        .until(
+            () -> {
+              List<JsonNode> rows = new ArrayList<>();
+              for (String line : cluster.getPath("ledger-0", path).body().lines().toList()) {
+                if (line.contains("subscriber_id")) {
+                  rows.add(Json.parseJson(line));
+                }
+              }
+              return rows;
+            },
+            rows -> rows.size() == rowCount);
   }
 
   private static String waitForRow(ClusterFixture cluster) {

@@ -22,8 +22,10 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 
 /** Collects what the audit trails say about the batches that the metadata log lacks. */
@@ -34,10 +36,19 @@ final class AbandonedBatches {
   private final LongSet conflictHashes = new LongOpenHashSet();
   private final IntervalSet listedBatches = new IntervalSet();
   private final Set<Optional<JobChanges>> jobChanges = new HashSet<>();
+  private final NavigableMap<Long, RecordIdSet> idsByJobVersion = new TreeMap<>();
+  private final RecordIdSet idsBeforeJobChanges = new RecordIdSet();
+  private final Metadata metadata;
+
+  /** Every batch up to this one is known to have used the job and the tables of the log. */
+  private long lastUnchangedBatch;
+
   private long lastBatch;
   private long rejectCount;
 
-  AbandonedBatches(Schema rejectSchema) {
+  AbandonedBatches(Schema rejectSchema, Metadata metadata) {
+    this.metadata = metadata;
+    lastUnchangedBatch = metadata.getIntentBatch();
     this.rejectSchema = rejectSchema;
   }
 
@@ -58,6 +69,9 @@ final class AbandonedBatches {
     return (mark, summary, runs, entries) -> {
       if (summary.isPresent()) {
         ids.addRuns(runs);
+        if (summary.get().hasJobChanges()) {
+          classifyRuns(mark.getBatch(), summary.get().getJobChanges(), runs);
+        }
         jobChanges.add(
             summary.filter(BatchSummary::hasJobChanges).map(BatchSummary::getJobChanges));
         listedBatches.addInterval(mark.getBatch(), mark.getBatch() + 1);
@@ -84,8 +98,8 @@ final class AbandonedBatches {
             update.hasReleasedBatch() ? update.getReleasedBatch() : update.getMark().getBatch());
   }
 
-  /** Returns a hold if these batches changed the job of {@code metadata}, or if that is unknown. */
-  Optional<BillingHold> findHold(Metadata metadata) {
+  /** Returns a hold if these batches changed the job of the log, or if that is unknown. */
+  Optional<BillingHold> findHold() {
     if (!jobChanges.stream()
         .allMatch(
             changes ->
@@ -93,12 +107,39 @@ final class AbandonedBatches {
                     && changes.get().getTableLoadBatch() <= metadata.getIntentBatch())) {
       return Optional.of(BillingHold.getDefaultInstance());
     }
+    return findLastUpgradeNumber()
+        .map(number -> BillingHold.newBuilder().setUntilJobVersionNumber(number).build());
+  }
+
+  /** Returns whether a batch accepted this id before the first abandoned upgrade or table load. */
+  boolean precedesJobChanges(StreamKey stream, long sequence) {
+    return idsBeforeJobChanges.containsId(stream, sequence);
+  }
+
+  /**
+   * Returns the runs that were accepted before the last abandoned upgrade or period close, or
+   * nothing if the audit trails do not determine them.
+   */
+  Optional<Columns> findRunsBeforeLastUpgrade() {
+    Optional<Long> lastNumber = findLastUpgradeNumber();
+    if (jobChanges.contains(Optional.<JobChanges>empty())
+        || (lastNumber.isPresent() && !listUnlistedBatches(metadata.getIntentBatch()).isEmpty())) {
+      return Optional.empty();
+    }
+    RecordIdSet earlierIds = new RecordIdSet();
+    idsByJobVersion
+        .headMap(lastNumber.orElse(0L))
+        .values()
+        .forEach(versionIds -> earlierIds.addRuns(versionIds.listRuns()));
+    return Optional.of(earlierIds.listRuns());
+  }
+
+  private Optional<Long> findLastUpgradeNumber() {
     return jobChanges.stream()
         .flatMap(Optional::stream)
         .map(JobChanges::getVersionNumber)
         .max(Comparator.naturalOrder())
-        .filter(number -> number > metadata.getJobRegistry().getVersion().getNumber())
-        .map(number -> BillingHold.newBuilder().setUntilJobVersionNumber(number).build());
+        .filter(number -> number > metadata.getJobRegistry().getVersion().getNumber());
   }
 
   RecordIdSet getIds() {
@@ -130,6 +171,19 @@ final class AbandonedBatches {
           }
         });
     correctedIds.visitIds(ids::removeId);
+    idsByJobVersion.values().forEach(versionIds -> correctedIds.visitIds(versionIds::removeId));
+  }
+
+  private void classifyRuns(long batch, JobChanges changes, Columns runs) {
+    idsByJobVersion
+        .computeIfAbsent(changes.getVersionNumber(), absent -> new RecordIdSet())
+        .addRuns(runs);
+    if (batch == lastUnchangedBatch + 1
+        && changes.getTableLoadBatch() == 0
+        && changes.getVersionNumber() <= metadata.getJobRegistry().getVersion().getNumber()) {
+      lastUnchangedBatch = batch;
+      idsBeforeJobChanges.addRuns(runs);
+    }
   }
 
   private void addRejects(Columns rejects) {

@@ -48,6 +48,9 @@ final class BlockExporter {
   private final RecordIdSet writtenRepeatedIds = new RecordIdSet();
   private final Map<StreamKey, Long2LongMap> candidatesByStream = new HashMap<>();
   private final SegmentBlocks supersededBlocks = new SegmentBlocks();
+  private final SegmentBlocks exemptBlocks = new SegmentBlocks();
+  private final RecordIdSet exemptIds = new RecordIdSet();
+  private long conflictCount;
   private long recordCount;
   private long excludedCount;
 
@@ -75,8 +78,28 @@ final class BlockExporter {
     return excludedCount;
   }
 
-  /** Passes rows of the reject schema to both writers. Call it once. */
-  void exportRecords(RowWriter recordWriter, RowWriter excludedWriter) throws IOException {
+  long getConflictCount() {
+    return conflictCount;
+  }
+
+  /** Returns the blocks whose records all preceded every abandoned job change. */
+  List<BlockInterval> listExemptBlocks() {
+    return exemptBlocks.listBlocks();
+  }
+
+  /** Returns the ids of the records in {@link #listExemptBlocks}. */
+  Columns listExemptRuns() {
+    return exemptIds.listRuns();
+  }
+
+  /**
+   * Passes rows of the reject schema to the writers. Call it once.
+   *
+   * @param conflictWriter receives the excluded records that must be sent to be rejected again,
+   *     because their blocks are superseded
+   */
+  void exportRecords(RowWriter recordWriter, RowWriter excludedWriter, RowWriter conflictWriter)
+      throws IOException {
     visitDistinctBlocks(false, (segment, index, block) -> collectIds(block));
     if (!repeatedIds.isEmpty()) {
       visitDistinctBlocks(true, this::rankCandidates);
@@ -88,7 +111,8 @@ final class BlockExporter {
                 new IntervalSet.Interval(index, index + 1).toBlockInterval(segment),
                 block,
                 recordWriter,
-                excludedWriter));
+                excludedWriter,
+                conflictWriter));
   }
 
   /** Returns whether the record with this id was sent again as a correction. */
@@ -159,11 +183,17 @@ final class BlockExporter {
   }
 
   private void writeBlock(
-      BlockInterval location, ByteSlice block, RowWriter recordWriter, RowWriter excludedWriter)
+      BlockInterval location,
+      ByteSlice block,
+      RowWriter recordWriter,
+      RowWriter excludedWriter,
+      RowWriter conflictWriter)
       throws IOException {
     Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
     Columns records = new Columns(rows.getSchema(), rows.getRowCount());
     Columns excluded = new Columns(rows.getSchema(), 0);
+    boolean isSuperseded = false;
+    boolean reusesUnpublishedId = false;
     for (int row = 0; row < rows.getRowCount(); row++) {
       StreamKey stream = StreamKey.fromRow(rows, row);
       long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
@@ -188,8 +218,9 @@ final class BlockExporter {
       } else {
         if (reason.equals(CORRECTED_REASON)
             || (abandoned.isConflict(rows, row) && !published.containsId(stream, sequence))) {
-          supersededBlocks.addBlocks(location);
+          isSuperseded = true;
         }
+        reusesUnpublishedId |= !published.containsId(stream, sequence);
         excluded.appendRow(rows, row);
         excluded.setString(
             rows.getSchema().getFieldCount() - 1, excluded.getRowCount() - 1, reason);
@@ -199,6 +230,47 @@ final class BlockExporter {
     excludedWriter.writeRows(excluded);
     recordCount += records.getRowCount();
     excludedCount += excluded.getRowCount();
+    if (isSuperseded) {
+      supersededBlocks.addBlocks(location);
+      writeConflicts(excluded, conflictWriter);
+    } else if (!reusesUnpublishedId && precedesJobChanges(rows)) {
+      exemptBlocks.addBlocks(location);
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        exemptIds.addIds(
+            StreamKey.fromRow(rows, row), rows.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
+      }
+    }
+  }
+
+  private boolean precedesJobChanges(Columns rows) {
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(rows, row);
+      long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      if (!abandoned.precedesJobChanges(stream, sequence)
+          && !published.containsId(stream, sequence)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Writes the rows of {@code excluded} that reuse an id and have no correction. */
+  private void writeConflicts(Columns excluded, RowWriter conflictWriter) throws IOException {
+    Columns conflicts = new Columns(excluded.getSchema(), 0);
+    for (int row = 0; row < excluded.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(excluded, row);
+      long sequence = excluded.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      CorrectionIds.CorrectionId correction = CorrectionIds.deriveId(excluded, row, 0);
+      // An unpublished original that has a correction is never accepted again.
+      if (CorrectionIds.isReusedId(CorrectionIds.getReason(excluded, row))
+          && !isKnownId(
+              new StreamKey(stream.siteId(), correction.streamId()), correction.sequence())
+          && (published.containsId(stream, sequence) || !isCorrected(stream, sequence))) {
+        conflicts.appendRow(excluded, row);
+      }
+    }
+    conflictWriter.writeRows(conflicts);
+    conflictCount += conflicts.getRowCount();
   }
 
   /**

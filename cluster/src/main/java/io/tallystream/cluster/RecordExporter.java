@@ -1,5 +1,6 @@
 package io.tallystream.cluster;
 
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
@@ -51,6 +52,7 @@ public final class RecordExporter {
   public static final String REJECTS_FILE = "abandoned-rejects.csv";
   public static final String IDS_FILE = "abandoned-ids.csv";
   public static final String EXCLUDED_FILE = "excluded-records.csv";
+  public static final String CONFLICTS_FILE = "conflicts.csv";
 
   /**
    * What was written.
@@ -62,16 +64,22 @@ public final class RecordExporter {
    * @param unlistedBatches the abandoned batches that no audit trail has, so that their ids are
    *     unknown
    * @param resolution the hold and the superseded blocks with which to resolve the fork
+   * @param exemptRuns the ids of the records that a hold does not delay
+   * @param runsBeforeLastUpgrade the ids that preceded the last abandoned upgrade or period close,
+   *     if they are known
    */
   public record Summary(
       long publishedBatch,
       Optional<Instant> publishedTime,
       long recordCount,
       long excludedCount,
+      long conflictCount,
       long rejectCount,
       long abandonedIdCount,
       List<IntervalSet.Interval> unlistedBatches,
-      ForkResolution resolution) {}
+      ForkResolution resolution,
+      Columns exemptRuns,
+      Optional<Columns> runsBeforeLastUpgrade) {}
 
   private final ClusterConfig config;
   private final JobSchemas schemas;
@@ -89,8 +97,8 @@ public final class RecordExporter {
     Pipeline pipeline = JobLoader.loadJob(config.job()).pipeline();
     schemas = pipeline.getSchemas();
     hasWindows = pipeline.window().isPresent();
-    abandoned = new AbandonedBatches(schemas.getRejectSchema());
     metadata = readMetadata(config, leaderHistory);
+    abandoned = new AbandonedBatches(schemas.getRejectSchema(), metadata);
     workersByName.putAll(Members.mergeWorkers(config.spec(), metadata.getMembership()));
     for (Path directory :
         listDirectories(config, config.spec().nodes().stream().map(NodeSpec::name))) {
@@ -107,6 +115,11 @@ public final class RecordExporter {
     return file.endsWith(RECORDS_FILE) && Files.exists(file.resolveSibling(IDS_FILE));
   }
 
+  /** Returns whether {@code file} is the {@link #CONFLICTS_FILE} of an export. */
+  public static boolean isConflictsFile(Path file) {
+    return file.endsWith(CONFLICTS_FILE) && Files.exists(file.resolveSibling(IDS_FILE));
+  }
+
   /** Returns the members whose data directories are not on this machine. */
   public List<String> listMissingNodes() {
     return Stream.concat(
@@ -119,7 +132,7 @@ public final class RecordExporter {
         .toList();
   }
 
-  /** Creates {@code outputDirectory} with the four files, and syncs them. Call it once. */
+  /** Creates {@code outputDirectory} with the exported files, and syncs them. Call it once. */
   public Summary exportRecords(Path outputDirectory) throws IOException {
     if (Files.exists(outputDirectory)) {
       throw new ConfigurationException(
@@ -134,7 +147,14 @@ public final class RecordExporter {
       ids.writeRows(abandoned.getIds().listRuns());
       ids.flush();
     }
-    for (String name : List.of(RECORDS_FILE, EXCLUDED_FILE, REJECTS_FILE, IDS_FILE, ".")) {
+    List<String> names =
+        new ArrayList<>(
+            List.of(RECORDS_FILE, EXCLUDED_FILE, CONFLICTS_FILE, REJECTS_FILE, IDS_FILE, "."));
+    if (blocks.getConflictCount() == 0) {
+      Files.delete(outputDirectory.resolve(CONFLICTS_FILE));
+      names.remove(CONFLICTS_FILE);
+    }
+    for (String name : names) {
       try (FileChannel channel = FileChannel.open(outputDirectory.resolve(name))) {
         channel.force(true);
       }
@@ -143,7 +163,12 @@ public final class RecordExporter {
     ForkResolution.Builder resolution =
         ForkResolution.newBuilder().addAllSupersededBlocks(blocks.listSupersededBlocks());
     // Current input would close the windows of the exported records.
-    (hasWindows ? Optional.of(BillingHold.getDefaultInstance()) : abandoned.findHold(metadata))
+    (hasWindows
+            ? Optional.of(BillingHold.getDefaultInstance())
+            : abandoned
+                .findHold()
+                .map(
+                    hold -> hold.toBuilder().addAllExemptBlocks(blocks.listExemptBlocks()).build()))
         .ifPresent(resolution::setHold);
     return new Summary(
         publishedBatch,
@@ -152,10 +177,13 @@ public final class RecordExporter {
             .map(batch -> Instant.ofEpochMilli(metadata.getHeader(batch).getCutTimeMillis())),
         blocks.getRecordCount(),
         blocks.getExcludedCount(),
+        blocks.getConflictCount(),
         abandoned.getRejectCount(),
         abandoned.getIds().countIds(),
         abandoned.listUnlistedBatches(metadata.getIntentBatch()),
-        resolution.build());
+        resolution.build(),
+        blocks.listExemptRuns(),
+        abandoned.findRunsBeforeLastUpgrade());
   }
 
   private static Metadata readMetadata(ClusterConfig config, Optional<HistoryStatus> leaderHistory)
@@ -224,14 +252,17 @@ public final class RecordExporter {
         new BlockExporter(
             schemas, new PublishedInput(metadata, publishedBatch), abandoned, this::visitBlocks);
     List<Field> fields = schemas.getRejectSchema().fields();
-    try (OutputStream recordsFile = Files.newOutputStream(outputDirectory.resolve(RECORDS_FILE));
+    Schema recordSchema = new Schema(fields.subList(0, fields.size() - 1));
+    try (OutputStream conflictsFile =
+            Files.newOutputStream(outputDirectory.resolve(CONFLICTS_FILE));
+        OutputStream recordsFile = Files.newOutputStream(outputDirectory.resolve(RECORDS_FILE));
         OutputStream excludedFile = Files.newOutputStream(outputDirectory.resolve(EXCLUDED_FILE))) {
-      RowWriter records =
-          TextFormat.CSV.openRoundTripWriter(
-              recordsFile, new Schema(fields.subList(0, fields.size() - 1)));
+      RowWriter records = TextFormat.CSV.openRoundTripWriter(recordsFile, recordSchema);
+      RowWriter conflicts = TextFormat.CSV.openRoundTripWriter(conflictsFile, recordSchema);
       RowWriter excluded =
           TextFormat.CSV.openRoundTripWriter(excludedFile, schemas.getRejectSchema());
-      exporter.exportRecords(records, excluded);
+      exporter.exportRecords(records, excluded, conflicts);
+      conflicts.flush();
       records.flush();
       excluded.flush();
     }

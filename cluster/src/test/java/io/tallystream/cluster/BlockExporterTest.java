@@ -51,7 +51,8 @@ class BlockExporterTest {
           .getSchemas();
 
   private final Metadata metadata = new Metadata();
-  private final AbandonedBatches abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema());
+  private final AbandonedBatches abandoned =
+      new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
   private final List<ByteSlice> blocks = new ArrayList<>();
   private final Set<Integer> deletedIndexes = new HashSet<>();
 
@@ -188,7 +189,10 @@ class BlockExporterTest {
     ByteArrayOutputStream excluded = new ByteArrayOutputStream();
     RowWriter recordWriter = TextFormat.CSV.openWriter(records, SCHEMAS.getRejectSchema());
     RowWriter excludedWriter = TextFormat.CSV.openWriter(excluded, SCHEMAS.getRejectSchema());
-    exporter.exportRecords(recordWriter, excludedWriter);
+    exporter.exportRecords(
+        recordWriter,
+        excludedWriter,
+        TextFormat.CSV.openWriter(OutputStream.nullOutputStream(), SCHEMAS.getRejectSchema()));
     abandoned.removeCorrectedIds(exporter::isCorrected);
     recordWriter.flush();
     excludedWriter.flush();

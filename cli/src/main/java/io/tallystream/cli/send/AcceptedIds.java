@@ -1,6 +1,7 @@
 package io.tallystream.cli.send;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.api.data.Columns;
 import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.NodeHttpClient;
@@ -26,16 +27,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the leader which record ids the cluster has accepted. */
-final class AcceptedIds {
+public final class AcceptedIds {
   private final NodeHttpClient httpClient;
 
   /** The one that answered last comes first. */
   private final List<NodeSpec> coordinators;
 
-  AcceptedIds(ClusterConfig config, @Nullable Credential credential) {
+  public AcceptedIds(ClusterConfig config, @Nullable Credential credential) {
     httpClient = new NodeHttpClient(config, Principal.Kind.GATEWAY, credential);
     coordinators = new ArrayList<>(config.spec().getNodes(Role.COORDINATOR));
   }
@@ -106,6 +108,21 @@ final class AcceptedIds {
             .map(
                 run ->
                     new IdRange(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount()))
+            .toList(),
+        timeout);
+  }
+
+  /** As {@link #countAccepted}, for rows of site, stream, first sequence and count. */
+  public OptionalLong countIds(Columns runs, Duration timeout) {
+    return countIds(
+        IntStream.range(0, runs.getRowCount())
+            .mapToObj(
+                row ->
+                    new IdRange(
+                        runs.getLong(0, row),
+                        runs.getLong(1, row),
+                        runs.getLong(2, row),
+                        runs.getLong(3, row)))
             .toList(),
         timeout);
   }

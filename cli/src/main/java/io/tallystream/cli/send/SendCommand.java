@@ -21,6 +21,7 @@ import io.tallystream.formats.RecordReader.Lines;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -125,9 +126,9 @@ public final class SendCommand implements Callable<Integer> {
     try (ChunkSpool spool = new ChunkSpool(schema)) {
       OptionalLong duplicateCount = OptionalLong.empty();
       if (checkOnly) {
-        checkFile(schema, spool, LongSet.of());
+        checkFile(file, schema, spool, LongSet.of());
       } else {
-        duplicateCount = sendFile(config, pipeline, spool);
+        duplicateCount = sendFile(file, config, pipeline, spool);
         if (!keepHold && RecordExporter.isRecordsFile(file)) {
           endHold(config);
         }
@@ -135,15 +136,41 @@ public final class SendCommand implements Callable<Integer> {
       printResult(
           spool.getRecordCount(), duplicateCount, Duration.ofNanos(System.nanoTime() - startNanos));
     }
+    if (!checkOnly && RecordExporter.isRecordsFile(file)) {
+      sendConflicts(config, pipeline);
+    }
     return ExitCode.SUCCESS;
   }
 
-  /** Parses the file into {@code spool}, and returns the hash of its records without an id. */
-  private @Nullable ContentHash checkFile(Schema schema, ChunkSpool spool, LongSet hashedSiteIds)
+  /** Sends the export's conflicts, or says how to send them once their originals are accepted. */
+  private void sendConflicts(ClusterConfig config, Pipeline pipeline)
       throws IOException, InterruptedException {
-    try (InputFile input = new InputFile(file);
+    Path conflictsFile = file.resolveSibling(RecordExporter.CONFLICTS_FILE);
+    if (!Files.exists(conflictsFile)) {
+      return;
+    }
+    PrintWriter errors = command.commandLine().getErr();
+    if (keepHold) {
+      errors.printf("Send %s after the hold has ended.%n", conflictsFile);
+      return;
+    }
+    try (ChunkSpool spool = new ChunkSpool(pipeline.getSchemas().inputSchema())) {
+      sendFile(conflictsFile, config, pipeline, spool);
+      errors.printf(
+          "%s: %d records acknowledged, which become rejects again.%n",
+          conflictsFile, spool.getRecordCount());
+    } catch (MalformedDataException refusal) {
+      errors.println(refusal.getMessage());
+    }
+  }
+
+  /** Parses the file into {@code spool}, and returns the hash of its records without an id. */
+  private @Nullable ContentHash checkFile(
+      Path path, Schema schema, ChunkSpool spool, LongSet hashedSiteIds)
+      throws IOException, InterruptedException {
+    try (InputFile input = new InputFile(path);
         ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking");
-        SpoolWriter writer = new SpoolWriter(spool, schema)) {
+        SpoolWriter writer = new SpoolWriter(spool, schema, RecordExporter.isConflictsFile(path))) {
       RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
       ContentHash hash = assignIds ? reader.allowMissingIds(hashedSiteIds) : null;
       long recordCount = 0;
@@ -166,12 +193,13 @@ public final class SendCommand implements Callable<Integer> {
       }
       return hash;
     } catch (MalformedDataException invalid) {
-      throw createRefusal(String.valueOf(invalid.getMessage()), invalid);
+      throw createRefusal(path, String.valueOf(invalid.getMessage()), invalid);
     }
   }
 
   /** Returns the number of records whose ids the cluster already had, if a leader answered. */
-  private OptionalLong sendFile(ClusterConfig config, Pipeline pipeline, ChunkSpool spool)
+  private OptionalLong sendFile(
+      Path path, ClusterConfig config, Pipeline pipeline, ChunkSpool spool)
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
@@ -185,7 +213,18 @@ public final class SendCommand implements Callable<Integer> {
         assignIds
             ? acceptedIds.readHashedSiteIds(timeout).orElseThrow(this::createLeaderError)
             : LongSet.of();
-    ContentHash hash = checkFile(pipeline.getSchemas().inputSchema(), spool, hashedSiteIds);
+    ContentHash hash = checkFile(path, pipeline.getSchemas().inputSchema(), spool, hashedSiteIds);
+    if (RecordExporter.isConflictsFile(path)) {
+      // A conflict that preceded its original would be billed instead of it.
+      acceptedIds.waitForEarlierInput(planningTimeout);
+      spool.startReading(AssignedIds.NONE);
+      long missingCount = spool.getRecordCount() - acceptedIds.countDuplicates(spool).orElse(0);
+      if (missingCount > 0) {
+        throw new MalformedDataException(
+            "%s: no leader has confirmed the original records of %d ids; send this file after %s and the senders' resends are billed (none of it was sent)"
+                .formatted(path, missingCount, RecordExporter.RECORDS_FILE));
+      }
+    }
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
       AssignedIds ids =
@@ -206,7 +245,7 @@ public final class SendCommand implements Callable<Integer> {
     try {
       return assigner.assignIds(sourceName, allowChangedRows);
     } catch (MalformedDataException refusal) {
-      throw createRefusal(String.valueOf(refusal.getMessage()), refusal);
+      throw createRefusal(file, String.valueOf(refusal.getMessage()), refusal);
     }
   }
 
@@ -242,8 +281,8 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private MalformedDataException createRefusal(String reason, Exception cause) {
-    return new MalformedDataException("%s: %s (nothing was sent)".formatted(file, reason), cause);
+  private static MalformedDataException createRefusal(Path path, String reason, Exception cause) {
+    return new MalformedDataException("%s: %s (nothing was sent)".formatted(path, reason), cause);
   }
 
   private void printResult(long recordCount, OptionalLong duplicateCount, Duration elapsed) {

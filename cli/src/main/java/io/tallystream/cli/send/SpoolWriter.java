@@ -17,10 +17,12 @@ final class SpoolWriter implements AutoCloseable {
 
   private final ChunkSpool spool;
   private final Schema inputSchema;
+  private final boolean allowsReusedIds;
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
   private Future<?> pendingWrite = CompletableFuture.completedFuture(null);
 
-  SpoolWriter(ChunkSpool spool, Schema inputSchema) {
+  SpoolWriter(ChunkSpool spool, Schema inputSchema, boolean allowsReusedIds) {
+    this.allowsReusedIds = allowsReusedIds;
     this.spool = spool;
     this.inputSchema = inputSchema;
   }
@@ -31,7 +33,10 @@ final class SpoolWriter implements AutoCloseable {
     pendingWrite =
         executor.submit(
             () -> {
-              spool.writeChunk(RunGrouper.groupLines(lines, inputSchema, MAX_RUN_LENGTH));
+              spool.writeChunk(
+                  allowsReusedIds
+                      ? RunGrouper.groupRows(lines.rows(), inputSchema, MAX_RUN_LENGTH)
+                      : RunGrouper.groupLines(lines, inputSchema, MAX_RUN_LENGTH));
               return null;
             });
   }

@@ -39,7 +39,7 @@ public final class ForkDetector {
   private static final AlarmType BILLING_HELD =
       new AlarmType(
           "billing_held",
-          "Repeat the abandoned upgrades, table loads and period closes, and then `tally send` the exported records.csv, or run `tally cluster end-hold`.");
+          "Repeat the abandoned upgrades and table loads, and then `tally send` the exported records.csv, or run `tally cluster end-hold`. Repeat a period close only once the usage that preceded it is billed; `resolve-fork` printed the order.");
   private static final int MAX_LISTED_DISAGREEMENTS = 5;
 
   private final LeaderContext context;

@@ -9,7 +9,6 @@ import io.tallystream.coordinator.leader.resends.ResendVerifier;
 import io.tallystream.coordinator.leader.resends.VerdictQueue;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.ClusterState;
-import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.MetadataEntry;
 import java.util.List;
@@ -133,8 +132,7 @@ public final class BatchPlanner {
     admission.recordSelection(selection.capped());
     VerdictQueue.Selection verdicts = verifier.selectVerdicts();
     BatchAllocation.Builder started = timePlanner.startAllocation(commands.listNextCommands());
-    if (new HistoryView(context.metadata).isBillingHeld()
-        || timePlanner.defersRanges(selection.ranges(), started.getTimes())) {
+    if (timePlanner.defersRanges(selection.ranges(), started.getTimes())) {
       selection = new BlockSelector.Selection(List.of(), /* capped= */ false);
     }
     BatchAllocation allocation =

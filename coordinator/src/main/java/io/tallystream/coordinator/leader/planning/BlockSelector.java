@@ -8,7 +8,10 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.RunCollector.PendingBlock;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
@@ -54,10 +57,9 @@ record BlockSelector(ClusterState state, Metadata metadata) {
 
   Selection selectBlocks(long maxRecordCount, long maxByteCount) {
     List<Candidates> segments =
-        state.blocks.getSegments().stream()
-            .map(this::findCandidates)
-            .filter(candidates -> !candidates.blocks.isEmpty())
-            .toList();
+        new ArrayList<>(state.blocks.getSegments().stream().map(this::findCandidates).toList());
+    removeHeldBlocks(segments);
+    segments.removeIf(candidates -> candidates.blocks.isEmpty());
     Optional<MapOutputLimits> outputLimits =
         MapOutputLimits.computeLimits(
             state.workers.getWorkers().stream()
@@ -118,6 +120,20 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       }
     }
     return candidates;
+  }
+
+  private void removeHeldBlocks(List<Candidates> segments) {
+    HistoryView history = new HistoryView(metadata);
+    if (!history.isBillingHeld()) {
+      return;
+    }
+    SegmentBlocks exemptBlocks = new SegmentBlocks();
+    history.getResolution().getHold().getExemptBlocksList().forEach(exemptBlocks::addBlocks);
+    for (Candidates candidates : segments) {
+      IntervalSet indexes = exemptBlocks.getBlocks(candidates.segment);
+      candidates.blocks.removeIf(
+          block -> !indexes.containsInterval(block.index(), block.index() + 1));
+    }
   }
 
   private List<AllocatedRange> createRanges(

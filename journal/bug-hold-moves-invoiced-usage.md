@@ -1,0 +1,15 @@
+# A resolution charged invoiced usage again, and dropped open conflicts
+
+An independent, model-run test of the fixes for forks found both. The [hold](bug-049-billing-before-repeated-commands.md) had caused them.
+
+The hold put every record behind a repeated period close, so usage that an invoice already had became an adjustment. The hold now exempts the blocks whose ids the
+audit trail lists before the first abandoned upgrade or load, and `resolve-fork` waits until they are planned.
+
+That is exact only if the workers have those blocks, none is superseded, and no usage lies between two abandoned commands. The command asks the leader for the ids
+that preceded the last close, and otherwise says to close after the send. The abandoned adjustments then join the period's own totals; that case remains open.
+
+A block with a rejected conflict is superseded, so that the conflict cannot take its original's id, and its reject was gone. Such records now also go to
+`conflicts.csv`, which `send` sends after `records.csv` once the leader has all of their ids. A conflict whose unpublished original was corrected stays only in
+`excluded-records.csv`.
+
+`ForkIT.keepsUsageOnItsSideOfAnAbandonedClose` and `rejectsConflictsAgainAndPostponesCloseAfterUnbilledUsage` cover the two fixes.
