@@ -10,4 +10,8 @@ The lists are longer, and `SharedStateAnalysis` refuses the assignment of a stat
 
 The cost: lazy initialization and a cache that is filled by `put` are deterministic, and are refused too; `computeIfAbsent` and `ThreadLocal` are not. No scan is complete. State in a library or a `ThreadLocal`, and calls by reflection, are left to the checks at run time, and an installed job with a counter keeps running.
 
+An independent, model-run test of that fix found two faults. The scan refused a deterministic job whose rules, such as `(row, charge) -> charge.cents *= 2`, change an object that each call creates: every parameter of a method with a `Row` counted as shared. Now its instance and captures do, and another parameter only if a caller passes a shared object. An unused method of a helper class without supertypes, which was refused too, is now accepted.
+
+It also accepted a static counter that a for-each loop reached, and five different charges were published for equal input. The analysis now follows elements through iterators, streams, `Optional` and lambdas written in the call, as in `forEach`. An iterator has a value of its own, since treating it as shared would refuse every loop. Elements reached through a copy of the collection, a stream after `map`, or an iterator passed to another method are still left to the checks at run time.
+
 `DeterminismScannerTest` shows each kind.

@@ -4,6 +4,6 @@ Found by an independent, model-run check of the fix for bug 30. A job whose rule
 
 The scan took every parameter of a method with a `Row` for shared, and did not follow iterators.
 
-It now marks only the instance and the captured variables, and follows `iterator` and `next`. The cost: it misses a shared object that is passed as an argument to a stored lambda.
+The first fix marked only the instance and the captured variables, and followed `iterator` and `next`. That alone missed `forEach`, streams and a shared object that is passed to a stored lambda, which [it now follows too](bug-030-scan-misses-shared-state.md).
 
 `DeterminismScannerTest` shows both.

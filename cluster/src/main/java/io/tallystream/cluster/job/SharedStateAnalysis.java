@@ -1,9 +1,12 @@
 package io.tallystream.cluster.job;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -25,8 +28,8 @@ import org.objectweb.asm.tree.analysis.BasicValue;
 final class SharedStateAnalysis extends MethodAnalysis {
   private static final BasicValue SHARED = createValue("tallystream/Shared");
 
-  /** An iterator that belongs to the call, over elements that are shared. */
-  private static final BasicValue ITERATOR = createValue("tallystream/SharedElementIterator");
+  /** An iterator, stream or Optional that belongs to one call, but whose elements are shared. */
+  private static final BasicValue SHARED_ELEMENTS = createValue("tallystream/SharedElements");
 
   private static final int RESULT_INDEX = -1;
 
@@ -38,14 +41,29 @@ final class SharedStateAnalysis extends MethodAnalysis {
               "java/util/(concurrent/)?\\w*(Collection|List|Set|Map|Queue|Deque|Vector|Stack|Hashtable)\\."
                   + "((add|put|remove|offer|poll|replace|retain)\\w*|set|clear|merge|compute|computeIfPresent|push|pop|sort)",
               "java/util/(Random|SplittableRandom|random/RandomGenerator|Iterator)\\.(next\\w*|ints|longs|doubles)",
+              "java/util/Map\\$Entry\\.setValue",
               "java/util/(Arrays|Collections)\\.(fill|sort|reverse|rotate|swap|shuffle|addAll)",
               "java/lang/StringBu(ilder|ffer)\\.(append|insert|delete\\w*|set\\w+|replace|reverse)"));
   private static final Pattern RETURNS_CONTENT =
       Pattern.compile(
           "java/(util/.*|lang/Iterable)\\.(get|getOrDefault|getValue|computeIfAbsent|peek|keySet|values|entrySet)");
+  private static final Pattern CHANGES_ITERATED_COLLECTION =
+      Pattern.compile("java/util/(List)?Iterator\\.(remove|set|add)");
+  private static final Pattern RETURNS_SAME_ELEMENTS =
+      Pattern.compile(
+          "java/(util/.*|lang/Iterable)\\.(iterator|listIterator|descendingIterator|stream|filter|sorted|distinct|limit|skip|takeWhile|dropWhile|findFirst|findAny)"
+              + "|java/util/stream/Stream\\.(peek|min|max)");
+  private static final Pattern RETURNS_ELEMENT =
+      Pattern.compile("java/util/((List)?Iterator\\.(next|previous)|Optional\\.(get|orElse\\w*))");
+  private static final Pattern PASSES_ELEMENTS_TO_LAMBDA =
+      Pattern.compile(
+          "java/(util/.*|lang/Iterable)\\.(forEach\\w*|ifPresent|filter|peek|(map|flatMap)(To\\w+)?|\\w+Match|takeWhile|dropWhile)");
 
   /** A method's local variable at its start, or its result. */
   private record Slot(MethodNode method, int index) {}
+
+  /** An argument of an interface method; {@code index} does not count the receiver. */
+  private record InterfaceArgument(String signature, int index) {}
 
   private final CallGraph graph;
   private final List<MethodNode> functions;
@@ -53,48 +71,48 @@ final class SharedStateAnalysis extends MethodAnalysis {
   /** The functions and the methods that they call. */
   private final Set<MethodNode> functionCode;
 
-  private final Set<Slot> sharedSlots = new HashSet<>();
+  /** The functions that may override a method, and that no lambda or method reference runs. */
+  private final Set<MethodNode> overridingFunctions = new HashSet<>();
 
-  private SharedStateAnalysis(CallGraph graph) {
+  private final Set<Slot> sharedSlots = new HashSet<>();
+  private final Set<InterfaceArgument> sharedArguments = new HashSet<>();
+
+  private SharedStateAnalysis(CallGraph graph, List<ClassNode> classes) {
     this.graph = graph;
     functions = graph.listFunctions();
     functionCode = graph.findTransitiveCallees(functions);
     functionCode.addAll(functions);
-    graph.getMethods().forEach(caller -> caller.instructions.forEach(this::markCapturedVariables));
-  }
-
-  /** Marks the parameters in which a function receives the variables that its lambda captured. */
-  private void markCapturedVariables(AbstractInsnNode instruction) {
-    if (instruction instanceof InvokeDynamicInsnNode lambda) {
-      for (MethodNode callee : graph.listCallees(lambda)) {
-        if (functions.contains(callee)) {
-          int local = 0;
-          for (Type capturedType : Type.getArgumentTypes(lambda.desc)) {
-            sharedSlots.add(new Slot(callee, local));
-            local += capturedType.getSize();
-          }
-        }
+    for (ClassNode node : classes) {
+      if (!node.interfaces.isEmpty() || !node.superName.matches("java/lang/(Object|Record)")) {
+        node.methods.stream().filter(functions::contains).forEach(overridingFunctions::add);
       }
     }
+    streamInstructions(graph.getMethods())
+        .filter(InvokeDynamicInsnNode.class::isInstance)
+        .forEach(lambda -> graph.listCallees(lambda).forEach(overridingFunctions::remove));
   }
 
   /** Throws a {@code ConfigurationException} that names the first such change. */
   static void checkClasses(List<ClassNode> classes) {
     CallGraph graph = new CallGraph(classes);
-    SharedStateAnalysis analysis = new SharedStateAnalysis(graph);
+    SharedStateAnalysis analysis = new SharedStateAnalysis(graph, classes);
     int previousCount;
     do {
-      previousCount = analysis.sharedSlots.size();
+      previousCount = analysis.countSharedValues();
       graph.getMethods().forEach(method -> analysis.analyzeMethod(graph.getOwner(method), method));
-    } while (analysis.sharedSlots.size() > previousCount);
+    } while (analysis.countSharedValues() > previousCount);
+  }
+
+  private int countSharedValues() {
+    return sharedSlots.size() + sharedArguments.size();
   }
 
   @Override
   public @Nullable BasicValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
+    boolean isFunctionObject =
+        isInstanceMethod && local == 0 && overridingFunctions.contains(method);
     return markIfShared(
-        newValue(type),
-        (isInstanceMethod && local == 0 && functions.contains(method))
-            || sharedSlots.contains(new Slot(method, local)));
+        newValue(type), isFunctionObject || sharedSlots.contains(new Slot(method, local)));
   }
 
   @Override
@@ -142,46 +160,132 @@ final class SharedStateAnalysis extends MethodAnalysis {
   @Override
   public @Nullable BasicValue naryOperation(
       AbstractInsnNode instruction, List<? extends BasicValue> arguments) throws AnalyzerException {
-    if (instruction instanceof MethodInsnNode call
-        && call.owner.startsWith("java/")
-        && !arguments.isEmpty()) {
-      if (call.name.equals("iterator") && SHARED.equals(arguments.get(0))) {
-        return ITERATOR;
-      }
-      if (call.name.equals("next") && ITERATOR.equals(arguments.get(0))) {
-        return SHARED;
+    BasicValue result = super.naryOperation(instruction, arguments);
+    if (instruction instanceof InvokeDynamicInsnNode lambda) {
+      markLambdaParameters(lambda, arguments);
+      // A Supplier of a shared object counts as a shared container.
+      return markIfShared(
+          result, graph.listCallees(lambda).stream().anyMatch(this::hasSharedResult));
+    }
+    if (!(instruction instanceof MethodInsnNode call)) {
+      return result;
+    }
+    if (call.getOpcode() == Opcodes.INVOKEINTERFACE) {
+      for (int index = 1; index < arguments.size(); index++) {
+        if (SHARED.equals(arguments.get(index))) {
+          sharedArguments.add(new InterfaceArgument(call.name + call.desc, index - 1));
+        }
       }
     }
     boolean returnsShared = false;
-    if (!arguments.isEmpty() && SHARED.equals(arguments.get(0))) {
-      for (CallGraph.Target target : CallGraph.listTargets(instruction)) {
-        String name = target.owner() + "." + target.name();
-        if (CHANGES_FIRST_ARGUMENT.matcher(name).matches()) {
-          checkNotShared(
-              instruction, SHARED, "calls %s on an object".formatted(name.replace('/', '.')));
-        }
-        returnsShared |= RETURNS_CONTENT.matcher(name).matches();
+    for (MethodNode callee : graph.listCallees(call)) {
+      markParameters(
+          callee, index -> index < arguments.size() && SHARED.equals(arguments.get(index)));
+      // A getter's result is shared only where its receiver is.
+      returnsShared |=
+          hasSharedResult(callee) && (arguments.contains(SHARED) || readsStaticField(callee));
+    }
+    result = markIfShared(result, returnsShared);
+    return arguments.isEmpty() ? result : analyzeLibraryCall(call, arguments.get(0), result);
+  }
+
+  /** Refuses a change of a shared {@code receiver}, and returns the value of {@code call}. */
+  private @Nullable BasicValue analyzeLibraryCall(
+      MethodInsnNode call, BasicValue receiver, @Nullable BasicValue result) {
+    if (!SHARED.equals(receiver) && !SHARED_ELEMENTS.equals(receiver)) {
+      return result;
+    }
+    String name = call.owner + "." + call.name;
+    String change = "calls %s on an object".formatted(name.replace('/', '.'));
+    if (CHANGES_FIRST_ARGUMENT.matcher(name).matches()) {
+      checkNotShared(call, receiver, change);
+    } else if (CHANGES_ITERATED_COLLECTION.matcher(name).matches()) {
+      checkNotShared(call, SHARED, change);
+    }
+    if (PASSES_ELEMENTS_TO_LAMBDA.matcher(name).matches()) {
+      markElementParameters(call);
+    }
+    if (result != null && result.isReference() && RETURNS_SAME_ELEMENTS.matcher(name).matches()) {
+      return SHARED_ELEMENTS;
+    }
+    return markIfShared(
+        result, RETURNS_CONTENT.matcher(name).matches() || RETURNS_ELEMENT.matcher(name).matches());
+  }
+
+  /** A function's captures are all shared; its other parameters only if a caller's argument is. */
+  private void markLambdaParameters(
+      InvokeDynamicInsnNode lambda, List<? extends BasicValue> captures) {
+    for (MethodNode target : graph.listCallees(lambda)) {
+      boolean isFunction = functions.contains(target);
+      // LambdaMetafactory's first argument is the descriptor of the interface method.
+      String signature = lambda.name + lambda.bsmArgs[0];
+      markTargetParameters(
+          target,
+          index ->
+              index < captures.size()
+                  ? isFunction || SHARED.equals(captures.get(index))
+                  : isFunction
+                      && sharedArguments.contains(
+                          new InterfaceArgument(signature, index - captures.size())));
+    }
+  }
+
+  /** Marks the declared parameters of a lambda that is the last argument of {@code call}. */
+  private void markElementParameters(MethodInsnNode call) {
+    AbstractInsnNode previous = call.getPrevious();
+    while (previous != null && previous.getOpcode() < 0) {
+      previous = previous.getPrevious();
+    }
+    if (previous instanceof InvokeDynamicInsnNode lambda) {
+      int captureCount = Type.getArgumentTypes(lambda.desc).length;
+      for (MethodNode target : graph.listCallees(lambda)) {
+        markTargetParameters(target, index -> index >= captureCount);
       }
     }
-    for (MethodNode callee : graph.listCallees(instruction)) {
-      int local = 0;
-      for (BasicValue argument : arguments) {
-        if (SHARED.equals(argument)) {
-          sharedSlots.add(new Slot(callee, local));
-        }
-        local += argument.getSize();
-      }
-      returnsShared |= sharedSlots.contains(new Slot(callee, RESULT_INDEX));
+  }
+
+  /** The arguments of a constructor reference do not include the new object. */
+  private void markTargetParameters(MethodNode target, IntPredicate isShared) {
+    int offset = target.name.equals("<init>") ? 1 : 0;
+    markParameters(target, index -> index >= offset && isShared.test(index - offset));
+  }
+
+  /** {@code isShared} takes a parameter's index, which is 0 for an instance method's receiver. */
+  private void markParameters(MethodNode callee, IntPredicate isShared) {
+    List<Type> types = new ArrayList<>(List.of(Type.getArgumentTypes(callee.desc)));
+    if ((callee.access & Opcodes.ACC_STATIC) == 0) {
+      types.add(0, Type.getObjectType(graph.getOwner(callee)));
     }
-    return markIfShared(super.naryOperation(instruction, arguments), returnsShared);
+    int local = 0;
+    for (int index = 0; index < types.size(); index++) {
+      if (isShared.test(index)) {
+        sharedSlots.add(new Slot(callee, local));
+      }
+      local += types.get(index).getSize();
+    }
+  }
+
+  private boolean hasSharedResult(MethodNode callee) {
+    return sharedSlots.contains(new Slot(callee, RESULT_INDEX));
+  }
+
+  private boolean readsStaticField(MethodNode callee) {
+    Set<MethodNode> methods = graph.findTransitiveCallees(List.of(callee));
+    methods.add(callee);
+    return streamInstructions(methods)
+        .anyMatch(instruction -> instruction.getOpcode() == Opcodes.GETSTATIC);
+  }
+
+  private static Stream<AbstractInsnNode> streamInstructions(Set<MethodNode> methods) {
+    return methods.stream().flatMap(node -> Stream.of(node.instructions.toArray()));
   }
 
   @Override
   public BasicValue merge(BasicValue first, BasicValue second) {
-    if (!first.isReference() || !second.isReference() || first.equals(second)) {
-      return super.merge(first, second);
+    if (first.isReference() && second.isReference() && !first.equals(second)) {
+      return SHARED.equals(first) || SHARED.equals(second) ? SHARED : SHARED_ELEMENTS;
     }
-    return SHARED.equals(first) || SHARED.equals(second) ? SHARED : ITERATOR;
+    return super.merge(first, second);
   }
 
   private static @Nullable BasicValue markIfShared(@Nullable BasicValue value, boolean shared) {

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -150,6 +151,25 @@ class DeterminismScannerTest {
 
     long addCall() {
       return ++counts[0];
+    }
+  }
+
+  private static final class Charge {
+    private final List<Long> keys = new ArrayList<>();
+    long cents;
+
+    Charge() {}
+
+    Charge(Charge original) {
+      cents = original.cents;
+    }
+
+    List<Long> getKeys() {
+      return keys;
+    }
+
+    void addKey(Row row) {
+      keys.add(row.getLong(FilterJob.KEY));
     }
   }
 
@@ -331,6 +351,128 @@ class DeterminismScannerTest {
           @Override
           boolean keepRow(Row row) {
             return random.nextBoolean();
+          }
+        });
+  }
+
+  @Test
+  void acceptsLambdasThatChangeAPerCallObject() {
+    Job job =
+        new FilterJob() {
+          private final List<BiConsumer<Row, Charge>> baseRules =
+              List.of((row, charge) -> charge.cents += row.getLong(KEY));
+          private final List<BiConsumer<Charge, Row>> rules =
+              List.of((charge, row) -> charge.cents *= 2, Charge::addKey);
+
+          @Override
+          boolean keepRow(Row row) {
+            Charge charge = new Charge();
+            baseRules.get(0).accept(row, charge);
+            for (BiConsumer<Charge, Row> nextRule : rules) {
+              nextRule.accept(charge, row);
+            }
+            return charge.cents > 5;
+          }
+        };
+    assertThatCode(() -> checkJob(job)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptsChangesToCopiesOfSharedElements() {
+    Job job =
+        new FilterJob() {
+          private final List<Charge> charges = new ArrayList<>(List.of(new Charge()));
+
+          @Override
+          boolean keepRow(Row row) {
+            Charge total = new Charge();
+            for (Charge charge : charges) {
+              total.getKeys().addAll(charge.getKeys());
+            }
+            charges.forEach(charge -> total.cents += charge.cents);
+            return charges.stream().map(Charge::new).anyMatch(copy -> ++copy.cents > total.cents);
+          }
+        };
+    assertThatCode(() -> checkJob(job)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesALambdaThatChangesASharedArgument() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private final List<BiConsumer<Row, Charge>> baseRules =
+              List.of((row, charge) -> charge.cents += row.getLong(KEY));
+          private final Charge total = new Charge();
+
+          @Override
+          boolean keepRow(Row row) {
+            baseRules.get(0).accept(row, total);
+            return total.cents > 5;
+          }
+        });
+  }
+
+  @Test
+  void refusesChangesDuringIterationOverASharedCollection() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private final List<Charge> charges = new ArrayList<>(List.of(new Charge()));
+
+          @Override
+          boolean keepRow(Row row) {
+            for (Charge charge : charges) {
+              charge.cents++;
+            }
+            return true;
+          }
+        },
+        new FilterJob() {
+          private final List<Charge> charges = new ArrayList<>(List.of(new Charge()));
+
+          @Override
+          boolean keepRow(Row row) {
+            for (Charge charge : charges) {
+              charge.getKeys().clear();
+            }
+            return true;
+          }
+        },
+        new FilterJob() {
+          private final List<Charge> charges = new ArrayList<>(List.of(new Charge()));
+
+          @Override
+          boolean keepRow(Row row) {
+            charges.forEach(charge -> charge.addKey(row));
+            return true;
+          }
+        },
+        new FilterJob() {
+          private final List<Charge> charges = new ArrayList<>(List.of(new Charge()));
+
+          @Override
+          boolean keepRow(Row row) {
+            return charges.stream().anyMatch(charge -> ++charge.cents > 5);
+          }
+        },
+        new FilterJob() {
+          private final List<Charge> charges = new ArrayList<>(List.of(new Charge()));
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++charges.stream().findFirst().orElseThrow().cents > 5;
+          }
+        },
+        new FilterJob() {
+          private final List<Charge> charges = new ArrayList<>(List.of(new Charge()));
+
+          @Override
+          boolean keepRow(Row row) {
+            Iterator<Charge> iterator = charges.iterator();
+            long cents = iterator.next().cents;
+            iterator.remove();
+            return cents > 5;
           }
         });
   }
