@@ -18,4 +18,5 @@ eight partitions. The present one uses internal classes of the Kafka client, and
 A topic with transactions or compaction is therefore fetched about twice. With `--allow-compaction`, a gap is refused only if the next batch of the same fetch overlaps. A topic that
 was compacted earlier now needs that option.
 
-`KafkaLogDamageIT.stopsOnlyThePartitionWithACorruptHeader` shows it with five flips.
+`KafkaLogDamageIT.stopsOnlyThePartitionWithACorruptHeader` shows it with five flips. A flip in the leader epoch, tried during the fix, left a commit that no
+consumer could resume; the source now drops an epoch above the leader's (`resumesAfterABatchWhoseLeaderEpochIsTooHigh`).

@@ -122,6 +122,22 @@ class KafkaLogDamageIT {
     kafka.broker.admin.deleteTopics(List.of(topic)).all().get();
   }
 
+  /** The Kafka client ignores a leader whose epoch is below that of its position. */
+  @Test
+  void resumesAfterABatchWhoseLeaderEpochIsTooHigh() throws Exception {
+    kafka.broker.createTopic("epoch", 1, Map.of());
+    sendRecords("epoch", 0, 1, 2);
+    byte[] log = Files.readAllBytes(getSegment("epoch"));
+    log[log.length / 2 + 14] ^= 1;
+    Files.write(getSegment("epoch"), log, StandardOpenOption.WRITE);
+    readTopic("epoch").requireSuccess();
+    assertThat(readCommit("epoch").leaderEpoch()).contains(256);
+
+    kafka.startSource("epoch", "--group", "epoch", "--consumers=1");
+    sendRecords("epoch", 0, 2, 3);
+    kafka.assertRecordCount("2", 3);
+  }
+
   @Test
   void readsARecreatedTopicDespiteALateCommitWithAHigherLeaderEpoch() throws Exception {
     kafka.broker.createTopic("successor", 1, Map.of());

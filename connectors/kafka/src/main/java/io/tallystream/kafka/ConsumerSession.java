@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -205,11 +206,12 @@ final class ConsumerSession implements AutoCloseable {
     if (failure instanceof CorruptRecordException) {
       // The header of a fetch's first batch is invalid, and the client names no partition.
       Map<TopicPartition, Long> offsets = getFetchOffsets();
-      Map<TopicPartition, CompletableFuture<Long>> ends =
+      Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> ends =
           inspector.requestStableOffsets(offsets.keySet(), HANDOVER_TIMEOUT);
       for (Map.Entry<TopicPartition, Long> fetch : offsets.entrySet()) {
         long endOffset =
             Objects.requireNonNull(ends.get(fetch.getKey()))
+                .thenApply(ListOffsetsResultInfo::offset)
                 .exceptionally(unavailable -> 0L)
                 .join();
         if (endOffset > fetch.getValue()
@@ -511,10 +513,17 @@ final class ConsumerSession implements AutoCloseable {
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
       Map<TopicPartition, OffsetAndMetadata> commits = inspector.readCommits();
+      Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> ends =
+          inspector.requestStableOffsets(assigned, HANDOVER_TIMEOUT);
       try {
         for (TopicPartition partition : assigned) {
           Uuid topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
           OffsetAuditor.Start start = auditor.findStart(partition, topicId, commits.get(partition));
+          Objects.requireNonNull(ends.get(partition))
+              .thenApply(ListOffsetsResultInfo::leaderEpoch)
+              .exceptionally(unavailable -> Optional.empty())
+              .join()
+              .ifPresent(start.cursor()::dropEpochAbove);
           partitions.put(partition, new PartitionState(start));
           followCursor(partition);
           sendPosition(partition, start.skipReason());

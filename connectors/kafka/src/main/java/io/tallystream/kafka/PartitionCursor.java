@@ -90,6 +90,16 @@ final class PartitionCursor {
     seekTo(new OffsetAndMetadata(offset));
   }
 
+  /**
+   * No checksum covers a batch's epoch, and the Kafka client ignores every leader below that of a
+   * position. The last message still identifies the log.
+   */
+  void dropEpochAbove(int leaderEpoch) {
+    if (position.leaderEpoch().orElse(leaderEpoch) > leaderEpoch) {
+      position = new OffsetAndMetadata(position.offset());
+    }
+  }
+
   long getStartOffset() {
     return startOffset;
   }
@@ -238,7 +248,6 @@ final class PartitionCursor {
     if (lastMessage == null) {
       if (first != null && first.offset() < position.offset()) {
         setLastMessage(first);
-        position = new OffsetAndMetadata(position.offset(), first.leaderEpoch(), "");
       }
       return Continuity.REFETCH;
     } else if (first == null || first.offset() != lastMessage.offset()) {

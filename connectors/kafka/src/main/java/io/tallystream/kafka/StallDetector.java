@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -32,7 +33,8 @@ final class StallDetector {
   private final TopicInspector inspector;
   private final LogProbe probe;
   private final Listener listener;
-  private final Map<TopicPartition, CompletableFuture<Long>> stableOffsets = new HashMap<>();
+  private final Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> stableOffsets =
+      new HashMap<>();
 
   /** The consecutive rounds in which a partition had readable messages and no fetch. */
   private final Map<TopicPartition, Integer> roundCounts = new HashMap<>();
@@ -62,14 +64,14 @@ final class StallDetector {
     roundDueNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
     fetchOffsets.forEach(
         (partition, offset) -> {
-          CompletableFuture<Long> stableOffset = stableOffsets.get(partition);
+          CompletableFuture<ListOffsetsResultInfo> stableOffset = stableOffsets.get(partition);
           // After a probe's timeout, the remaining partitions wait for the next round.
           if (stableOffset != null && stableOffset.isDone()) {
             stableOffsets.remove(partition);
             if (stableOffset.isCompletedExceptionally()) {
               resetPartition(partition);
             } else if (!isRoundDue()) {
-              checkPartition(partition, offset, stableOffset.join());
+              checkPartition(partition, offset, stableOffset.join().offset());
             }
           }
         });

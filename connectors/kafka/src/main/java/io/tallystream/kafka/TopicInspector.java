@@ -14,6 +14,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -134,8 +135,11 @@ final class TopicInspector implements AutoCloseable {
                 partition -> partition, partition -> Optional.ofNullable(commits.get(partition))));
   }
 
-  /** Asks each partition's leader for the end of the messages that a source can read. */
-  Map<TopicPartition, CompletableFuture<Long>> requestStableOffsets(
+  /**
+   * Asks each partition's leader for its epoch, and for the end of the messages that a source can
+   * read.
+   */
+  Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> requestStableOffsets(
       Collection<TopicPartition> partitions, Duration timeout) {
     ListOffsetsResult result =
         admin.listOffsets(
@@ -147,11 +151,7 @@ final class TopicInspector implements AutoCloseable {
             Collectors.toMap(
                 partition -> partition,
                 partition ->
-                    result
-                        .partitionResult(partition)
-                        .toCompletionStage()
-                        .thenApply(end -> end.offset())
-                        .toCompletableFuture()));
+                    result.partitionResult(partition).toCompletionStage().toCompletableFuture()));
   }
 
   @Override
