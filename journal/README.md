@@ -3,6 +3,8 @@
 One entry for each key decision: the problem, the options tried with their numbers, and what failed. Entries describe the
 code at the time they were written; [docs/](../docs/architecture.md) describes it today.
 
+Each `bug-*.md` file covers one bug: who found it, how it showed, its cause, its fix and its test.
+
 | Entry | Summary |
 |---|---|
 | [Under overload the sites wait](admission.md) | The leader limits input to the measured rate of publication and waits for a silent worker as long as its replay would cost, which turned a collapse into a level rate. |

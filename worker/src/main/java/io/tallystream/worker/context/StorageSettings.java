@@ -11,7 +11,7 @@ public final class StorageSettings {
           8L << 30,
           1 << 10,
           1L << 50,
-          "Retained block bytes per worker at which it refuses input.");
+          "Unreleased block bytes per worker at which it refuses input.");
   public static final Setting DISK_RESERVE_BYTES =
       new Setting(
           "disk_reserve_bytes",
