@@ -7,3 +7,5 @@ A read needs every holder, and the leader knew only its own links and the worker
 Ledger nodes now exchange heartbeats and report the silent ones. The leader moves the shards of one end to their hot copies and raises `ledger_link_broken`; a node that does not reach a holder is not ready. A shard without a current copy stays where it is.
 
 `LedgerFailoverTest.answersReadsOnOneSideOfABrokenLinkBetweenLedgerNodes` shows it.
+
+A first version took a node that kept restarting for a broken link, which `CorruptFilesTest` showed. A node that has just started is now left out.

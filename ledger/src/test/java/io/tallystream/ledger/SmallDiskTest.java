@@ -124,5 +124,13 @@ class SmallDiskTest {
     ledger.simulator.runFor(10_000);
 
     assertThat(ledger.fenceShard(0).getRefusedSites().getSiteIdsList()).containsExactly(0L);
+
+    // The disk of a stopped coordinator no longer counts.
+    HOLDERS
+        .subList(1, 3)
+        .forEach(holder -> ledger.getHost(holder).getDisk().setCapacityBytes(1L << 40));
+    ledger.getHost(HOLDERS.get(3)).killProcess();
+    ledger.simulator.runFor(60_000);
+    assertThat(ledger.fenceShard(0).getRefusedSites().getSiteIdsList()).isEmpty();
   }
 }

@@ -250,11 +250,16 @@ public final class ArchiveReplicator {
     host.position = response.getPosition();
     host.firstBatch = response.getFirstBatch();
     host.rejectSpaceBytes = response.getRejectSpaceBytes();
+    host.responsive = true;
     local
         .trail()
         .setArchiveSpaceBytes(
-            hosts.stream().mapToLong(other -> other.rejectSpaceBytes).min().orElseThrow());
-    host.responsive = true;
+            hosts.stream()
+                .filter(other -> other.responsive)
+                .mapToLong(other -> other.rejectSpaceBytes)
+                .min()
+                .orElseThrow());
+
     host.responseMillis = eventLoop.getMonotonicMillis();
     if (response.hasPage() && skipsFewestBatches(host)) {
       restorePage(host, response.getPage());

@@ -28,8 +28,13 @@ final class LedgerLinks {
   private final Map<List<String>, Long> firstRoundsByBrokenLink = new HashMap<>();
   private long round;
 
-  void recordReport(String nodeName, List<String> silentNodes) {
-    reportsByNode.put(nodeName, new Report(round, silentNodes));
+  /** Ignores a node that has just started: one that keeps restarting is silent on intact links. */
+  void recordReport(String nodeName, long uptimeMillis, List<String> silentNodes) {
+    if (uptimeMillis < Timeouts.SETTLE_MILLIS) {
+      reportsByNode.remove(nodeName);
+    } else {
+      reportsByNode.put(nodeName, new Report(round, silentNodes));
+    }
   }
 
   /** Starts a round of fences, and returns nodes without which all others reach each other. */

@@ -174,7 +174,7 @@ public final class ShardRegistry {
     if (claim.getProcess().getStartNumber() < loggedStartNumber) {
       return false; // It was replaced, or has yet to receive a fence.
     }
-    links.recordReport(name, status.getSilentNodesList());
+    links.recordReport(name, status.getUptimeMillis(), status.getSilentNodesList());
     boolean newlyFenced = applyStatus(name, status);
     if (claim.getProcess().getStartNumber() > loggedStartNumber
         && claim.getReplacedStartNumber() == loggedStartNumber

@@ -1,0 +1,35 @@
+"""A fork abandons an upgrade, usage, a period close and an adjustment. After the resolution, the closed period has another total.
+
+--control has no adjustment."""
+from harness import Cluster, IS_CONTROL, format_records, report_result, run_isolated, wait_until
+
+
+def run_case(work_directory):
+    cluster = Cluster(work_directory, coordinator_count=1, configuration="job = period-totals")
+
+    def list_totals():
+        rows = []
+        wait_until(lambda: rows.extend(cluster.read_rows("/v1/totals") or []) or rows, 30)
+        return sorted((row["adjustment_batch"] > 0, row["uplink_bytes"]) for row in rows)
+
+    def bill_record(sequence, byte_count):
+        cluster.post_records(format_records([(1, 1, sequence, 100, "2026-01-10T00:00:00Z", byte_count, byte_count)]))
+        cluster.require_outcomes(sequence + 1)
+
+    cluster.start_cluster()
+    bill_record(0, 10)
+    cluster.back_up_coordinator()
+    cluster.run_tally("job", "upgrade", "--job-option", "time_zone=UTC", check=True)
+    bill_record(1, 500)
+    cluster.run_tally("period", "close", "2026-01-01", check=True)
+    if not IS_CONTROL:
+        bill_record(2, 7)
+    expected_totals = list_totals()
+    cluster.run_tally("send", cluster.restore_coordinator_and_resolve_fork(), check=True)
+    cluster.require_outcomes(2 if IS_CONTROL else 3)
+    cluster.run_tally("period", "close", "2026-01-01", check=True)
+    totals = list_totals()
+    return report_result(f"(is_adjustment, uplink_bytes)={expected_totals}", totals, totals == expected_totals)
+
+
+run_isolated(run_case)
