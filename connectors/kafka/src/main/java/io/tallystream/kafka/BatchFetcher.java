@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.DefaultHostResolver;
@@ -35,6 +36,19 @@ import org.jspecify.annotations.Nullable;
 final class BatchFetcher implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 15_000;
 
+  /** The broker withheld the batches because of a quota, which says nothing about the log. */
+  static final class ThrottledException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ThrottledException(int throttleMillis) {
+      super("the consumer quota is exceeded, with throttle_millis=" + throttleMillis);
+    }
+  }
+
+  interface FetchSender {
+    FetchResponse sendFetch() throws IOException;
+  }
+
   private final KafkaOptions options;
   private final Map<String, Uuid> topicIds;
   private final Function<String, List<PartitionInfo>> partitionsByTopic;
@@ -59,12 +73,6 @@ final class BatchFetcher implements AutoCloseable {
       throws IOException {
     Node leader =
         findLeader(partition).orElseThrow(() -> new IOException("the partition has no leader"));
-    if (client == null) {
-      client = createClient(leader);
-    }
-    if (!NetworkClientUtils.awaitReady(client, leader, Time.SYSTEM, TIMEOUT_MILLIS)) {
-      throw new IOException("cannot connect to " + leader);
-    }
     FetchRequest.PartitionData range =
         new FetchRequest.PartitionData(
             Objects.requireNonNull(topicIds.get(partition.topic())),
@@ -76,21 +84,13 @@ final class BatchFetcher implements AutoCloseable {
         FetchRequest.Builder.forConsumer(
             ApiKeys.FETCH.latestVersion(), 0, 0, Map.of(partition, range));
     FetchResponse response =
-        (FetchResponse)
-            NetworkClientUtils.sendAndReceive(
-                    client,
-                    client.newClientRequest(
-                        leader.idString(), request, Time.SYSTEM.milliseconds(), true),
-                    Time.SYSTEM)
-                .responseBody();
+        retryThrottledFetch(() -> sendRequest(leader, request), Time.SYSTEM::hiResClockMs);
     FetchResponseData.PartitionData result =
         response.data().responses().stream()
             .flatMap(topic -> topic.partitions().stream())
             .findFirst()
             .orElseThrow(
-                () ->
-                    new IOException(
-                        "the answer is empty, with throttle_millis=" + response.throttleTimeMs()));
+                () -> new IOException("the response is empty, with error=" + response.error()));
     Errors error = Errors.forCode(result.errorCode());
     if (error == Errors.CORRUPT_MESSAGE) {
       throw error.exception();
@@ -106,6 +106,37 @@ final class BatchFetcher implements AutoCloseable {
       client.close();
     }
     metrics.close();
+  }
+
+  /** Repeats a fetch for up to {@code TIMEOUT_MILLIS} while a quota leaves its response empty. */
+  static FetchResponse retryThrottledFetch(FetchSender sender, LongSupplier clockMillis)
+      throws IOException {
+    long startMillis = clockMillis.getAsLong();
+    FetchResponse response = sender.sendFetch();
+    while (response.throttleTimeMs() > 0 && response.data().responses().isEmpty()) {
+      if (clockMillis.getAsLong() - startMillis + response.throttleTimeMs() >= TIMEOUT_MILLIS) {
+        throw new ThrottledException(response.throttleTimeMs());
+      }
+      response = sender.sendFetch();
+    }
+    return response;
+  }
+
+  /** A connection is not ready until the throttle time of its last response has elapsed. */
+  private FetchResponse sendRequest(Node leader, FetchRequest.Builder request) throws IOException {
+    if (client == null) {
+      client = createClient(leader);
+    }
+    if (!NetworkClientUtils.awaitReady(client, leader, Time.SYSTEM, TIMEOUT_MILLIS)) {
+      throw new IOException("cannot connect to " + leader);
+    }
+    return (FetchResponse)
+        NetworkClientUtils.sendAndReceive(
+                client,
+                client.newClientRequest(
+                    leader.idString(), request, Time.SYSTEM.milliseconds(), true),
+                Time.SYSTEM)
+            .responseBody();
   }
 
   private Optional<Node> findLeader(TopicPartition partition) {

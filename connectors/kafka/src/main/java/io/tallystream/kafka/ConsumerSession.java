@@ -93,12 +93,14 @@ final class ConsumerSession implements AutoCloseable {
     probe =
         new LogProbe(
             new BatchFetcher(context.options(), topicIds, consumer::partitionsFor), compacted);
-    stalls = new StallDetector(inspector, probe, new StallListener());
-    connectionTotal =
-        consumer.metrics().values().stream()
-            .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
-            .findFirst()
-            .orElseThrow();
+    Metric throttleMillis = getMetric(consumer, "fetch-throttle-time-max");
+    stalls =
+        new StallDetector(
+            inspector,
+            probe,
+            () -> ((Number) throttleMillis.metricValue()).doubleValue() > 0,
+            new StallListener());
+    connectionTotal = getMetric(consumer, "connection-creation-total");
     this.topicIds = topicIds;
     this.client = client;
     this.encoder = encoder;
@@ -132,6 +134,13 @@ final class ConsumerSession implements AutoCloseable {
     metrics.deferredSites.add(-limitedSiteCount);
     probe.close();
     consumer.close(CloseOptions.timeout(HANDOVER_TIMEOUT.multipliedBy(3)));
+  }
+
+  private static Metric getMetric(Consumer<byte[], byte[]> consumer, String name) {
+    return consumer.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   /**

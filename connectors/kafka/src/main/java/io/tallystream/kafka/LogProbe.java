@@ -34,8 +34,13 @@ final class LogProbe implements AutoCloseable {
    * The log is intact before {@code endOffset}.
    *
    * @param corrupt whether it is known to be damaged there
+   * @param throttled whether a quota prevented reading from there
    */
-  record Extent(long endOffset, boolean corrupt) {}
+  record Extent(long endOffset, boolean corrupt, boolean throttled) {
+    Extent(long endOffset, boolean corrupt) {
+      this(endOffset, corrupt, false);
+    }
+  }
 
   private final BatchFetcher fetcher;
   private final boolean compacted;
@@ -119,6 +124,7 @@ final class LogProbe implements AutoCloseable {
             startOffset,
             failure.getMessage());
       }
+      return new Extent(expectedOffset, false, failure instanceof BatchFetcher.ThrottledException);
     }
     return new Extent(expectedOffset, false);
   }

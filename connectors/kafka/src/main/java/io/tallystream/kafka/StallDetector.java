@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -32,6 +33,7 @@ final class StallDetector {
 
   private final TopicInspector inspector;
   private final LogProbe probe;
+  private final BooleanSupplier isConsumerThrottled;
   private final Listener listener;
   private final Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> stableOffsets =
       new HashMap<>();
@@ -42,9 +44,14 @@ final class StallDetector {
   private final Set<TopicPartition> unreadablePartitions = new HashSet<>();
   private long roundDueNanos = System.nanoTime();
 
-  StallDetector(TopicInspector inspector, LogProbe probe, Listener listener) {
+  StallDetector(
+      TopicInspector inspector,
+      LogProbe probe,
+      BooleanSupplier isConsumerThrottled,
+      Listener listener) {
     this.inspector = inspector;
     this.probe = probe;
+    this.isConsumerThrottled = isConsumerThrottled;
     this.listener = listener;
   }
 
@@ -88,11 +95,16 @@ final class StallDetector {
     }
     int roundCount = roundCounts.merge(partition, 1, Integer::sum);
     boolean unreadable = unreadablePartitions.contains(partition);
-    if (roundCount == PROBE_ROUND && probe.readBatch(partition, offset).endOffset() == offset) {
-      unreadablePartitions.add(partition);
+    if (roundCount == PROBE_ROUND) {
+      LogProbe.Extent extent = probe.readBatch(partition, offset);
+      if (extent.throttled()) {
+        resetPartition(partition);
+      } else if (extent.endOffset() == offset) {
+        unreadablePartitions.add(partition);
+      }
     } else if (roundCount == ALARM_ROUND && unreadable) {
       listener.handleStall(partition);
-    } else if (roundCount == RESTART_ROUND && !unreadable) {
+    } else if (roundCount >= RESTART_ROUND && !unreadable && !isConsumerThrottled.getAsBoolean()) {
       // The client ignores a leader whose epoch is below one that it has seen, as after a restore.
       throw new TimeoutException(
           "the consumer does not fetch %s at offset=%s, which is readable"
