@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 final class LogProbe implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogProbe.class);
   private static final int FETCH_BYTES = 1 << 20;
+  private static final int MIN_FETCH_BYTES = 4 << 10;
+  private static final int RECORD_OVERHEAD_BYTES = 32;
 
   /** The Kafka client names the partition of corrupt data only in its message. */
   private static final Pattern CORRUPTION_MESSAGE =
@@ -75,14 +77,17 @@ final class LogProbe implements AutoCloseable {
         records.isEmpty()
             ? nextOffset
             : Math.max(nextOffset, records.get(records.size() - 1).offset() + 1);
+    // Bytes past endOffset count against a quota, and only the check of a compacted log uses them.
+    int maxBytes = compacted || offset >= endOffset ? FETCH_BYTES : estimateBytes(records, offset);
     while (offset < endOffset) {
-      Extent extent = readBatches(partition, offset, FETCH_BYTES);
+      Extent extent = readBatches(partition, offset, maxBytes);
       if (extent.endOffset() >= endOffset) {
         return new Extent(endOffset, false);
       } else if (extent.corrupt() || extent.endOffset() == offset) {
         return extent;
       }
       offset = extent.endOffset();
+      maxBytes = FETCH_BYTES;
     }
     return new Extent(offset, false);
   }
@@ -95,6 +100,18 @@ final class LogProbe implements AutoCloseable {
   @Override
   public void close() {
     fetcher.close();
+  }
+
+  /** Estimates the stored size of {@code records} from {@code startOffset}, up to one fetch. */
+  private static int estimateBytes(List<ConsumerRecord<byte[], byte[]>> records, long startOffset) {
+    long byteCount = MIN_FETCH_BYTES;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (record.offset() >= startOffset) {
+        byteCount +=
+            RECORD_OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+      }
+    }
+    return (int) Math.min(byteCount, FETCH_BYTES);
   }
 
   private Extent readBatches(TopicPartition partition, long startOffset, int maxBytes) {
