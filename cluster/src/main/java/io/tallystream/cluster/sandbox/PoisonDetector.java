@@ -156,7 +156,7 @@ final class PoisonDetector {
             && current.allocatedBytes() < EARLY_STOP_BYTES)) {
       return true;
     }
-    List<String> frames = thread.listJobFrames().stream().map(StackTraceElement::toString).toList();
+    List<String> frames = formatFrames(thread.listJobFrames());
     if (frames.isEmpty() || !current.call().equals(thread.getMonitor().findCall())) {
       return true;
     }
@@ -165,6 +165,15 @@ final class PoisonDetector {
       stopCause = findStopCause(current, frames);
     }
     return stopCause.isEmpty() || (stopCount++ < MAX_STOP_COUNT && thread.stopCall());
+  }
+
+  /**
+   * Omits the generated part of a lambda's class name, which changes whenever the job is loaded.
+   */
+  static List<String> formatFrames(List<StackTraceElement> frames) {
+    return frames.stream()
+        .map(frame -> frame.toString().replaceFirst("\\$\\$Lambda.*", ""))
+        .toList();
   }
 
   private void finishCall(JobThread.CallUsage last) {
