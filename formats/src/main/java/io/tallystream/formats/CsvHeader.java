@@ -22,6 +22,7 @@ import java.util.TreeMap;
  * @param namedColumnCount the number of columns up to the last one that has a name
  * @param escapedColumns by column, whether its name has the mark of a {@link FormulaEscape}
  * @param rejectedIdColumns by column, the names of the fields of a {@link RejectedId}
+ * @param exactValuesColumn the index of the column of {@link ExactValues}, or -1
  */
 record CsvHeader(
     char delimiter,
@@ -29,7 +30,7 @@ record CsvHeader(
     int[] fieldIndexes,
     int namedColumnCount,
     boolean[] escapedColumns,
-    Map<Integer, String> rejectedIdColumns) {
+    Map<Integer, String> rejectedIdColumns, int exactValuesColumn) {
   /** The header must lie within this many bytes of the start. */
   static final int SEARCH_BYTES = 64 << 10;
 
@@ -120,6 +121,7 @@ record CsvHeader(
     String unknownName = null;
     int namedColumnCount = 0;
     Map<Integer, String> rejectedIdColumns = new TreeMap<>();
+    int exactValuesColumn = -1;
     try {
       for (int columnIndex = 0; columnIndex < fieldIndexes.length; columnIndex++) {
         int fieldIndex = fieldIndexes[columnIndex];
@@ -132,6 +134,8 @@ record CsvHeader(
           names.markUnknown(unknownName);
           if (RejectedId.isFieldName(unknownName.strip())) {
             rejectedIdColumns.put(columnIndex, unknownName.strip());
+          } else if (ExactValues.isColumnName(unknownName)) {
+            exactValuesColumn = columnIndex;
           }
         } else {
           names.markPresent(presentFields, fieldIndex);
@@ -149,7 +153,7 @@ record CsvHeader(
         fieldIndexes,
         namedColumnCount,
         escapedColumns,
-        rejectedIdColumns);
+        rejectedIdColumns, exactValuesColumn);
   }
 
   /**

@@ -151,6 +151,9 @@ final class CsvRowReader implements RowReader {
     for (int fieldIndex : absentFields) {
       target.setLong(fieldIndex, rowIndex, names.getAbsentValue(fieldIndex));
     }
+    if (header.exactValuesColumn() >= 0) {
+      ExactValues.checkRow(row.getValue(header.exactValuesColumn()), schema, target, rowIndex);
+    }
     if (names.isRejectExport()) {
       header
           .rejectedIdColumns()

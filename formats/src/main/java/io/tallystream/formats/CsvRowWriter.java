@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import io.tallystream.api.data.Field;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import io.tallystream.api.data.Columns;
@@ -20,26 +21,33 @@ final class CsvRowWriter implements RowWriter {
   /** With {@code marksColumns}, the header names the columns whose values are escaped. */
   CsvRowWriter(OutputStream output, Schema schema, boolean marksColumns) {
     this.schema = schema;
-    reversible = marksColumns || schema.findFieldIndex(FormulaEscape.REJECT_EXPORT_FIELD) >= 0;
-    values = new String[schema.getFieldCount()];
+    boolean rejectExport = schema.findFieldIndex(FormulaEscape.REJECT_EXPORT_FIELD) >= 0;
+    reversible = marksColumns || rejectExport;
+    values = new String[schema.getFieldCount() + (rejectExport ? 1 : 0)];
     writer =
         CsvWriter.builder().quoteStrategy(new PaddingQuoteStrategy(marksColumns)).build(output);
-    writer.writeRecord(
-        schema.fields().stream()
-            .map(
-                field ->
-                    marksColumns && field.type() == FieldType.STRING
-                        ? FormulaEscape.markColumnName(field.name())
-                        : field.name())
-            .toList());
+    for (int fieldIndex = 0; fieldIndex < schema.getFieldCount(); fieldIndex++) {
+      Field field = schema.getField(fieldIndex);
+      values[fieldIndex] =
+          marksColumns && field.type() == FieldType.STRING
+              ? FormulaEscape.markColumnName(field.name())
+              : field.name();
+    }
+    if (rejectExport) {
+      values[values.length - 1] = ExactValues.selectColumnName(schema);
+    }
+    writer.writeRecord(values);
   }
 
   @Override
   public void writeRow(Columns source, int rowIndex) throws IOException {
-    for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
+    for (int fieldIndex = 0; fieldIndex < schema.getFieldCount(); fieldIndex++) {
       String value = FieldValues.formatCell(source, fieldIndex, rowIndex);
       boolean text = schema.getField(fieldIndex).type() == FieldType.STRING;
       values[fieldIndex] = text ? FormulaEscape.escapeValue(value, reversible) : value;
+    }
+    if (values.length > schema.getFieldCount()) {
+      values[values.length - 1] = ExactValues.formatCell(schema, values);
     }
     try {
       writer.writeRecord(values);

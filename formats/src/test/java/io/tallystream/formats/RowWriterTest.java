@@ -1,5 +1,8 @@
 package io.tallystream.formats;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +72,37 @@ class RowWriterTest {
         .contains(":\"9007199254740993\",");
     assertThat(formatRow(TextFormat.JSON_LINES, INPUT, "", (1L << 53) + 1))
         .contains(":9007199254740993}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "00101, 101",
+    "9104006810714638827, 9104006810714630000",
+    "9104006810714638827, 9104006810714640000",
+    "262010000000001, 2.6201E+14",
+    "1.10, 1.1"
+  })
+  void refusesAnExportOfRejectsThatASpreadsheetHasChanged(String exported, String saved)
+      throws IOException {
+    String text = formatRow(TextFormat.CSV, EXPORT, exported, 5);
+    assertThatThrownBy(() -> readKey(text.replace(exported + ",", saved + ",")))
+        .hasMessageContaining("line 2: key=" + saved + " was exported as " + exported);
+    assertThat(readKey(text.replace(exported + ",", "00102,"))).isEqualTo("00102");
+    assertThat(readKey(text.replace("key=" + exported, "").replace(exported, saved)))
+        .isEqualTo(saved);
+  }
+
+  @Test
+  void refusesARoundedIntegerInAnExportOfRejects() throws IOException {
+    String text = formatRow(TextFormat.CSV, EXPORT, "a", 9104006810714638827L);
+    assertThatThrownBy(() -> readKey(text.replace("8827,", "0000,")))
+        .hasMessageContaining("amount=9104006810714630000 was exported as 9104006810714638827");
+  }
+
+  private static String readKey(String csv) throws IOException {
+    Columns rows = new Columns(INPUT, 1);
+    TextFormat.CSV.openReader(new ByteArrayInputStream(csv.getBytes(UTF_8)), INPUT).readRow(rows);
+    return rows.getString(0, 0);
   }
 
   private static String formatRow(TextFormat format, Schema schema, String key, long amount)
