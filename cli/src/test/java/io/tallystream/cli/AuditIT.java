@@ -123,6 +123,18 @@ class AuditIT extends SharedClusterTestBase {
   }
 
   @Test
+  void followRefusesACursorBehindAFilter() throws Exception {
+    cluster.postCsvRows("worker-0", "61,5,0,0611,1700000001000,1,1\n");
+    cluster.waitForTotals("0611", 1, 1, 1);
+    long batch = readRows("audit", "record", 61, 5, 0).at("/0/batch").asLong();
+
+    Tally.Result filtered = runFollowInShell("\"$@\" | cat | cat", batch);
+    assertThat(filtered.errors()).contains("pipes them to another command");
+    assertThat(filtered.output()).isEmpty();
+    assertThat(runFollowInShell("{ \"$@\" | cat; } | cat", batch).output()).contains("0611");
+  }
+
+  @Test
   void gapsListsMissingSequencesAndSilentSites() throws Exception {
     cluster.postCsvRows("worker-0", "2,5,10,021,1700000001000,1,1\n2,5,14,021,1700000001000,1,1\n");
     cluster.waitForTotals("021", 2, 2, 2);
@@ -214,6 +226,15 @@ class AuditIT extends SharedClusterTestBase {
     }
     assertThat(feed.waitFor(1, TimeUnit.MINUTES)).isTrue();
     return counts;
+  }
+
+  private Tally.Result runFollowInShell(String script, long batch) {
+    ProcessBuilder follow =
+        Tally.createProcess("ledger", "follow", "--directory=" + cluster.directory, "--from-batch=" + batch,
+            "--to-batch=" + batch, "--cursor=" + scratchDirectory.resolve("filter.cursor"));
+    List<String> command = new ArrayList<>(List.of("bash", "-c", script, "bash"));
+    command.addAll(follow.command());
+    return Tally.runProcess(follow.command(command));
   }
 
   private String readStatus() {

@@ -1,5 +1,6 @@
 package io.tallystream.cli.audit;
 
+import java.util.Optional;
 import io.tallystream.api.data.Columns;
 import io.tallystream.cli.ExitCode;
 import java.io.ByteArrayOutputStream;
@@ -80,6 +81,13 @@ final class LedgerFollowCommand extends ReadCommand {
     if (outputType == SOCKET_TYPE) {
       throw createUsageError(
           "--cursor cannot tell how far the reader of a socket has come; make standard output a pipe or a file");
+    }
+    Optional<ProcessHandle> filter =
+        outputType == PIPE_TYPE ? ShellPipeline.findFilter(ProcessHandle.current()) : Optional.empty();
+    if (filter.isPresent()) {
+      throw createUsageError(
+          "--cursor cannot tell which rows are stored, because the reader (pid=%d) pipes them to another command; append the output to a file, or resume with --from-batch and the highest stored %s. If the reader stores the rows itself, redirect its output"
+              .formatted(filter.get().pid(), BATCH_FIELD));
     }
     OutputStream output = openStandardOutput();
     // On either end of a pipe, available() is the FIONREAD ioctl.

@@ -1,0 +1,14 @@
+# `ledger follow --cursor` passed rows that a filter had only forwarded
+
+A model-run reading of the manual suspected it. In `follow | cat | store`, the last command failed after one of five batches. The next run began at the
+fifth, so the copy lacked three.
+
+A read from the pipe counted as proof that the earlier rows were stored, and a filter reads at once.
+
+`follow` now looks up its reader in `/proc`, and refuses `--cursor` if that reader's output is a pipe to a process with the same parent. Watching the
+second pipe too would not show the rows in the filter's own buffer.
+
+The cost: `follow | store | logger` is refused as well, and needs a redirection. A reader of another user, or one that forwards or buffers rows by other
+means, is not recognized. A pipe carries no acknowledgement, so such a program has to store `ledger_batch` and resume with `--from-batch`.
+
+`AuditIT.followRefusesACursorBehindAFilter` shows it.
