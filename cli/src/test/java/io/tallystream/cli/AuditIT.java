@@ -230,8 +230,13 @@ class AuditIT extends SharedClusterTestBase {
 
   private Tally.Result runFollowInShell(String script, long batch) {
     ProcessBuilder follow =
-        Tally.createProcess("ledger", "follow", "--directory=" + cluster.directory, "--from-batch=" + batch,
-            "--to-batch=" + batch, "--cursor=" + scratchDirectory.resolve("filter.cursor"));
+        Tally.createProcess(
+            "ledger",
+            "follow",
+            "--directory=" + cluster.directory,
+            "--from-batch=" + batch,
+            "--to-batch=" + batch,
+            "--cursor=" + scratchDirectory.resolve("filter.cursor"));
     List<String> command = new ArrayList<>(List.of("bash", "-c", script, "bash"));
     command.addAll(follow.command());
     return Tally.runProcess(follow.command(command));

@@ -61,6 +61,10 @@ public final class Spool implements Closeable {
   private Consumer<RefusedFrame> refusalListener = refused -> {};
   private SpoolStore.Summary summary;
   private String lastRefusalReason = "";
+
+  /** The failure of a send with a cursor, whose records a later cursor would pass. */
+  private @Nullable SendException cursorFailure;
+
   private long lastCursorVersion;
   private long inFlightBytes;
   private long writeCount;
@@ -121,6 +125,7 @@ public final class Spool implements Closeable {
    * @throws SendException if there may have been one that is lost
    */
   public Optional<String> findCursor() {
+    cursorFailure = null;
     Optional<String> value = summary.cursor().findValue();
     if (value.isEmpty() && summary.losses().contains(SpoolStore.STATE_LOSS_MESSAGE)) {
       throw new SendException(
@@ -160,6 +165,13 @@ public final class Spool implements Closeable {
         summary.diskFull()
             ? "the spool's disk is full; " + status.lastProblem()
             : status.lastProblem());
+  }
+
+  /** Fails the sends that have a cursor, until {@link #findCursor} is called. */
+  void blockCursor(SendException failure) {
+    if (cursorFailure == null) {
+      cursorFailure = failure;
+    }
   }
 
   void setRefusalListener(Consumer<RefusedFrame> listener) {
@@ -213,7 +225,11 @@ public final class Spool implements Closeable {
     Write write = store.encodeWrite(new SpoolEntry(frames, cursor, nowMillis, ""));
     String problem = findProblem(write);
     if (problem != null) {
-      listener.handleFailure(new SendException(problem));
+      SendException failure = new SendException(problem);
+      if (cursor.findValue().isPresent()) {
+        blockCursor(failure);
+      }
+      listener.handleFailure(failure);
       return false;
     }
     newWrites.add(write);
@@ -224,6 +240,10 @@ public final class Spool implements Closeable {
   }
 
   private @Nullable String findProblem(Write write) {
+    if (cursorFailure != null && write.entry().cursor().findValue().isPresent()) {
+      return "the cursor would pass a send that failed; continue from findCursor() (failure: %s)"
+          .formatted(cursorFailure.getMessage());
+    }
     if (SpoolStore.getChargedBytes(write) > maxBytes) {
       return "a send of %d bytes exceeds the spool's maxBytes=%d"
           .formatted(SpoolStore.getChargedBytes(write), maxBytes);

@@ -171,6 +171,26 @@ class SpoolAccidentTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cursorDoesNotPassAFailedSend(boolean oversized) throws Exception {
+    RecordBatch failing = createBatch();
+    for (int index = 0; oversized && index < SiteMessage.MAX_FRAME_RECORDS; index++) {
+      failing.addRecord(Map.of("subscriber_id", "0012", "volume", index % 1000));
+    }
+    failing.getColumns().setLong(1, 0, oversized ? 5 : -5);
+    try (TallyClient client = openClient()) {
+      client.sendRecords(7, createBatch(), "1").join();
+      var unused = client.sendRecords(7, failing, "2");
+      assertThatThrownBy(() -> client.sendRecords(7, createBatch(), "3").join())
+          .hasMessageContaining("continue from findCursor()");
+      assertThat(client.findCursor()).contains("1");
+
+      client.sendRecords(7, createBatch(), "2").join();
+      assertThat(client.findCursor()).contains("2");
+    }
+  }
+
   @Test
   void inspectionLeavesTheFilesUnchanged() throws Exception {
     try (TallyClient client = openClient()) {

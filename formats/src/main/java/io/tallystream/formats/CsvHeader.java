@@ -30,7 +30,8 @@ record CsvHeader(
     int[] fieldIndexes,
     int namedColumnCount,
     boolean[] escapedColumns,
-    Map<Integer, String> rejectedIdColumns, int exactValuesColumn) {
+    Map<Integer, String> rejectedIdColumns,
+    int exactValuesColumn) {
   /** The header must lie within this many bytes of the start. */
   static final int SEARCH_BYTES = 64 << 10;
 
@@ -153,7 +154,8 @@ record CsvHeader(
         fieldIndexes,
         namedColumnCount,
         escapedColumns,
-        rejectedIdColumns, exactValuesColumn);
+        rejectedIdColumns,
+        exactValuesColumn);
   }
 
   /**

@@ -1,9 +1,9 @@
 package io.tallystream.formats;
 
-import io.tallystream.api.data.Field;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import java.io.IOException;

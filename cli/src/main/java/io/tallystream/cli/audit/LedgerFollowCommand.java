@@ -1,6 +1,5 @@
 package io.tallystream.cli.audit;
 
-import java.util.Optional;
 import io.tallystream.api.data.Columns;
 import io.tallystream.cli.ExitCode;
 import java.io.ByteArrayOutputStream;
@@ -11,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -83,7 +83,9 @@ final class LedgerFollowCommand extends ReadCommand {
           "--cursor cannot tell how far the reader of a socket has come; make standard output a pipe or a file");
     }
     Optional<ProcessHandle> filter =
-        outputType == PIPE_TYPE ? ShellPipeline.findFilter(ProcessHandle.current()) : Optional.empty();
+        outputType == PIPE_TYPE
+            ? ShellPipeline.findFilter(ProcessHandle.current())
+            : Optional.empty();
     if (filter.isPresent()) {
       throw createUsageError(
           "--cursor cannot tell which rows are stored, because the reader (pid=%d) pipes them to another command; append the output to a file, or resume with --from-batch and the highest stored %s. If the reader stores the rows itself, redirect its output"

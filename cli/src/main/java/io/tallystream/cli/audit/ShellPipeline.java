@@ -17,7 +17,8 @@ final class ShellPipeline {
   static Optional<ProcessHandle> findFilter(ProcessHandle writer) {
     // The commands of one pipeline have one parent, unlike whatever collects the last one's output.
     return findReaders(writer)
-        .filter(reader -> findReaders(reader).anyMatch(next -> next.parent().equals(reader.parent())))
+        .filter(
+            reader -> findReaders(reader).anyMatch(next -> next.parent().equals(reader.parent())))
         .findFirst();
   }
 
