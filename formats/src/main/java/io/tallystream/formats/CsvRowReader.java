@@ -211,15 +211,14 @@ final class CsvRowReader implements RowReader {
       end = FieldValues.findValueEnd(row.text, start, end);
     }
     String value = new String(row.text, start, end - start);
-    if ((names.isRejectExport() || header.escapedColumns()[columnIndex]) && value.startsWith("'")) {
-      return FormulaEscape.unescapeValue(value);
-    }
-    if (value.indexOf(FormulaEscape.REPLACEMENT_CHARACTER) >= 0) {
+    boolean escapedColumn = names.isRejectExport() || header.escapedColumns()[columnIndex];
+    if (!(escapedColumn && value.startsWith("'"))
+        && value.indexOf(FormulaEscape.REPLACEMENT_CHARACTER) >= 0) {
       throw new MalformedDataException(
           "%s=%s contains U+FFFD, the replacement character, or bytes that are not valid UTF-8; save the file as UTF-8, or use JSON Lines for a value with that character"
               .formatted(schema.getField(fieldIndex).name(), FieldValues.quoteText(value)));
     }
-    return value;
+    return escapedColumn ? FormulaEscape.unescapeValue(value) : value;
   }
 
   /** Collects one row's values without creating strings. */

@@ -2,6 +2,7 @@ package io.tallystream.formats;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
+import java.util.regex.Pattern;
 
 /**
  * Keeps a spreadsheet from evaluating a CSV value, by a leading apostrophe. A reader removes it
@@ -16,6 +17,18 @@ public final class FormulaEscape {
 
   private static final String FORMULA_PREFIXES = "=+-@\t\r";
 
+  /**
+   * A spreadsheet whose separator is a semicolon ignores the quotes of comma-separated values, so
+   * it also starts a cell inside a value.
+   */
+  private static final String INNER_CELL_START = "(?<=[;\r\n])";
+
+  private static final String FORMULA_AHEAD =
+      "(?=['\"]*+[" + Pattern.quote(FORMULA_PREFIXES) + "])";
+  private static final Pattern INNER_FORMULA = Pattern.compile(INNER_CELL_START + FORMULA_AHEAD);
+  private static final Pattern INNER_ESCAPE =
+      Pattern.compile(INNER_CELL_START + "'" + FORMULA_AHEAD);
+
   private FormulaEscape() {}
 
   /** Returns whether CSV needs {@link TextFormat#openRoundTripWriter} to keep these rows. */
@@ -25,7 +38,7 @@ public final class FormulaEscape {
       for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
         boolean text = rows.getSchema().getField(fieldIndex).type() == FieldType.STRING;
         String value = text ? rows.getString(fieldIndex, rowIndex) : "";
-        if (needsEscape(value, true)) {
+        if (!escapeValue(value, true).equals(value)) {
           return true;
         }
         blank =
@@ -59,12 +72,14 @@ public final class FormulaEscape {
    *     #REPLACEMENT_CHARACTER} of the value from a decoder's.
    */
   static String escapeValue(String value, boolean reversible) {
-    return needsEscape(value, reversible) ? "'" + value : value;
+    String escaped = INNER_FORMULA.matcher(value).replaceAll("'");
+    return needsEscape(value, reversible) ? "'" + escaped : escaped;
   }
 
   /** Reverses {@link #escapeValue}, and returns any value that it cannot produce unchanged. */
   static String unescapeValue(String value) {
-    return value.startsWith("'") && needsEscape(value, true) ? value.substring(1) : value;
+    String unescaped = INNER_ESCAPE.matcher(value).replaceAll("");
+    return value.startsWith("'") && needsEscape(value, true) ? unescaped.substring(1) : unescaped;
   }
 
   private static boolean needsEscape(String value, boolean reversible) {

@@ -41,7 +41,7 @@ class RowWriterTest {
   @Property
   void roundTripExportReadsBackExactlyAndHasNoFormula(
       @ForAll
-          @Chars({'\'', '+', '=', '-', '@', '\t', '\r', ' ', ',', '"', '9', '\ufffd'})
+          @Chars({'\'', '+', '=', '-', '@', '\t', '\r', '\n', ';', ' ', ',', '"', '9', '\ufffd'})
           @StringLength(max = 5)
           String key)
       throws IOException {
@@ -57,7 +57,7 @@ class RowWriterTest {
     writer.flush();
 
     assertThat(CsvReader.builder().ofCsvRecord(output.toString(UTF_8)).stream())
-        .noneMatch(row -> row.getField(0).matches("(?s)[=+\\-@\t\r].*"));
+        .noneMatch(row -> row.getField(0).matches("(?s)(.*[;\r\n])?[=+\\-@\t\r].*"));
     RowReader reader =
         TextFormat.CSV.openReader(new ByteArrayInputStream(output.toByteArray()), schema);
     assertThat(reader.readRows(rows, 2)).isEqualTo(1);
