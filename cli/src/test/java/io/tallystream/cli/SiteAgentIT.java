@@ -92,6 +92,34 @@ class SiteAgentIT {
   }
 
   @Test
+  void siteUsesAnotherAddressOfItsEndpointsHost() throws Exception {
+    Path hostsFile =
+        Files.writeString(directory.resolve("hosts"), "127.0.0.2 workers\n127.0.0.1 workers\n");
+    Path input = Files.createDirectory(directory.resolve("input"));
+    Files.writeString(
+        input.resolve("usage.csv"),
+        "subscriber_id,event_time,uplink_bytes,downlink_bytes\n0012," + Instant.now() + ",1,2\n");
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster();
+
+      Tally.runProcess(
+              new ProcessBuilder(
+                  System.getProperty("java.home") + "/bin/java",
+                  "-Djdk.net.hosts.file=" + hostsFile,
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  "../examples/agent/FileAgent.java",
+                  "7",
+                  input.toString(),
+                  directory.resolve("spool").toString(),
+                  "workers:" + listReceivers(cluster).get(0).port()))
+          .requireSuccess();
+
+      cluster.waitForTotals("0012", 1, 2, 1);
+    }
+  }
+
+  @Test
   void siteUsesExtraTlsNameSurvivesRevocationAndExportsRefusals() throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       cluster.createTlsCluster();

@@ -4,18 +4,19 @@ import io.tallystream.runtime.TaskExecutor;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Gives a host's last known address at once, so that a slow name server delays only first
+ * Gives a host's last known addresses at once, so that a slow name server delays only first
  * connections.
  */
 final class AddressCache {
   private final TaskExecutor firstLookups;
   private final TaskExecutor refreshes;
-  private final Map<String, InetAddress> addressesByHost = new HashMap<>();
+  private final Map<String, List<InetAddress>> addressesByHost = new HashMap<>();
   private final Set<String> refreshingHosts = new HashSet<>();
 
   AddressCache(TaskExecutor firstLookups, TaskExecutor refreshes) {
@@ -24,11 +25,12 @@ final class AddressCache {
   }
 
   /**
-   * Passes an address of {@code host}, perhaps before it returns, and looks it up for the next
+   * Passes the addresses of {@code host}, perhaps before it returns, and looks them up for the next
    * call.
    */
-  void resolveHost(String host, Consumer<InetAddress> onSuccess, Consumer<Throwable> onFailure) {
-    InetAddress known = addressesByHost.get(host);
+  void resolveHost(
+      String host, Consumer<List<InetAddress>> onSuccess, Consumer<Throwable> onFailure) {
+    List<InetAddress> known = addressesByHost.get(host);
     if (known == null) {
       lookUpHost(firstLookups, host, onSuccess, onFailure);
       return;
@@ -38,22 +40,21 @@ final class AddressCache {
       lookUpHost(
           refreshes,
           host,
-          address -> refreshingHosts.remove(host),
+          addresses -> refreshingHosts.remove(host),
           failure -> refreshingHosts.remove(host));
     }
   }
 
-  @SuppressWarnings("AddressSelection") // A node's host has one address.
   private void lookUpHost(
       TaskExecutor executor,
       String host,
-      Consumer<InetAddress> onSuccess,
+      Consumer<List<InetAddress>> onSuccess,
       Consumer<Throwable> onFailure) {
     executor.submitTask(
-        () -> InetAddress.getByName(host),
-        address -> {
-          addressesByHost.put(host, address);
-          onSuccess.accept(address);
+        () -> List.of(InetAddress.getAllByName(host)),
+        addresses -> {
+          addressesByHost.put(host, addresses);
+          onSuccess.accept(addresses);
         },
         onFailure);
   }

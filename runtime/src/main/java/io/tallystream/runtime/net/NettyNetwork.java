@@ -50,6 +50,7 @@ public final class NettyNetwork implements Network {
   private final ThrottledWarning tlsWarning;
   private final @Nullable TlsContext tls;
   private @Nullable AddressCache resolver;
+  private final AddressSelector siteAddresses = new AddressSelector();
   private SecretHandshake.@Nullable Context nodeSecret;
 
   /** The node's own address if it is one of several on loopback, so that firewalls can match it. */
@@ -147,7 +148,15 @@ public final class NettyNetwork implements Network {
       }
       resolver.resolveHost(
           endpoint.host(),
-          address -> executeLater(() -> openChannel(address, endpoint, audience, connection)),
+          addresses -> {
+            // A node's host is one machine; a site's endpoint may name several workers or load
+            // balancers.
+            InetAddress address =
+                audience == Audience.SITES
+                    ? siteAddresses.selectAddress(endpoint, addresses, connection)
+                    : addresses.get(0);
+            executeLater(() -> openChannel(address, endpoint, audience, connection));
+          },
           failure -> connection.close());
     }
     return connection;

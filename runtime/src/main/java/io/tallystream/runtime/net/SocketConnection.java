@@ -95,6 +95,10 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     return closed;
   }
 
+  boolean isClosedUnanswered() {
+    return closed && !messageReceived;
+  }
+
   @Override
   public void sendMessage(ByteSlice message) {
     if (message.length() > audience.getMaxMessageBytes()) {

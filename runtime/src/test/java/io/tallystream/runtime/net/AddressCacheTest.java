@@ -21,7 +21,8 @@ class AddressCacheTest {
       List<Object> results = new CopyOnWriteArrayList<>();
       Callable<Integer> resolveAndCount =
           () -> {
-            cache.resolveHost("localhost", results::add, results::add);
+            cache.resolveHost(
+                "localhost", addresses -> results.add(addresses.get(0)), results::add);
             return results.size();
           };
       assertThat(environment.callOnEventLoop(resolveAndCount)).isZero();
