@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.cluster.Ports;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,27 +37,11 @@ class SyncCallsIT {
               cluster.directory,
               "--partitions=8",
               "--base-port=" + Ports.findFreeRange(200));
-      start
-          .command()
-          .addAll(
-              0,
-              List.of(
-                  "strace",
-                  "-f",
-                  "-y",
-                  "-s0",
-                  "--seccomp-bpf",
-                  "--trace=openat,pwrite64,fsync,fdatasync",
-                  "-o",
-                  traceFile.toString()));
-      tracer =
-          start
-              .redirectErrorStream(true)
-              .redirectOutput(scratch.resolve("output").toFile())
-              .start();
+      tracer = startTracedProcess(start, traceFile);
       waitUpToTimeout().until(() -> cluster.getPath("ledger-0", "/ready").statusCode() == 200);
       cluster.postCsvRows("worker-0", "1,1,0,01,2026-01-01T00:00:00Z,1,2\n");
       cluster.waitForTotals("01", 1, 2, 1);
+      assertExportIsDurable(cluster, scratch);
     }
     waitUpToTimeout().until(() -> !tracer.isAlive());
     List<MatchResult> calls = CALL.matcher(Files.readString(traceFile)).results().toList();
@@ -82,5 +67,45 @@ class SyncCallsIT {
           .as(path)
           .containsSubsequence("openat", "fsync(directory)", "pwrite64", "fdatasync");
     }
+  }
+
+  /** An operator may dismiss rejects as soon as their export has succeeded. */
+  private static void assertExportIsDurable(ClusterFixture cluster, Path outputDirectory)
+      throws IOException, InterruptedException {
+    Path traceFile = outputDirectory.resolve("export-trace");
+    ProcessBuilder export =
+        Tally.createProcess(
+            "ledger",
+            "export",
+            "--directory",
+            cluster.directory,
+            "--output",
+            outputDirectory.resolve("totals.csv"));
+
+    assertThat(startTracedProcess(export, traceFile).waitFor()).isZero();
+    assertThat(Files.readString(traceFile))
+        .containsPattern(
+            "(?s)rename[^\n]*totals.csv.*fsync\\(\\d+<" + Pattern.quote(outputDirectory + ">"));
+  }
+
+  private static Process startTracedProcess(ProcessBuilder process, Path traceFile)
+      throws IOException {
+    process
+        .command()
+        .addAll(
+            0,
+            List.of(
+                "strace",
+                "-f",
+                "-y",
+                "-s0",
+                "--seccomp-bpf",
+                "--trace=openat,pwrite64,fsync,fdatasync,/rename",
+                "-o",
+                traceFile.toString()));
+    return process
+        .redirectErrorStream(true)
+        .redirectOutput(Path.of(traceFile + ".output").toFile())
+        .start();
   }
 }

@@ -1,5 +1,6 @@
 package io.tallystream.cli.audit;
 
+import io.tallystream.runtime.process.OwnerOnlyFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -43,5 +44,6 @@ final class OutputOption {
       output.getFD().sync();
     }
     Files.move(partialFile, file);
+    OwnerOnlyFiles.syncPath(directory);
   }
 }
