@@ -32,6 +32,6 @@ class PeriodCommandTest {
     PeriodCommand.checkEnded(
         LocalDate.parse(period),
         ZoneOffset.UTC,
-        new TimeStatus(WRONG_MILLIS, WRONG_MILLIS, workerClockMillis, null, null, ""));
+        new TimeStatus(WRONG_MILLIS, WRONG_MILLIS, workerClockMillis, null, null, false, ""));
   }
 }

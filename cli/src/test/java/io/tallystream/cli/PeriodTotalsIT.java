@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -108,6 +109,34 @@ class PeriodTotalsIT {
           "02 2025-03-01 64",
           "02 2025-04-20 128");
       assertThat(cluster.runClusterCommand("status").requireSuccess()).contains("Watermark:");
+    }
+  }
+
+  /** Small batches keep the acknowledged records unplanned when the command starts. */
+  @Test
+  void closeIncludesEveryAcknowledgedRecord() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--job", "period-totals", "--set=max_batch_records=1");
+      cluster.postCsvRows("worker-0", "1,1,0,01,2025-01-20T00:00:00Z,1,0\n");
+      waitForRows(cluster, "01 2025-01-01 1");
+      cluster.runClusterCommand("stop", "--node=ledger-0").requireSuccess();
+      for (int sequence = 1; sequence < 60; sequence++) {
+        cluster.postCsvRows("worker-0", "1,1,%d,01,2025-01-20T00:00:00Z,1,0\n".formatted(sequence));
+      }
+
+      assertThat(
+              runTally("period", "close", "2025-01-01", "--timeout=5s", "-d", cluster.directory)
+                  .errors())
+          .contains("nothing was closed");
+      CompletableFuture<Tally.Result> close =
+          CompletableFuture.supplyAsync(
+              () ->
+                  runTally(
+                      "period", "close", "2025-01-01", "--timeout=4m", "-d", cluster.directory));
+      cluster.runClusterCommand("start", "--node=ledger-0").requireSuccess();
+      close.get().requireSuccess();
+
+      assertThat(readRows(cluster)).containsExactly("01 2025-01-01 60");
     }
   }
 

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param watermarkMillis the latest batch's watermark, if it has one
  * @param planningDelayMillis all input that was acknowledged longer ago is planned, unless a
  *     reachable worker has lost its copy and the other is unreachable; null if unknown
+ * @param billingHeld whether input stays unplanned until an operator ends the hold of a resolved
+ *     fork
  * @param watermarkHeldBy the stream or backlog that keeps the watermark back; empty if none does
  */
 public record TimeStatus(
@@ -19,6 +21,7 @@ public record TimeStatus(
     @Nullable Long workerClockMillis,
     @Nullable Long watermarkMillis,
     @Nullable Long planningDelayMillis,
+    boolean billingHeld,
     String watermarkHeldBy) {
   /**
    * Returns the latest time that plan time, the agreed clocks and the workers' clocks have reached.

@@ -80,17 +80,10 @@ public final class AcceptedIds {
     return OptionalLong.of(duplicateCount);
   }
 
-  /** Returns whether all input that was acknowledged before the call is planned in time. */
-  boolean waitForEarlierInput(Duration timeout) {
-    long startNanos = System.nanoTime();
-    return Polling.waitUntil(
-        timeout,
-        () -> {
-          long elapsedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-          return askCoordinators(AcceptedIdsRoute.PLANNING_DELAY_PATH, null)
-              .filter(delayMillis -> delayMillis.isNumber() && delayMillis.asLong() < elapsedMillis)
-              .isPresent();
-        });
+  Optional<Long> readPlanningDelayMillis() {
+    return askCoordinators(AcceptedIdsRoute.PLANNING_DELAY_PATH, null)
+        .filter(JsonNode::isNumber)
+        .map(JsonNode::asLong);
   }
 
   /** Waits until the last of {@code runs} is in a plan, while a leader answers. */

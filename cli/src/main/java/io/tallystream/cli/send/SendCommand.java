@@ -10,6 +10,7 @@ import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.ClusterRecovery;
+import io.tallystream.cluster.EarlierInput;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.RecordExporter;
 import io.tallystream.cluster.config.ClusterConfig;
@@ -203,11 +204,11 @@ public final class SendCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
-    Duration planningTimeout = timeout.plusMillis(3 * config.spec().batchIntervalMillis());
-    if (assignIds && !acceptedIds.waitForEarlierInput(planningTimeout)) {
+    if (assignIds
+        && !EarlierInput.waitUntilPlanned(config, timeout, acceptedIds::readPlanningDelayMillis)) {
       throw new ClusterException(
           "no leader planned the earlier input within %d s, so it is unknown whether the cluster has this file; see 'tally cluster status' (nothing was sent)"
-              .formatted(planningTimeout.toSeconds()));
+              .formatted(timeout.toSeconds()));
     }
     LongSet hashedSiteIds =
         assignIds
@@ -216,7 +217,7 @@ public final class SendCommand implements Callable<Integer> {
     ContentHash hash = checkFile(path, pipeline.getSchemas().inputSchema(), spool, hashedSiteIds);
     if (RecordExporter.isConflictsFile(path)) {
       // A conflict that preceded its original would be billed instead of it.
-      acceptedIds.waitForEarlierInput(planningTimeout);
+      EarlierInput.waitUntilPlanned(config, timeout, acceptedIds::readPlanningDelayMillis);
       spool.startReading(AssignedIds.NONE);
       long missingCount = spool.getRecordCount() - acceptedIds.countDuplicates(spool).orElse(0);
       if (missingCount > 0) {

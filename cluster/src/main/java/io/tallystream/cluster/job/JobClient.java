@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.cluster.ClusterException;
+import io.tallystream.cluster.EarlierInput;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.Polling;
@@ -93,8 +94,16 @@ public final class JobClient {
     return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build()));
   }
 
-  /** Closes the periods that start on or before {@code lastStart}, and returns the batch. */
+  /**
+   * Closes the periods that start on or before {@code lastStart}, after all acknowledged input, and
+   * returns the batch.
+   */
   public long closePeriods(JobStatus current, LocalDate lastStart) {
+    if (!EarlierInput.waitUntilPlanned(config, timeout, this::readPlanningDelayMillis)) {
+      throw new ClusterException(
+          "acknowledged records may still be without a batch after %d s, and the final totals would lack them; see 'tally cluster status', or raise --timeout (nothing was closed)"
+              .formatted(timeout.toSeconds()));
+    }
     JobParameters parameters =
         new JobParameters(current.parameters())
             .withChanges(Map.of(PeriodTotalsJob.CLOSED_THROUGH, lastStart.toString()));
@@ -105,6 +114,14 @@ public final class JobClient {
             .setClosesPeriod(true)
             .build();
     return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade));
+  }
+
+  /**
+   * Input that a fork's resolution holds belongs after the repeated commands, so it is not awaited.
+   */
+  private Optional<Long> readPlanningDelayMillis() {
+    TimeStatus time = getTimeStatus();
+    return time.billingHeld() ? Optional.of(0L) : Optional.ofNullable(time.planningDelayMillis());
   }
 
   public TimeStatus getTimeStatus() {

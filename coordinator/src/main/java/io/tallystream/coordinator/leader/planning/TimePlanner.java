@@ -9,6 +9,7 @@ import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.time.BatchTimeRules;
 import io.tallystream.coordinator.time.InputProgress;
 import io.tallystream.coordinator.time.PlanClock;
@@ -219,6 +220,7 @@ public final class TimePlanner {
         workerMillis.isPresent() ? workerMillis.getAsLong() : null,
         header.hasWatermarkMillis() ? header.getWatermarkMillis() : null,
         waitMillis.isPresent() ? waitMillis.getAsLong() : null,
+        new HistoryView(context.metadata).isBillingHeld(),
         header.hasWatermarkMillis() ? describeWatermarkDelay() : "");
   }
 

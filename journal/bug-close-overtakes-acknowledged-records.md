@@ -1,0 +1,13 @@
+# A closed period's totals lacked acknowledged records
+
+**Found by** a model-run review of the manual, which admitted it, and then reproduced on real processes.
+
+**How it showed.** With a backlog of 60 acknowledged records behind a stopped ledger node, `period close` made a total of 3 final. The other 57 became adjustments for the next invoice.
+
+**Cause.** A command enters the next batch, while input waits for its turn.
+
+**Fix.** The command first waits until the leader's planning delay is shorter than the time since the command began, as `send --assign-ids` does (`EarlierInput`). If that takes longer than `--timeout`, it closes nothing. It does not wait during the hold after `resolve-fork`, where input must follow the repeated commands.
+
+**Cost.** A close takes two or three batch intervals longer, and fails while workers of two failure domains are silent.
+
+**Test.** `PeriodTotalsIT.closeIncludesEveryAcknowledgedRecord`.
