@@ -1,5 +1,7 @@
 package io.tallystream.worker.admission;
 
+import java.util.function.LongSupplier;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.ResendCost;
 import io.tallystream.protocol.proto.RefusedSites;
@@ -7,11 +9,23 @@ import java.util.Arrays;
 
 /** The sites that wait for reject budget or for their resends, as the leader last reported them. */
 public final class RefusedSiteSet {
+  /** The credit per second while no batch is planned: about a quarter of what a worker compares. */
+  private static final long OUTAGE_CREDIT = 1 << 18;
+
+  private final LongSupplier clock;
+  private final long creditTimeoutMillis;
   private long[] siteIds = new long[0];
   private long[] resendingSiteIds = new long[0];
   private long resendCredit;
   private long creditBatch;
+  private long creditExpiryMillis;
   private long hash;
+
+  /** {@code clock} returns monotonic milliseconds. */
+  public RefusedSiteSet(LongSupplier clock, long batchIntervalMillis) {
+    this.clock = clock;
+    creditTimeoutMillis = batchIntervalMillis + Timeouts.MAX_PAUSE_MILLIS;
+  }
 
   public void replaceSites(RefusedSites sites, long newHash) {
     siteIds = sites.getSiteIdsList().stream().mapToLong(Long::longValue).toArray();
@@ -20,6 +34,7 @@ public final class RefusedSiteSet {
     if (sites.getCreditBatch() != creditBatch) {
       creditBatch = sites.getCreditBatch();
       resendCredit = sites.getResendCredit();
+      creditExpiryMillis = clock.getAsLong() + creditTimeoutMillis;
     }
     hash = newHash;
   }
@@ -31,7 +46,16 @@ public final class RefusedSiteSet {
 
   /** Any positive credit admits a whole frame or request, however large. */
   public boolean lacksResendCredit(long siteId) {
-    return resendCredit <= 0 && Arrays.binarySearch(resendingSiteIds, siteId) >= 0;
+    if (resendCredit > 0 || Arrays.binarySearch(resendingSiteIds, siteId) < 0) {
+      return false;
+    }
+    // Only a planned batch brings credit, and input must not depend on a leader or the ledger.
+    long nowMillis = clock.getAsLong();
+    if (nowMillis >= creditExpiryMillis) {
+      resendCredit = OUTAGE_CREDIT;
+      creditExpiryMillis = nowMillis + Timeouts.REPORT_MILLIS;
+    }
+    return resendCredit <= 0;
   }
 
   public void chargeFrame(long siteId, int recordCount) {

@@ -1,5 +1,6 @@
 package io.tallystream.worker.ingest;
 
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.worker.admission.AdmissionState;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * overlaps or touches one of them adds no interval, and is always admitted. Any other is an
  * opening, and takes a token from its site's bucket. Intervals hold {@code sequence - 1}, so that
  * the end of a frame at 2^63-1 does not overflow.
+ *
+ * <p>Corrections have the gaps of the rejects that they replace, which their sender cannot avoid.
+ * They take tokens only while the cluster is at its limit.
  *
  * <p>While the cluster is at its limit, sites that are new to this receiver also share a bucket, so
  * that a sender cannot escape the limit with new site ids.
@@ -65,23 +69,14 @@ final class GapRateLimiter {
     /** Whether it has left the map, so that a {@link StreamCache} must not use it. */
     boolean removed;
 
-    /** Whether a later frame has extended it. */
-    boolean continued;
+    /** The {@code continuationCount} when it last entered the continued streams; 0 if never. */
+    long continuationNumber;
 
     HighestInterval(StreamKey key, Interval interval) {
       siteId = key.siteId();
       streamId = key.streamId();
       start = interval.start();
       end = interval.end();
-    }
-
-    boolean extendIfTouching(long otherStart, long otherEnd) {
-      if (!touchesInterval(otherStart, otherEnd)) {
-        return false;
-      }
-      start = Math.min(start, otherStart);
-      end = Math.max(end, otherEnd);
-      return true;
     }
 
     boolean touchesInterval(long otherStart, long otherEnd) {
@@ -102,6 +97,9 @@ final class GapRateLimiter {
   private final Map<StreamKey, HighestInterval> highestIntervals = new LinkedHashMap<>();
   private final Map<StreamKey, IntervalSet> lowerIntervals = new HashMap<>();
 
+  /** Holds the highest intervals that were extended, which a flood of new streams does not evict. */
+  private final Map<StreamKey, HighestInterval> continuedIntervals = new LinkedHashMap<>();
+
   /** The time at which each site's bucket is full again. */
   private final Map<Long, Double> refillMillisBySite = new LinkedHashMap<>();
 
@@ -111,6 +109,7 @@ final class GapRateLimiter {
   private final Map<Long, Boolean> continuingSites = new LinkedHashMap<>();
 
   private int lowerAdditionCount;
+  private long continuationCount;
 
   GapRateLimiter(long maxOpeningsPerHour, AdmissionState admission) {
     this.maxOpeningsPerHour = maxOpeningsPerHour;
@@ -124,14 +123,13 @@ final class GapRateLimiter {
         || highest.removed
         || highest.siteId != frame.siteId()
         || highest.streamId != frame.streamId()) {
-      highest = highestIntervals.get(new StreamKey(frame.siteId(), frame.streamId()));
+      highest = findHighestInterval(new StreamKey(frame.siteId(), frame.streamId()));
       cache.highest = highest;
     }
     if (highest == null
-        || !highest.extendIfTouching(frame.firstSequence() - 1, frame.getLastSequence())) {
+        || !extendIfTouching(highest, frame.firstSequence() - 1, frame.getLastSequence())) {
       return admitFrames(List.of(frame), nowMillis);
     }
-    recordContinuation(highest);
     return null;
   }
 
@@ -148,7 +146,7 @@ final class GapRateLimiter {
     added.forEach(
         (key, intervals) -> {
           for (Interval interval : intervals.listIntervals()) {
-            if (!touchesKnownInterval(key, interval)) {
+            if (isLimited(key) && !touchesKnownInterval(key, interval)) {
               openingCountsBySite.merge(key.siteId(), 1L, Long::sum);
             }
           }
@@ -221,9 +219,36 @@ final class GapRateLimiter {
     return null;
   }
 
+  private boolean isLimited(StreamKey key) {
+    return admission.getOpeningsPerHour() > 0 || !CorrectionIds.isCorrectionStream(key.streamId());
+  }
+
+  private @Nullable HighestInterval findHighestInterval(StreamKey key) {
+    HighestInterval continued = continuedIntervals.get(key);
+    return continued != null ? continued : highestIntervals.get(key);
+  }
+
+  private boolean extendIfTouching(HighestInterval highest, long start, long end) {
+    if (!highest.touchesInterval(start, end)) {
+      return false;
+    }
+    if (start < highest.start || end > highest.end) {
+      highest.start = Math.min(highest.start, start);
+      highest.end = Math.max(highest.end, end);
+      recordContinuation(highest);
+    }
+    return true;
+  }
+
+  /** Reinserts {@code highest} only once it is halfway to eviction, to spare most frames the maps. */
   private void recordContinuation(HighestInterval highest) {
-    if (!highest.continued) {
-      highest.continued = true;
+    if (highest.continuationNumber == 0
+        || continuationCount - highest.continuationNumber > MAX_TRACKED_ENTRIES / 2) {
+      highest.continuationNumber = ++continuationCount;
+      StreamKey key = new StreamKey(highest.siteId, highest.streamId);
+      highestIntervals.remove(key);
+      continuedIntervals.remove(key);
+      markRemoved(putBounded(continuedIntervals, key, highest));
       putBounded(continuingSites, highest.siteId, true);
     }
   }
@@ -246,31 +271,29 @@ final class GapRateLimiter {
   }
 
   private boolean touchesKnownInterval(StreamKey key, Interval interval) {
-    HighestInterval highest = highestIntervals.get(key);
+    HighestInterval highest = findHighestInterval(key);
     IntervalSet lower = lowerIntervals.get(key);
     return (highest != null && highest.touchesInterval(interval.start(), interval.end()))
         || (lower != null && lower.touchesInterval(interval.start(), interval.end()));
   }
 
   private void addInterval(StreamKey key, Interval interval) {
-    HighestInterval highest = highestIntervals.get(key);
+    HighestInterval highest = findHighestInterval(key);
     if (highest == null) {
-      putHighestInterval(key, interval);
+      markRemoved(putBounded(highestIntervals, key, new HighestInterval(key, interval)));
     } else if (interval.start() > highest.end) {
       addLowerInterval(key, highest.start, highest.end);
-      putHighestInterval(key, interval);
-    } else if (highest.extendIfTouching(interval.start(), interval.end())) {
+      highest.start = interval.start();
+      highest.end = interval.end();
       recordContinuation(highest);
-    } else {
+    } else if (!extendIfTouching(highest, interval.start(), interval.end())) {
       addLowerInterval(key, interval.start(), interval.end());
     }
   }
 
-  private void putHighestInterval(StreamKey key, Interval interval) {
-    HighestInterval previous =
-        putBounded(highestIntervals, key, new HighestInterval(key, interval));
-    if (previous != null) {
-      previous.removed = true;
+  private static void markRemoved(@Nullable HighestInterval evicted) {
+    if (evicted != null) {
+      evicted.removed = true;
     }
   }
 

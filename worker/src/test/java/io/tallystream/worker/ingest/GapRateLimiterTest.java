@@ -1,5 +1,7 @@
 package io.tallystream.worker.ingest;
 
+import java.util.function.LongPredicate;
+import io.tallystream.protocol.CorrectionIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
@@ -79,6 +81,39 @@ class GapRateLimiterTest {
     assertThat(countAdmitted(7, LongStream.of(1_002), 0)).isZero();
   }
 
+  @Test
+  void admitsContinuedStreamAfterItsSiteOpenedAndResentManyOthers() {
+    assertThat(countAdmitted(7, LongStream.of(0, 1), 0)).isEqualTo(2);
+    List<ValidFrame> openings =
+        LongStream.range(2, 200_002).mapToObj(streamId -> createFrame(7, streamId, 0)).toList();
+    assertThat(limiter.admitFrames(openings, HOUR_MILLIS)).isNull();
+    assertThat(limiter.admitFrames(openings.subList(200_000 - 65_536, 200_000), HOUR_MILLIS)).isNull();
+    assertThat(countAdmitted(7, LongStream.of(2, 3), HOUR_MILLIS)).isEqualTo(2);
+    assertThat(countAdmitted(7, LongStream.of(5), HOUR_MILLIS)).isZero();
+  }
+
+  @Test
+  void admitsBusyStreamWhileOtherSitesContinueManyShortOnes() {
+    assertThat(countAdmitted(7, LongStream.range(0, 1_001).map(index -> 2 * index), 0))
+        .isEqualTo(1_000);
+    for (long step = 0; step < 100_000; step++) {
+      assertThat(countAdmitted(8 + step, LongStream.of(0, 1), 0)).isEqualTo(2);
+      assertThat(countAdmitted(7, LongStream.of(1_999 + step), 0)).isOne();
+    }
+  }
+
+  @Test
+  void chargesCorrectionsOnlyWhileTheClusterIsAtItsLimit() {
+    long streamId = CorrectionIds.toStreamId(1);
+    LongPredicate admitsCorrection =
+        index -> limiter.admitFrame(createFrame(7, streamId, 2 * index), cache, 0) == null;
+    assertThat(LongStream.range(0, 5_000).filter(admitsCorrection).count()).isEqualTo(5_000);
+    assertThat(countAdmitted(7, LongStream.of(0), 0)).isOne();
+
+    admission.handlePoll(WorkerPoll.newBuilder().setOpeningsPerHour(1).build());
+    assertThat(LongStream.range(5_000, 6_000).filter(admitsCorrection).count()).isEqualTo(59);
+  }
+
   private long countAdmitted(long siteId, LongStream sequences, long nowMillis) {
     return sequences
         .filter(
@@ -91,6 +126,10 @@ class GapRateLimiterTest {
   }
 
   private static ValidFrame createFrame(long siteId, long sequence) {
-    return new ValidFrame(siteId, 1, sequence, 1, 0, 0, ByteSlice.EMPTY);
+    return createFrame(siteId, 1, sequence);
+  }
+
+  private static ValidFrame createFrame(long siteId, long streamId, long sequence) {
+    return new ValidFrame(siteId, streamId, sequence, 1, 0, 0, ByteSlice.EMPTY);
   }
 }
