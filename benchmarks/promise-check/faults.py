@@ -172,7 +172,7 @@ class FaultInjector:
             shutil.copytree(self.backup_root / name, directory)
         if is_shard:
             self.history.last_lost_batch = MAX_INT64
-        elif name in self.cluster.list_names("worker"):
+        elif state == "corrupted" and name in self.cluster.list_names("worker"):
             self.history.worker_damages.append((name, time.monotonic()))
         self.cluster.start_nodes("--node", name)
         self.cluster.wait_for_replication()

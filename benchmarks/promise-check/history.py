@@ -113,7 +113,7 @@ class History:
     attempt_counts: Counter[Record] = field(default_factory=Counter)
     acknowledged_counts: Counter[Record] = field(default_factory=Counter)
     first_send_times: dict[RecordId, float] = field(default_factory=dict)
-    # The name of a worker, and the time at which its disk was damaged.
+    # The name of a worker, and the time at which its files were corrupted.
     worker_damages: list[tuple[str, float]] = field(default_factory=list)
     visibility_reads: list[VisibilityRead] = field(default_factory=list)
     totals_reads: list[TotalsRead] = field(default_factory=list)

@@ -15,7 +15,8 @@ from history import (
     get_record_key,
 )
 
-RETAINED_COPY_COUNT = 3
+# Retained blocks are not scrubbed, so the third copy can be lost before two damaged ones are read.
+MIN_CORRUPTED_COPY_COUNT = 2
 
 
 def list_manifest_ids(manifest: dict) -> list[RecordId]:
@@ -91,7 +92,7 @@ def check_unverified_resends(history: History) -> Iterator[str]:
             names = {
                 name for name, time in history.worker_damages if send_time < time < visible_time
             }
-            if len(names) < RETAINED_COPY_COUNT:
+            if len(names) < MIN_CORRUPTED_COPY_COUNT:
                 yield f"unverified: batch={batch} skipped {record}; damaged workers={sorted(names)}"
 
 

@@ -103,6 +103,7 @@ class DecoderInventoryTest {
     decoders.remove("ChunkSpool");
     // They decode only what their process has encoded in memory.
     decoders.remove("FrameIndex");
+    decoders.remove("FrameList");
     decoders.remove("RejectBuffer");
     // It passes on rows that another reader has parsed.
     decoders.remove("CycleDayUpload");

@@ -1,5 +1,7 @@
 package io.tallystream.simulation;
 
+import io.tallystream.simulation.cluster.SimulatedNode;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.config.Role;
@@ -27,6 +29,42 @@ class ReusedIdsTest extends ScenarioTestBase {
     run.waitForBatches(30);
     run.finishRun();
 
+    assertThat(run.getHistory().listRejectReasons())
+        .contains("sequence_conflict")
+        .doesNotContain("unverified_duplicate");
+  }
+
+  @SeededTest
+  void provesEveryResendAfterAllDisksWereReplacedInTurn(long seed) {
+    checkResendsAfterReplacements(seed, worker -> wipeNodes(List.of(worker)));
+  }
+
+  @SeededTest
+  void provesEveryResendAfterAllWorkersWereReplacedInTurn(long seed) {
+    checkResendsAfterReplacements(
+        seed,
+        worker -> {
+          faults.getResizer().addWorker(worker.getSpec().domain());
+          run.waitUntil("the addition", () -> !faults.getResizer().isResizing());
+          faults.getResizer().removeWorker(worker);
+          run.waitUntil("the removal", () -> !faults.getResizer().isResizing());
+        });
+  }
+
+  /** Keeps resends pending until every worker that first stored their originals is replaced. */
+  private void checkResendsAfterReplacements(long seed, Consumer<SimulatedNode> replaceWorker) {
+    startCluster(seed);
+    Faults.ActiveFault outage = faults.withholdMessages(message -> message.envelope().hasCopyQuery());
+    run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() >= 10);
+    run.getWorkload().setProducing(false);
+    for (SimulatedNode worker : cluster.listNodes(Role.WORKER)) {
+      replaceWorker.accept(worker);
+      cluster.getSimulator().runFor(2_500);
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+      cluster.getDamagedDomains().clear();
+    }
+    outage.endFault();
+    run.finishRun();
     assertThat(run.getHistory().listRejectReasons())
         .contains("sequence_conflict")
         .doesNotContain("unverified_duplicate");

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.leader.state.Command.CopyRetainedBlocks;
 import io.tallystream.coordinator.leader.commit.Publisher;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.scheduling.MapLauncher;
@@ -96,6 +97,9 @@ final class CommandExecutor {
       logRelease(release.release(), nowMillis);
     } else if (command instanceof CopyBlocks copy) {
       requestBlockCopy(copy);
+    } else if (command instanceof CopyRetainedBlocks copy) {
+      context.outbox.getStorageCommands(copy.target().name)
+          .addRetainedBlockCopies(BlockCopyCommand.newBuilder().setBlocks(copy.blocks()).setSource(copy.source().name));
     } else if (command instanceof CopyCheckpoint copy) {
       requestCheckpointCopy(copy);
     } else if (command instanceof FinishRepairRound round) {

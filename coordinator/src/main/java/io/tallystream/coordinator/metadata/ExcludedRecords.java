@@ -28,16 +28,10 @@ public final class ExcludedRecords {
   private static final int MAX_PENDING_RANGE_COUNT = 1 << 20;
   private static final int SNAPSHOT_RANGES_PER_CHUNK = 1 << 15;
 
-  /** Older unequal copies are remembered only by their block. */
-  private static final int MAX_UNEQUAL_RANGE_COUNT = 1 << 15;
-
-  private static final int MAX_UNTRUSTED_INTERVALS_PER_SEGMENT = 256;
-
   private final SegmentBlocks plannedBlocks;
   private final FrameRangeSet pending = new FrameRangeSet();
-  private final FrameRangeSet unequalCopies = new FrameRangeSet();
-  private final Deque<FrameRange> unequalCopiesByAge = new ArrayDeque<>();
   private final SegmentBlocks untrustedBlocks = new SegmentBlocks();
+  private final UnequalCopies unequalCopies = new UnequalCopies(untrustedBlocks);
   private SegmentBlocks heldBlocks = new SegmentBlocks();
   private long duplicateCount;
   private long conflictCount;
@@ -90,7 +84,7 @@ public final class ExcludedRecords {
   /** Adds records that a plan excluded. A plan of version 1 decides their outcome itself. */
   void addExclusion(FrameRange records, BatchHeader header) {
     if (header.getPlanVersion() == 0) {
-      addUnequalCopy(records);
+      unequalCopies.addRange(records);
     } else {
       pending.addRange(records);
     }
@@ -102,7 +96,7 @@ public final class ExcludedRecords {
       return false;
     }
     if (outcome != Outcome.DUPLICATE) {
-      addUnequalCopy(records);
+      unequalCopies.addRange(records);
     }
     switch (outcome) {
       case SEQUENCE_CONFLICT -> conflictCount += records.count();
@@ -159,10 +153,9 @@ public final class ExcludedRecords {
 
   /** Returns the state apart from the pending records, which {@link #encodePending} encodes. */
   ExclusionSnapshot writeSnapshot() {
-    return ExclusionSnapshot.newBuilder()
+    return unequalCopies.writeSnapshot()
         .setPendingChunkCount(
             Math.floorDiv(pending.getRangeCount() - 1, SNAPSHOT_RANGES_PER_CHUNK) + 1)
-        .setUnequalCopies(FrameRange.encodeRanges(unequalCopiesByAge))
         .addAllUntrustedBlocks(untrustedBlocks.listBlocks())
         .addAllHeldBlocks(heldBlocks.listBlocks())
         .setDuplicateCount(duplicateCount)
@@ -191,7 +184,7 @@ public final class ExcludedRecords {
       FrameRange.decodeRanges(ByteStrings.parseMessage(EncodedRows.parser(), chunk))
           .forEach(pending::addRange);
     }
-    FrameRange.decodeRanges(snapshot.getUnequalCopies()).forEach(this::addUnequalCopy);
+    unequalCopies.readSnapshot(snapshot);
     snapshot.getUntrustedBlocksList().forEach(untrustedBlocks::addBlocks);
     snapshot.getHeldBlocksList().forEach(heldBlocks::addBlocks);
     duplicateCount = snapshot.getDuplicateCount();
@@ -206,27 +199,6 @@ public final class ExcludedRecords {
     streamRanges(retainedPlans)
         .filter(range -> range.getExclusionsCount() > 0)
         .forEach(range -> untrustedBlocks.addBlocks(range.getBlocks()));
-  }
-
-  private void addUnequalCopy(FrameRange records) {
-    unequalCopies.addRange(records);
-    unequalCopiesByAge.add(records);
-    if (unequalCopiesByAge.size() > MAX_UNEQUAL_RANGE_COUNT) {
-      FrameRange oldest = unequalCopiesByAge.remove();
-      unequalCopies.removeRange(oldest);
-      if (!containsBlock(untrustedBlocks, oldest)) {
-        addUntrustedBlock(oldest);
-      }
-    }
-  }
-
-  private void addUntrustedBlock(FrameRange records) {
-    untrustedBlocks.addBlocks(records.toBlockInterval());
-    List<Interval> intervals = untrustedBlocks.getBlocks(records.segment()).listIntervals();
-    if (intervals.size() > MAX_UNTRUSTED_INTERVALS_PER_SEGMENT) {
-      Interval oldestGap = new Interval(intervals.get(0).end(), intervals.get(1).start());
-      untrustedBlocks.addBlocks(oldestGap.toBlockInterval(records.segment()));
-    }
   }
 
   private static boolean containsBlock(SegmentBlocks blocks, FrameRange records) {

@@ -1,5 +1,8 @@
 package io.tallystream.coordinator.metadata;
 
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.FrameRange;
@@ -97,8 +100,33 @@ class ExcludedRecordsTest {
     }
     restoreSnapshot();
 
-    assertThat(metadata.getExcludedRecords().listOriginals(RESENT_FRAME)).isEmpty();
+    assertThat(metadata.getExcludedRecords().listOriginals(RESENT_FRAME)).containsExactly(RESENT_FRAME.sliceRecords(4, 6));
     assertThat(metadata.getExcludedRecords().listOriginals(ORIGINAL_FRAME)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "40000, 0", "120000, 22"})
+  void offersNewRecordsBesideManyConflictsAndNoConflict(int siteCount, int untrustedBlockCount) {
+    List<FrameRange> conflicts = new ArrayList<>();
+    List<FrameRange> originals = new ArrayList<>();
+    for (int blockIndex = 2; blockIndex < 122; blockIndex++) {
+      FrameRange original = new FrameRange(SEGMENT, blockIndex, 0, 1, 2, 1, blockIndex);
+      planFrame(original);
+      originals.add(original);
+      for (int recordIndex = 1; recordIndex <= 1_000; recordIndex++) {
+        FrameRange conflict =
+            new FrameRange(SEGMENT, blockIndex, recordIndex, 1, 2 + conflicts.size() % siteCount, 1, 0);
+        metadata.getExcludedRecords().addExclusion(conflict, metadata.getLastHeader());
+        metadata.getExcludedRecords().applyVerdict(conflict, Outcome.SEQUENCE_CONFLICT);
+        conflicts.add(conflict);
+      }
+    }
+    restoreSnapshot();
+
+    ExcludedRecords excluded = metadata.getExcludedRecords();
+    assertThat(conflicts.stream().flatMap(frame -> excluded.listOriginals(frame).stream())).isEmpty();
+    assertThat(originals.stream().flatMap(frame -> excluded.listOriginals(frame).stream()))
+        .containsExactlyElementsOf(originals.subList(untrustedBlockCount, originals.size()));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tallystream.simulation.cluster;
 
+import java.util.HashSet;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.job.JobParameters;
@@ -45,6 +46,7 @@ public final class SimulatedCluster {
   private final Map<String, SimulatedNode> nodesByName = new LinkedHashMap<>();
   private final Set<String> damagedDomains = new LinkedHashSet<>();
   private final SortedMap<String, Long> stoppedProcessCounters = new TreeMap<>();
+  private int maxDamagedDomainCount;
   private boolean hasAlteredOutput;
   private boolean hasHadFileError;
   private boolean externalSink;
@@ -134,16 +136,25 @@ public final class SimulatedCluster {
     return damagedDomains;
   }
 
+  void recordDamage(SimulatedNode node) {
+    if (node.hasRole(Role.WORKER)) {
+      Set<String> domains = new HashSet<>(damagedDomains);
+      domains.add(node.getSpec().domain());
+      listNodes(Role.WORKER).stream()
+          .filter(SimulatedNode::hasLatentDamage)
+          .forEach(worker -> domains.add(worker.getSpec().domain()));
+      maxDamagedDomainCount = Math.max(maxDamagedDomainCount, domains.size());
+    }
+  }
+
   /**
-   * Returns whether every copy of a released block may be gone. Nothing repairs those, so losses
-   * add up over the whole run.
+   * Returns whether every copy of a released block may be gone: through a limit of the retention,
+   * or through losses with no repair between them. A removal may have coincided with damage.
    */
   public boolean mayLackOriginals() {
-    SortedMap<String, Long> counts = simulator.getOccurrenceCounts();
-    long lossCount =
-        listNodes(Role.WORKER).stream().mapToLong(SimulatedNode::getDamageCount).sum()
-            + 2 * Math.max(counts.getOrDefault("worker_removed", 0L), countLoggedRemovals());
-    return lossCount >= spec.getDurableDomainCount()
+    boolean hasRemoval =
+        simulator.getOccurrenceCounts().containsKey("worker_removed") || countLoggedRemovals() > 0;
+    return maxDamagedDomainCount + (hasRemoval ? 1 : 0) >= spec.getDurableDomainCount()
         || listNodes(Role.WORKER).stream()
             .anyMatch(
                 node ->

@@ -161,6 +161,7 @@ public final class SimulatedNode {
 
   public void recordDamage() {
     damageCount++;
+    cluster.recordDamage(this);
   }
 
   /** Spares the identity file, without which a node rightly refuses a used directory. */
@@ -175,6 +176,7 @@ public final class SimulatedNode {
   /** Notes damage that may take effect at any later recovery of the node's storage. */
   public void recordLatentDamage() {
     hasLatentDamage = true;
+    cluster.recordDamage(this);
   }
 
   @Override

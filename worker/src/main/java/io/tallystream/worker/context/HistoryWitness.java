@@ -123,10 +123,10 @@ public final class HistoryWitness {
   public StorageCommands filterCommands(StorageCommands commands, HistoryUpdate update) {
     StorageCommands.Builder allowed = commands.toBuilder();
     if (isForked() || stored.getMark().getBatch() < update.getReleasedBatch()) {
-      allowed.clearReleasedBlocks().clearObsoleteCheckpoints();
+      allowed.clearReleasedBlocks().clearObsoleteCheckpoints().clearRetainedBlockCopies();
     }
     if (stored.getMark().getHistoryNumber() != getMark().getHistoryNumber()) {
-      allowed.clearBlockCopies();
+      allowed.clearBlockCopies().clearRetainedBlockCopies();
     }
     return allowed.build();
   }

@@ -1,5 +1,6 @@
 package io.tallystream.worker.storage;
 
+import java.util.stream.LongStream;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.Block;
@@ -144,6 +145,11 @@ final class BlockStore implements BlobStore.Owner {
 
   /** Moves blocks from the inventory to the {@link RetainedBlocks}. */
   void releaseBlocks(List<BlockInterval> intervals) {
+    releaseBlocks(intervals, /* repaired= */ false);
+  }
+
+  /** {@code repaired} says that the blocks were fetched after their release. */
+  void releaseBlocks(List<BlockInterval> intervals, boolean repaired) {
     Map<StoredBlob, BlockKey> released =
         new TreeMap<>(Comparator.comparingLong(record -> record.ordinal));
     for (BlockInterval interval : intervals) {
@@ -151,7 +157,7 @@ final class BlockStore implements BlobStore.Owner {
       removeBlocks(segment, interval.getStart(), interval.getEnd())
           .forEach((index, record) -> released.put(record, new BlockKey(segment, index)));
     }
-    released.forEach((record, key) -> retainedBlocks.addBlock(key, record));
+    released.forEach((record, key) -> retainedBlocks.addBlock(key, record, repaired));
   }
 
   /** Removes blocks from the inventory, and returns their records by block index. */
@@ -212,6 +218,19 @@ final class BlockStore implements BlobStore.Owner {
     BlockInterval missing = findMissingBlocks(interval);
     long end = missing == null ? interval.getEnd() : missing.getStart();
     return blocks.recordsByIndex.subMap(interval.getStart(), end).values();
+  }
+
+  /** Like {@link #getLeadingRecords}, but takes retained blocks if the first one is released. */
+  Iterable<StoredBlob> getLeadingCopies(BlockInterval interval) {
+    Iterable<StoredBlob> unreleased = getLeadingRecords(interval);
+    if (unreleased.iterator().hasNext()) {
+      return unreleased;
+    }
+    SegmentId segment = SegmentId.fromProto(interval.getSegment());
+    return LongStream.range(interval.getStart(), interval.getEnd())
+        .mapToObj(index -> retainedBlocks.findRecord(new BlockKey(segment, index)))
+        .takeWhile(Objects::nonNull)
+        .toList();
   }
 
   @Nullable ByteSlice findCachedRuns(StoredBlob record) {
@@ -284,10 +303,11 @@ final class BlockStore implements BlobStore.Owner {
 
   @Override
   public void updateReadability(StoredBlob record) {
+    BlockKey key = BlockKey.decodeKey(record.key);
     if (record.released) {
+      retainedBlocks.updateReadability(key, record);
       return;
     }
-    BlockKey key = BlockKey.decodeKey(record.key);
     SegmentBlocks blocks = Objects.requireNonNull(segments.get(key.segment()));
     IntervalSet source = record.readFailed ? blocks.syncedIndexes : blocks.unreadableIndexes;
     IntervalSet target = record.readFailed ? blocks.unreadableIndexes : blocks.syncedIndexes;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Fetches the blocks of a copy command that this worker lacks, in ascending order. */
 final class BlockTransfer implements Transfer {
   /** A page is one group commit, and new input waits behind it. */
-  private static final int MAX_PAGE_BLOCK_COUNT = 32;
+  static final int MAX_PAGE_BLOCK_COUNT = 32;
 
   private final BlockCopyCommand command;
   private final BlockStore blocks;
@@ -27,7 +27,12 @@ final class BlockTransfer implements Transfer {
   }
 
   @Override
-  public SegmentId getKey() {
+  public BlockInterval getKey() {
+    return command.getBlocks();
+  }
+
+  @Override
+  public SegmentId getExclusionKey() {
     return SegmentId.fromProto(command.getBlocks().getSegment());
   }
 
@@ -57,7 +62,7 @@ final class BlockTransfer implements Transfer {
     }
     nextIndex = request.getBlocks().getStart();
     for (ByteSlice block : items) {
-      if (!blocks.storeBlock(getKey(), nextIndex, block, () -> {})) {
+      if (!blocks.storeBlock(getExclusionKey(), nextIndex, block, () -> {})) {
         return false;
       }
       nextIndex++;

@@ -159,13 +159,12 @@ final class DiskSpace {
 
   /**
    * Returns how many bytes of released blocks this worker may keep: three quarters of its share of
-   * the space that nothing else needs. It reaches 0 before the disk is near the reserve.
+   * the space that nothing else needs. Near the reserve, it gives up the whole shortfall.
    */
   long getSpareBytes() {
     long freeBytes = getFreeBytes() - checkpointReserveBytes - 2 * reserveBytes;
-    return freeBytes <= 0
-        ? 0
-        : (freeBytes / context.hostWorkerCount() + blockLog.getReleasedBytes()) / 4 * 3;
+    long shareBytes = Math.min(freeBytes, freeBytes / context.hostWorkerCount());
+    return Math.max(0, shareBytes + blockLog.getReleasedBytes()) / 4 * 3;
   }
 
   int getUsagePercent() {

@@ -47,7 +47,7 @@ final class FetchServer {
     FetchResponse.Builder response = FetchResponse.newBuilder();
     if (request.hasBlocks()) {
       List<StoredBlob> page =
-          StoredBlobReader.selectPage(blocks.getLeadingRecords(request.getBlocks()), pageBytes);
+          StoredBlobReader.selectPage(blocks.getLeadingCopies(request.getBlocks()), pageBytes);
       readAndRespond(responder, response, blocks.createReader(page));
       return;
     }

@@ -1,5 +1,8 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.api.data.KeyHash;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.tallystream.api.data.ByteReader;
@@ -19,59 +22,22 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Finds stored frames by record id. Each stream has a list of about 6 bytes per frame: the block's
- * ordinal and the first sequence as differences from the previous frame, the record count, and the
- * first record's index in the block, all as varints. Not thread-safe.
+ * Finds stored frames by record id. Each stream has a {@link FrameList} until the lists' overhead
+ * takes a quarter of the limit. Further streams share the list of their hash bucket. Not
+ * thread-safe.
  */
 final class FrameIndex {
-  private static final int HEAP_BYTES_PER_STREAM = 160;
+  private static final int HEAP_BYTES_PER_LIST = 176;
+  private static final int INDEX_BYTES_PER_BUCKET = 2048;
   private static final int HEAP_BYTES_PER_BLOCK = 64;
   private static final long MIN_COMPACTION_BYTES = 1 << 20;
   private static final Schema STREAM_SCHEMA =
       Schema.of(Field.ofInteger("site_id"), Field.ofInteger("stream_id"));
 
-  private interface FrameVisitor {
-    void visitFrame(long ordinal, int recordIndex, long firstSequence, int count);
-  }
-
-  private static final class FrameList implements FrameVisitor {
-    final ByteWriter encoded = new ByteWriter(16);
-    private long lastOrdinal;
-    private long nextSequence;
-
-    /** Appends the frame. */
-    @Override
-    public void visitFrame(long ordinal, int recordIndex, long firstSequence, int count) {
-      encoded.writeVarLong(CodedOutputStream.encodeZigZag64(ordinal - lastOrdinal));
-      encoded.writeVarLong(CodedOutputStream.encodeZigZag64(firstSequence - nextSequence));
-      encoded.writeVarLong(count);
-      encoded.writeVarLong(recordIndex);
-      lastOrdinal = ordinal;
-      nextSequence = firstSequence + count;
-    }
-
-    int loadLastByte() {
-      ByteSlice bytes = encoded.asSlice();
-      return bytes.array()[Math.max(0, bytes.length() - 1)];
-    }
-
-    void visitFrames(FrameVisitor visitor) {
-      ByteReader input = new ByteReader(encoded.asSlice());
-      long ordinal = 0;
-      long sequence = 0;
-      while (input.getRemaining() > 0) {
-        ordinal += CodedInputStream.decodeZigZag64(input.readVarLong());
-        sequence += CodedInputStream.decodeZigZag64(input.readVarLong());
-        int count = (int) input.readVarLong();
-        visitor.visitFrame(ordinal, (int) input.readVarLong(), sequence, count);
-        sequence += count;
-      }
-    }
-  }
-
   private final long maxBytes;
   private final RowHashTable streams = new RowHashTable(STREAM_SCHEMA, 2);
   private final List<FrameList> framesByStreamRow = new ArrayList<>();
+  private final Map<Long, FrameList> framesByBucket = new HashMap<>();
   private final Columns streamKeys = new Columns(STREAM_SCHEMA, 0);
   private final Long2ObjectMap<StoredBlob> blocksByOrdinal = new Long2ObjectOpenHashMap<>();
   private final RunList runs = new RunList();
@@ -101,20 +67,32 @@ final class FrameIndex {
     blocksByOrdinal.put(block.ordinal, block);
     // One lookup for the whole block overlaps the cache misses.
     int[] streamRows = new int[runs.getRunCount()];
-    streams.findOrAddRows(loadStreamKeys(runs), streamRows);
+    if (streams.getRowCount() + runs.getRunCount() <= maxBytes / 4 / HEAP_BYTES_PER_LIST) {
+      streams.findOrAddRows(loadStreamKeys(runs), streamRows);
+    } else {
+      streams.findRows(loadStreamKeys(runs), streamRows);
+    }
     while (framesByStreamRow.size() < streams.getRowCount()) {
-      framesByStreamRow.add(new FrameList());
+      framesByStreamRow.add(new FrameList(/* shared= */ false));
     }
     for (int streamRow : streamRows) {
-      prefetchSum += framesByStreamRow.get(streamRow).loadLastByte();
+      if (streamRow != RowHashTable.ABSENT) {
+        prefetchSum += framesByStreamRow.get(streamRow).loadLastByte();
+      }
     }
     int recordIndex = 0;
     for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
-      FrameList frames = framesByStreamRow.get(streamRows[runIndex]);
+      long siteId = runs.getSiteId(runIndex);
+      long streamId = runs.getStreamId(runIndex);
+      FrameList frames =
+          streamRows[runIndex] != RowHashTable.ABSENT
+              ? framesByStreamRow.get(streamRows[runIndex])
+              : framesByBucket.computeIfAbsent(
+                  computeBucket(siteId, streamId), bucket -> new FrameList(/* shared= */ true));
       int count = Math.toIntExact(runs.getCount(runIndex));
-      frameBytes -= frames.encoded.getLength();
-      frames.visitFrame(block.ordinal, recordIndex, runs.getFirstSequence(runIndex), count);
-      frameBytes += frames.encoded.getLength();
+      frameBytes -= frames.getByteCount();
+      frames.addFrame(siteId, streamId, block.ordinal, recordIndex, runs.getFirstSequence(runIndex), count);
+      frameBytes += frames.getByteCount();
       recordIndex += count;
     }
     if (estimateHeapBytes() > compactionBytes) {
@@ -133,31 +111,33 @@ final class FrameIndex {
     int runIndex = 0;
     while (runIndex < ids.getRunCount()) {
       int firstRun = runIndex;
-      while (runIndex < ids.getRunCount() && streamRows[runIndex] == streamRows[firstRun]) {
+      long siteId = ids.getSiteId(firstRun);
+      long streamId = ids.getStreamId(firstRun);
+      while (runIndex < ids.getRunCount()
+          && ids.getSiteId(runIndex) == siteId
+          && ids.getStreamId(runIndex) == streamId) {
         runIndex++;
       }
       int endRun = runIndex;
-      if (streamRows[firstRun] == RowHashTable.ABSENT) {
-        continue;
-      }
-      FrameList frames = framesByStreamRow.get(streamRows[firstRun]);
-      frames.visitFrames(
-          (ordinal, recordIndex, firstSequence, count) -> {
-            if (found.size() < maxCount
+      FrameList.Visitor visitor =
+          (frameSiteId, frameStreamId, ordinal, recordIndex, firstSequence, count) -> {
+            if (frameSiteId == siteId
+                && frameStreamId == streamId
+                && found.size() < maxCount
                 && overlapsRuns(ids, firstRun, endRun, firstSequence, firstSequence + count - 1)
                 && blocksByOrdinal.get(ordinal).isReadable()) {
               BlockKey key = BlockKey.decodeKey(blocksByOrdinal.get(ordinal).key);
               found.add(
-                  new FrameRange(
-                      key.segment(),
-                      key.index(),
-                      recordIndex,
-                      count,
-                      ids.getSiteId(firstRun),
-                      ids.getStreamId(firstRun),
-                      firstSequence));
+                  new FrameRange(key.segment(), key.index(), recordIndex, count, siteId, streamId, firstSequence));
             }
-          });
+          };
+      FrameList shared = framesByBucket.get(computeBucket(siteId, streamId));
+      if (shared != null) {
+        shared.visitFrames(visitor);
+      }
+      if (streamRows[firstRun] != RowHashTable.ABSENT) {
+        framesByStreamRow.get(streamRows[firstRun]).visitFrames(visitor);
+      }
     }
     return found;
   }
@@ -165,7 +145,7 @@ final class FrameIndex {
   /** A list's array is on average a third empty. */
   long estimateHeapBytes() {
     return frameBytes * 3 / 2
-        + (long) HEAP_BYTES_PER_STREAM * streams.getRowCount()
+        + (long) HEAP_BYTES_PER_LIST * (streams.getRowCount() + framesByBucket.size())
         + (long) HEAP_BYTES_PER_BLOCK * blocksByOrdinal.size();
   }
 
@@ -201,25 +181,27 @@ final class FrameIndex {
     if (!blocksByOrdinal.values().removeIf(block -> !block.isReadable() || !acceptsBlock(block))) {
       return;
     }
-    framesByStreamRow.replaceAll(
-        frames -> {
-          FrameList remaining = new FrameList();
-          frames.visitFrames(
-              (ordinal, recordIndex, firstSequence, count) -> {
-                if (blocksByOrdinal.containsKey(ordinal)) {
-                  remaining.visitFrame(ordinal, recordIndex, firstSequence, count);
-                }
-              });
-          frameBytes += remaining.encoded.getLength() - frames.encoded.getLength();
-          return remaining;
-        });
+    framesByStreamRow.replaceAll(this::copyIndexedFrames);
+    framesByBucket.replaceAll((bucket, frames) -> copyIndexedFrames(frames));
+    framesByBucket.values().removeIf(frames -> frames.getByteCount() == 0);
     for (int row = streams.getRowCount() - 1; row >= 0; row--) {
-      if (framesByStreamRow.get(row).encoded.getLength() == 0) {
+      if (framesByStreamRow.get(row).getByteCount() == 0) {
         streams.removeRow(row);
         Collections.swap(framesByStreamRow, row, streams.getRowCount());
         framesByStreamRow.remove(streams.getRowCount());
       }
     }
+  }
+
+  private FrameList copyIndexedFrames(FrameList frames) {
+    FrameList remaining = frames.filterFrames(blocksByOrdinal::containsKey);
+    frameBytes += remaining.getByteCount() - frames.getByteCount();
+    return remaining;
+  }
+
+  private long computeBucket(long siteId, long streamId) {
+    long hash = KeyHash.combineHash(KeyHash.combineHash(KeyHash.PARTITION_SEED, siteId), streamId);
+    return Math.floorMod(hash, 1 + maxBytes / INDEX_BYTES_PER_BUCKET);
   }
 
   /** Returns the stream of each run, in a table that the next call overwrites. */

@@ -35,6 +35,7 @@ public final class StorageService implements WorkerStorage {
   private final CheckpointOutbox outbox;
   private final FetchServer fetchServer;
   private final TransferQueue blockTransfers;
+  private final TransferQueue retainedBlockTransfers;
   private final TransferQueue checkpointTransfers;
   private final List<LogMaintainer> maintainers;
 
@@ -51,6 +52,7 @@ public final class StorageService implements WorkerStorage {
     outbox = new CheckpointOutbox(context);
     fetchServer = new FetchServer(context, blocks, checkpoints, outbox);
     blockTransfers = new TransferQueue(context, "block");
+    retainedBlockTransfers = new TransferQueue(context, "retained_block");
     checkpointTransfers = new TransferQueue(context, "checkpoint");
     maintainers =
         List.of(
@@ -137,6 +139,10 @@ public final class StorageService implements WorkerStorage {
         commands.getBlockCopiesList().stream()
             .map(command -> new BlockTransfer(command, blocks, diskSpace))
             .toList());
+    retainedBlockTransfers.setRepairs(
+        commands.getRetainedBlockCopiesList().stream()
+            .map(command -> new RetainedBlockTransfer(command, blocks))
+            .toList());
     checkpointTransfers.setRepairs(
         commands.getCheckpointCopiesList().stream()
             .map(
@@ -152,6 +158,7 @@ public final class StorageService implements WorkerStorage {
             .toList());
     StorageInventory.Builder inventory = StorageInventory.newBuilder();
     findUnreadableData().ifPresent(inventory::setUnreadable);
+    blocks.getRetainedBlocks().addToInventory(inventory);
     return inventory
         .setOwnSegment(ownSegment.toProto())
         .addAllBlocks(blocks.listSyncedBlocks())

@@ -52,7 +52,7 @@ final class TransferQueue {
   private final Metric failureCount;
   private double nextRepairMillis;
 
-  /** {@code subject} is "block" or "checkpoint", and starts the names of the metrics. */
+  /** {@code subject} starts the names of the metrics. */
   TransferQueue(WorkerContext context, String subject) {
     this.context = context;
     repairBytesPerSecond = context.getScaledSetting(StorageSettings.REPAIR_BYTES_PER_SECOND);

@@ -284,6 +284,51 @@ class BlockStorageTest {
   }
 
   @Test
+  void repairsTheNewestRetainedBlocksAndDeletesThemBeforeItsOwn() {
+    TestWorkers cluster =
+        new TestWorkers(1, "abcd", Map.of(StorageSettings.RETAINED_BLOCK_BYTES, 200_000));
+    cluster.connectSite(0).sendAcknowledgedFrames(80, 200);
+    cluster.simulator.runFor(100);
+    BlockInterval repaired = cluster.getWorker(2).getInventory().getBlocks(0);
+    TestWorker target = cluster.getWorker(3);
+    cluster.connectSite(3).sendAcknowledgedFrames(80, 200);
+    cluster.simulator.runFor(100);
+    BlockInterval own = target.getInventory().getBlocks(0);
+    cluster.workers.forEach(TestWorker::releaseAllBlocks);
+
+    target.applyCommands(
+        StorageCommands.newBuilder()
+            .addRetainedBlockCopies(BlockCopyCommand.newBuilder().setBlocks(repaired).setSource("worker-2")));
+    cluster.simulator.runFor(3_000);
+
+    assertThat(target.getInventory().getBlocksList()).isEmpty();
+    assertThat(target.getInventory().getHasRetentionCapacity()).isFalse();
+    assertThat(target.getInventory().getRetainedBlocksList())
+        .hasSize(2)
+        .contains(own)
+        .doesNotContain(repaired)
+        .allMatch(blocks -> blocks.getEnd() == 80);
+  }
+
+  @Test
+  void keepsSomeRetainedBlocksWhenFreeSpaceDipsBelowTheReserve() {
+    TestWorkers cluster =
+        new TestWorkers(
+            1, "a", Map.of(StorageSettings.DISK_RESERVE_BYTES, 50_000, StorageSettings.LOG_FILE_BYTES, 8_192));
+    TestWorker worker = cluster.getWorker(0);
+    cluster.connectSite(0).sendAcknowledgedFrames(400, 200);
+    worker.releaseAllBlocks();
+    cluster.simulator.runFor(3_000);
+    long retainedBytes = worker.getMetric("retained_block_bytes");
+
+    worker.host.getDisk().setCapacityBytes(retainedBytes + 90_000);
+    cluster.simulator.runFor(5_000);
+
+    assertThat(worker.getMetric("retained_block_bytes")).isBetween(retainedBytes / 4, retainedBytes * 3 / 4);
+    cluster.connectSite(0).sendAcknowledgedFrames(10, 200);
+  }
+
+  @Test
   void keepsBlocksThroughReadErrors() {
     TestWorkers cluster =
         new TestWorkers(

@@ -76,6 +76,33 @@ class FrameIndexTest {
     assertThat(index.findFrames(ids, 10)).extracting(FrameRange::streamId).containsExactly(4_970L);
   }
 
+  @Test
+  void findsOneFrameStreamsInFortyBytesEach() {
+    FrameIndex index = new FrameIndex(40 * 100_000);
+    RunList ids = new RunList();
+    List<FrameRange> expected = new ArrayList<>();
+    for (int ordinal = 0; ordinal < 100; ordinal++) {
+      StoredBlob block = createBlock(ordinal);
+      boolean deleted = ordinal % 10 == 9;
+      RunList runs = new RunList();
+      for (int recordIndex = 0; recordIndex < 1_000; recordIndex++) {
+        long streamId = 1_000L * ordinal + recordIndex;
+        runs.addRun(recordIndex % 7, streamId, 0, 1, 0);
+        ids.addRun(recordIndex % 7, streamId, 0, 1, 0);
+        if (!deleted) {
+          expected.add(new FrameRange(SEGMENT, ordinal, recordIndex, 1, recordIndex % 7, streamId, 0));
+        }
+      }
+      index.addBlock(block, ByteStrings.toSlice(runs.encodeRuns()));
+      if (deleted) {
+        block.location = null;
+      }
+    }
+    List<FrameRange> found = index.findFrames(ids, Integer.MAX_VALUE);
+    assertThat(found.size()).isEqualTo(expected.size());
+    assertThat(found).isEqualTo(expected);
+  }
+
   private static StoredBlob createBlock(long ordinal) {
     StoredBlob record = new StoredBlob(new BlockKey(SEGMENT, ordinal).encodeKey(), 0);
     record.ordinal = ordinal;

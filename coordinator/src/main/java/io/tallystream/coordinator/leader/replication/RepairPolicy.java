@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.replication;
 
+import io.tallystream.coordinator.leader.state.Command.CopyRetainedBlocks;
 import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
@@ -83,8 +84,24 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
     for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {
       repairCheckpoint(round, partition);
     }
+    repairOriginals(round);
     round.commands.add(new FinishRepairRound(round.complete, round.drained, ends));
     return round.commands;
+  }
+
+  private void repairOriginals(Round round) {
+    boolean suspended =
+        !state.budget.hasCapacityFor(Work.PROMPT_REPAIR)
+            || round.commands.stream().anyMatch(command -> command instanceof CopyBlocks copy && !copy.spare());
+    for (MissingOriginals.Shortfall shortfall :
+        new MissingOriginals(state, metadata, this::isExpectedBack).listShortfalls()) {
+      round.complete = false;
+      round.drained &= shortfall.sources().stream().noneMatch(WorkerView::isDraining);
+      if (!suspended) {
+        round.commands.add(
+            new CopyRetainedBlocks(shortfall.blocks(), chooseSource(shortfall.sources()), shortfall.target()));
+      }
+    }
   }
 
   /** Returns the end of the segment's held blocks. */

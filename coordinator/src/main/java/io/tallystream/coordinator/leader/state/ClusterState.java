@@ -24,6 +24,10 @@ public final class ClusterState {
   public final BackgroundBudget budget;
   public final WorkerRegistry workers;
   public final BlockDirectory blocks = new BlockDirectory();
+
+  /** Also has the blocks that workers retain after their release. */
+  public final BlockDirectory originals = new BlockDirectory();
+
   public final RunCollector runs;
   public final CheckpointDirectory checkpoints;
   public final ShardTable shards;
@@ -170,11 +174,19 @@ public final class ClusterState {
   private void replaceInventory(
       WorkerView worker, StorageInventory previous, StorageInventory current) {
     blocks.replaceInventory(worker, previous, current);
+    originals.replaceInventory(worker, listOriginals(previous), listOriginals(current));
     if (current.getUnreadable().getBlocksCount() == 0) {
       runs.removeUnlisted(previous, worker);
     }
     checkpoints.replaceInventory(
         worker, previous.getCheckpointsList(), current.getCheckpointsList());
+  }
+
+  private static StorageInventory listOriginals(StorageInventory inventory) {
+    return StorageInventory.newBuilder()
+        .addAllBlocks(inventory.getBlocksList())
+        .addAllBlocks(inventory.getRetainedBlocksList())
+        .build();
   }
 
   /** Returns whether new attempts can start from the ledger, as far as its last statuses say. */

@@ -86,6 +86,9 @@ public sealed interface Command {
   record CopyBlocks(BlockInterval blocks, WorkerView source, WorkerView target, boolean spare)
       implements Command {}
 
+  /** Has {@code target} fetch and retain released blocks. */
+  record CopyRetainedBlocks(BlockInterval blocks, WorkerView source, WorkerView target) implements Command {}
+
   /** Has {@code target} fetch a checkpoint. */
   record CopyCheckpoint(Copy source, WorkerView target, boolean spare) implements Command {}
 

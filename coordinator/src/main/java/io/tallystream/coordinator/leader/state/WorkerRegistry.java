@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.state;
 
+import java.util.function.Predicate;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.FailureDetector.Liveness;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -334,6 +335,12 @@ public final class WorkerRegistry {
    */
   public List<WorkerView> chooseAdditionalReplicas(
       Collection<WorkerView> replicas, int copyCount, long key, DiskLevel diskLimit) {
+    return chooseAdditionalReplicas(replicas, copyCount, key, worker -> isDiskBelow(worker, diskLimit));
+  }
+
+  /** Chooses among the eligible workers that satisfy {@code hasSpace}. */
+  public List<WorkerView> chooseAdditionalReplicas(
+      Collection<WorkerView> replicas, int copyCount, long key, Predicate<WorkerView> hasSpace) {
     Set<String> domains = new HashSet<>();
     replicas.forEach(replica -> domains.add(replica.domain));
     List<WorkerView> chosen = new ArrayList<>();
@@ -341,7 +348,7 @@ public final class WorkerRegistry {
       WorkerView best = null;
       for (WorkerView worker : getWorkers()) {
         if (worker.isEligible()
-            && isDiskBelow(worker, diskLimit)
+            && hasSpace.test(worker)
             && !domains.contains(worker.domain)
             && (best == null || computeRank(worker, key) > computeRank(best, key))) {
           best = worker;

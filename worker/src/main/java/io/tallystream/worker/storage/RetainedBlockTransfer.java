@@ -1,0 +1,79 @@
+package io.tallystream.worker.storage;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BlockCopyCommand;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.FetchRequest;
+import io.tallystream.protocol.proto.FetchResponse;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches released blocks into the {@link RetainedBlocks}. The newest come first, in case the
+ * capacity does not suffice for all.
+ */
+final class RetainedBlockTransfer implements Transfer {
+  private final BlockCopyCommand command;
+  private final BlockStore blocks;
+  private final RetainedBlocks retained;
+
+  /** The history that released the blocks. A later one may plan them again. */
+  private final int historyNumber;
+
+  RetainedBlockTransfer(BlockCopyCommand command, BlockStore blocks) {
+    this.command = command;
+    this.blocks = blocks;
+    retained = blocks.getRetainedBlocks();
+    historyNumber = retained.getHistoryNumber();
+  }
+
+  @Override
+  public BlockInterval getKey() {
+    return command.getBlocks();
+  }
+
+  @Override
+  public SegmentId getExclusionKey() {
+    return SegmentId.fromProto(command.getBlocks().getSegment());
+  }
+
+  @Override
+  public String getSource() {
+    return command.getSource();
+  }
+
+  @Override
+  public FetchRequest.@Nullable Builder createRequest() {
+    List<Interval> missing = retained.listMissingBlocks(command.getBlocks());
+    if (missing.isEmpty() || !retained.hasCapacity() || historyNumber != retained.getHistoryNumber()) {
+      return null;
+    }
+    Interval last = missing.get(missing.size() - 1);
+    long start = Math.max(last.start(), last.end() - BlockTransfer.MAX_PAGE_BLOCK_COUNT);
+    return FetchRequest.newBuilder().setBlocks(new Interval(start, last.end()).toBlockInterval(getExclusionKey()));
+  }
+
+  @Override
+  public boolean storePage(
+      FetchRequest request, FetchResponse response, List<ByteSlice> items, Runnable onSynced) {
+    long index = request.getBlocks().getStart();
+    for (ByteSlice block : items) {
+      if (!blocks.storeBlock(getExclusionKey(), index++, block, () -> {})) {
+        return false;
+      }
+    }
+    BlockInterval stored = request.getBlocks().toBuilder().setEnd(index).build();
+    blocks
+        .getStore()
+        .runAfterSync(
+            () -> {
+              if (historyNumber == retained.getHistoryNumber()) {
+                blocks.releaseBlocks(List.of(stored), /* repaired= */ true);
+              }
+              onSynced.run();
+            });
+    return true;
+  }
+}
