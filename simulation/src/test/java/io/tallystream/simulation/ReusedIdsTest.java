@@ -1,16 +1,16 @@
 package io.tallystream.simulation;
 
-import io.tallystream.simulation.cluster.SimulatedNode;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Metrics;
+import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.worker.context.StorageSettings;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Sites resend, edit and reuse ids throughout; the model checks the outcome of every copy. */
@@ -54,7 +54,8 @@ class ReusedIdsTest extends ScenarioTestBase {
   /** Keeps resends pending until every worker that first stored their originals is replaced. */
   private void checkResendsAfterReplacements(long seed, Consumer<SimulatedNode> replaceWorker) {
     startCluster(seed);
-    Faults.ActiveFault outage = faults.withholdMessages(message -> message.envelope().hasCopyQuery());
+    Faults.ActiveFault outage =
+        faults.withholdMessages(message -> message.envelope().hasCopyQuery());
     run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() >= 10);
     run.getWorkload().setProducing(false);
     for (SimulatedNode worker : cluster.listNodes(Role.WORKER)) {

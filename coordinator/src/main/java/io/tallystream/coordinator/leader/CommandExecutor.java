@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader;
 
-import io.tallystream.coordinator.leader.state.Command.CopyRetainedBlocks;
 import io.tallystream.coordinator.leader.commit.Publisher;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.scheduling.MapLauncher;
@@ -12,6 +11,7 @@ import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.ClearAlarm;
 import io.tallystream.coordinator.leader.state.Command.CopyBlocks;
 import io.tallystream.coordinator.leader.state.Command.CopyCheckpoint;
+import io.tallystream.coordinator.leader.state.Command.CopyRetainedBlocks;
 import io.tallystream.coordinator.leader.state.Command.DiscardCommits;
 import io.tallystream.coordinator.leader.state.Command.EnablePlacement;
 import io.tallystream.coordinator.leader.state.Command.EndMove;
@@ -98,8 +98,11 @@ final class CommandExecutor {
     } else if (command instanceof CopyBlocks copy) {
       requestBlockCopy(copy);
     } else if (command instanceof CopyRetainedBlocks copy) {
-      context.outbox.getStorageCommands(copy.target().name)
-          .addRetainedBlockCopies(BlockCopyCommand.newBuilder().setBlocks(copy.blocks()).setSource(copy.source().name));
+      context
+          .outbox
+          .getStorageCommands(copy.target().name)
+          .addRetainedBlockCopies(
+              BlockCopyCommand.newBuilder().setBlocks(copy.blocks()).setSource(copy.source().name));
     } else if (command instanceof CopyCheckpoint copy) {
       requestCheckpointCopy(copy);
     } else if (command instanceof FinishRepairRound round) {

@@ -14,9 +14,7 @@ import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.ExclusionSnapshot;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.PlanRange;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -153,7 +151,8 @@ public final class ExcludedRecords {
 
   /** Returns the state apart from the pending records, which {@link #encodePending} encodes. */
   ExclusionSnapshot writeSnapshot() {
-    return unequalCopies.writeSnapshot()
+    return unequalCopies
+        .writeSnapshot()
         .setPendingChunkCount(
             Math.floorDiv(pending.getRangeCount() - 1, SNAPSHOT_RANGES_PER_CHUNK) + 1)
         .addAllUntrustedBlocks(untrustedBlocks.listBlocks())

@@ -28,8 +28,16 @@ final class UnequalCopies {
   private static final int MAX_UNTRUSTED_INTERVALS_PER_SEGMENT = 256;
   private static final Schema SPAN_SCHEMA =
       new Schema(
-          Stream.of("segment_high", "segment_low", "site_id", "first_block", "last_block",
-                  "first_stream", "last_stream", "first_sequence", "last_sequence")
+          Stream.of(
+                  "segment_high",
+                  "segment_low",
+                  "site_id",
+                  "first_block",
+                  "last_block",
+                  "first_stream",
+                  "last_stream",
+                  "first_sequence",
+                  "last_sequence")
               .map(Field::ofInteger)
               .toList());
 
@@ -37,7 +45,9 @@ final class UnequalCopies {
   private record SpanKey(SegmentId segment, long siteId) implements Comparable<SpanKey> {
     @Override
     public int compareTo(SpanKey other) {
-      return siteId != other.siteId ? Long.compare(siteId, other.siteId) : segment.compareTo(other.segment);
+      return siteId != other.siteId
+          ? Long.compare(siteId, other.siteId)
+          : segment.compareTo(other.segment);
     }
   }
 
@@ -63,7 +73,9 @@ final class UnequalCopies {
 
     Span mergeSpan(Span other) {
       return new Span(
-          blocks.mergeBounds(other.blocks), streams.mergeBounds(other.streams), sequences.mergeBounds(other.sequences));
+          blocks.mergeBounds(other.blocks),
+          streams.mergeBounds(other.streams),
+          sequences.mergeBounds(other.sequences));
     }
 
     /** Appends the parts of {@code records} whose ids are outside the span. */
@@ -109,7 +121,8 @@ final class UnequalCopies {
   /** Returns the parts of {@code records} that are in no range and no span, ascending. */
   List<FrameRange> listAbsent(FrameRange records) {
     List<FrameRange> absent = ranges.listAbsent(records);
-    for (Span span : spansByKey.getOrDefault(new SpanKey(records.segment(), records.siteId()), List.of())) {
+    for (Span span :
+        spansByKey.getOrDefault(new SpanKey(records.segment(), records.siteId()), List.of())) {
       if (span.blocks().overlapsInterval(records.blockIndex(), records.blockIndex())) {
         List<FrameRange> remaining = new ArrayList<>();
         absent.forEach(part -> span.addAbsent(part, remaining));
@@ -149,7 +162,9 @@ final class UnequalCopies {
       SegmentId segment = new SegmentId(rows.getLong(0, row), rows.getLong(1, row));
       spansByKey
           .computeIfAbsent(new SpanKey(segment, rows.getLong(2, row)), key -> new ArrayList<>(1))
-          .add(new Span(readBounds(rows, 3, row), readBounds(rows, 5, row), readBounds(rows, 7, row)));
+          .add(
+              new Span(
+                  readBounds(rows, 3, row), readBounds(rows, 5, row), readBounds(rows, 7, row)));
     }
   }
 
@@ -190,7 +205,8 @@ final class UnequalCopies {
     Bounds blocks = oldest.getValue().get(0).blocks();
     spansByKey.remove(oldest.getKey());
     spanCount--;
-    untrustedBlocks.addBlocks(new Interval(blocks.first(), blocks.last() + 1).toBlockInterval(segment));
+    untrustedBlocks.addBlocks(
+        new Interval(blocks.first(), blocks.last() + 1).toBlockInterval(segment));
     List<Interval> intervals = untrustedBlocks.getBlocks(segment).listIntervals();
     if (intervals.size() > MAX_UNTRUSTED_INTERVALS_PER_SEGMENT) {
       Interval oldestGap = new Interval(intervals.get(0).end(), intervals.get(1).start());

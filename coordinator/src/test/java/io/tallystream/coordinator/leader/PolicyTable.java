@@ -89,7 +89,11 @@ public record PolicyTable(Policy.Factory policy, Supplier<TestCluster> clusterFa
               copy.target().name);
     } else if (command instanceof Command.CopyRetainedBlocks copy) {
       return "retain blocks %d to %d from %s on %s"
-          .formatted(copy.blocks().getStart(), copy.blocks().getEnd(), copy.source().name, copy.target().name);
+          .formatted(
+              copy.blocks().getStart(),
+              copy.blocks().getEnd(),
+              copy.source().name,
+              copy.target().name);
     } else if (command instanceof CopyCheckpoint copy) {
       return "copy checkpoint p%d from %s to %s"
           .formatted(

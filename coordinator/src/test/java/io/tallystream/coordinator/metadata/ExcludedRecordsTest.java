@@ -1,8 +1,5 @@
 package io.tallystream.coordinator.metadata;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.FrameRange;
@@ -18,9 +15,12 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.Release;
 import io.tallystream.protocol.proto.Verdict;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Block 0 holds sequences 0 to 9, and block 1 holds 6 to 15. Batch 2 plans block 1. */
 class ExcludedRecordsTest {
@@ -100,7 +100,8 @@ class ExcludedRecordsTest {
     }
     restoreSnapshot();
 
-    assertThat(metadata.getExcludedRecords().listOriginals(RESENT_FRAME)).containsExactly(RESENT_FRAME.sliceRecords(4, 6));
+    assertThat(metadata.getExcludedRecords().listOriginals(RESENT_FRAME))
+        .containsExactly(RESENT_FRAME.sliceRecords(4, 6));
     assertThat(metadata.getExcludedRecords().listOriginals(ORIGINAL_FRAME)).hasSize(1);
   }
 
@@ -115,7 +116,8 @@ class ExcludedRecordsTest {
       originals.add(original);
       for (int recordIndex = 1; recordIndex <= 1_000; recordIndex++) {
         FrameRange conflict =
-            new FrameRange(SEGMENT, blockIndex, recordIndex, 1, 2 + conflicts.size() % siteCount, 1, 0);
+            new FrameRange(
+                SEGMENT, blockIndex, recordIndex, 1, 2 + conflicts.size() % siteCount, 1, 0);
         metadata.getExcludedRecords().addExclusion(conflict, metadata.getLastHeader());
         metadata.getExcludedRecords().applyVerdict(conflict, Outcome.SEQUENCE_CONFLICT);
         conflicts.add(conflict);
@@ -124,7 +126,8 @@ class ExcludedRecordsTest {
     restoreSnapshot();
 
     ExcludedRecords excluded = metadata.getExcludedRecords();
-    assertThat(conflicts.stream().flatMap(frame -> excluded.listOriginals(frame).stream())).isEmpty();
+    assertThat(conflicts.stream().flatMap(frame -> excluded.listOriginals(frame).stream()))
+        .isEmpty();
     assertThat(originals.stream().flatMap(frame -> excluded.listOriginals(frame).stream()))
         .containsExactlyElementsOf(originals.subList(untrustedBlockCount, originals.size()));
   }

@@ -1,6 +1,5 @@
 package io.tallystream.simulation.cluster;
 
-import java.util.HashSet;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.job.JobParameters;
@@ -22,6 +21,7 @@ import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.context.StorageSettings;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.tallystream.worker.admission;
 
-import java.util.function.LongSupplier;
-import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.ResendCost;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.RefusedSites;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 
 /** The sites that wait for reject budget or for their resends, as the leader last reported them. */
 public final class RefusedSiteSet {

@@ -64,7 +64,8 @@ public record WorkerContext(
         new WorkerMembership(
             cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger)),
         new HistoryWitness(environment, (int) hostWorkerCount),
-        new RefusedSiteSet(environment.getEventLoop()::getMonotonicMillis, cluster.batchIntervalMillis()),
+        new RefusedSiteSet(
+            environment.getEventLoop()::getMonotonicMillis, cluster.batchIntervalMillis()),
         new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
         new AdmissionState(),
         new InputReporter(environment.getRandom().nextLong()),

@@ -97,7 +97,9 @@ final class GapRateLimiter {
   private final Map<StreamKey, HighestInterval> highestIntervals = new LinkedHashMap<>();
   private final Map<StreamKey, IntervalSet> lowerIntervals = new HashMap<>();
 
-  /** Holds the highest intervals that were extended, which a flood of new streams does not evict. */
+  /**
+   * Holds the highest intervals that were extended, which a flood of new streams does not evict.
+   */
   private final Map<StreamKey, HighestInterval> continuedIntervals = new LinkedHashMap<>();
 
   /** The time at which each site's bucket is full again. */
@@ -240,7 +242,9 @@ final class GapRateLimiter {
     return true;
   }
 
-  /** Reinserts {@code highest} only once it is halfway to eviction, to spare most frames the maps. */
+  /**
+   * Reinserts {@code highest} only once it is halfway to eviction, to spare most frames the maps.
+   */
   private void recordContinuation(HighestInterval highest) {
     if (highest.continuationNumber == 0
         || continuationCount - highest.continuationNumber > MAX_TRACKED_ENTRIES / 2) {

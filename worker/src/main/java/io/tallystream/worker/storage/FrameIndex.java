@@ -1,15 +1,10 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.api.data.KeyHash;
-import java.util.HashMap;
-import java.util.Map;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
@@ -19,7 +14,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Finds stored frames by record id. Each stream has a {@link FrameList} until the lists' overhead
@@ -91,7 +88,8 @@ final class FrameIndex {
                   computeBucket(siteId, streamId), bucket -> new FrameList(/* shared= */ true));
       int count = Math.toIntExact(runs.getCount(runIndex));
       frameBytes -= frames.getByteCount();
-      frames.addFrame(siteId, streamId, block.ordinal, recordIndex, runs.getFirstSequence(runIndex), count);
+      frames.addFrame(
+          siteId, streamId, block.ordinal, recordIndex, runs.getFirstSequence(runIndex), count);
       frameBytes += frames.getByteCount();
       recordIndex += count;
     }
@@ -128,7 +126,14 @@ final class FrameIndex {
                 && blocksByOrdinal.get(ordinal).isReadable()) {
               BlockKey key = BlockKey.decodeKey(blocksByOrdinal.get(ordinal).key);
               found.add(
-                  new FrameRange(key.segment(), key.index(), recordIndex, count, siteId, streamId, firstSequence));
+                  new FrameRange(
+                      key.segment(),
+                      key.index(),
+                      recordIndex,
+                      count,
+                      siteId,
+                      streamId,
+                      firstSequence));
             }
           };
       FrameList shared = framesByBucket.get(computeBucket(siteId, streamId));

@@ -14,7 +14,8 @@ import java.util.function.LongPredicate;
  */
 final class FrameList {
   interface Visitor {
-    void visitFrame(long siteId, long streamId, long ordinal, int recordIndex, long firstSequence, int count);
+    void visitFrame(
+        long siteId, long streamId, long ordinal, int recordIndex, long firstSequence, int count);
   }
 
   private final ByteWriter encoded = new ByteWriter(16);
@@ -32,7 +33,8 @@ final class FrameList {
     return encoded.getLength();
   }
 
-  void addFrame(long siteId, long streamId, long ordinal, int recordIndex, long firstSequence, int count) {
+  void addFrame(
+      long siteId, long streamId, long ordinal, int recordIndex, long firstSequence, int count) {
     if (shared) {
       writeDifference(siteId - lastSiteId);
       writeDifference(streamId - lastStreamId);

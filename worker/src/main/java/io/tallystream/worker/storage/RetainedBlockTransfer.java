@@ -47,12 +47,15 @@ final class RetainedBlockTransfer implements Transfer {
   @Override
   public FetchRequest.@Nullable Builder createRequest() {
     List<Interval> missing = retained.listMissingBlocks(command.getBlocks());
-    if (missing.isEmpty() || !retained.hasCapacity() || historyNumber != retained.getHistoryNumber()) {
+    if (missing.isEmpty()
+        || !retained.hasCapacity()
+        || historyNumber != retained.getHistoryNumber()) {
       return null;
     }
     Interval last = missing.get(missing.size() - 1);
     long start = Math.max(last.start(), last.end() - BlockTransfer.MAX_PAGE_BLOCK_COUNT);
-    return FetchRequest.newBuilder().setBlocks(new Interval(start, last.end()).toBlockInterval(getExclusionKey()));
+    return FetchRequest.newBuilder()
+        .setBlocks(new Interval(start, last.end()).toBlockInterval(getExclusionKey()));
   }
 
   @Override

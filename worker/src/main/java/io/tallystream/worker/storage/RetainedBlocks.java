@@ -1,17 +1,14 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.protocol.proto.StorageInventory;
-import io.tallystream.protocol.IntervalSet.Interval;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.NavigableMap;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.RetainedBlockList;
+import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.log.AtomicFiles;
@@ -21,9 +18,12 @@ import io.tallystream.worker.context.HistoryWitness;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,9 @@ final class RetainedBlocks {
   private final Metric bytesGauge;
   private final Map<SegmentId, RetainedSegment> segments = new TreeMap<>();
 
-  /** Has one entry per block. An entry deletes the first, and so the oldest, block of its segment. */
+  /**
+   * Has one entry per block. An entry deletes the first, and so the oldest, block of its segment.
+   */
   private final Deque<SegmentId> deletionOrder = new ArrayDeque<>();
 
   /** The end of the blocks that a limit has deleted. The least recently changed is first. */
@@ -91,9 +93,7 @@ final class RetainedBlocks {
     try {
       ByteSlice encoded = AtomicFiles.readFile(disk, FILE_NAME).orElse(ByteSlice.EMPTY);
       RetainedBlockList list = ByteStrings.parseMessage(RetainedBlockList.parser(), encoded);
-      return list.getHistoryNumber() == getHistoryNumber()
-          ? list.getBlocksList()
-          : List.of();
+      return list.getHistoryNumber() == getHistoryNumber() ? list.getBlocksList() : List.of();
     } catch (IOException | MalformedDataException failure) {
       LOGGER.warn(
           "Ignoring {}, which the leader's releases replace: {}", FILE_NAME, failure.toString());
@@ -119,7 +119,10 @@ final class RetainedBlocks {
     } else {
       deletionOrder.addLast(key.segment());
     }
-    segments.computeIfAbsent(key.segment(), id -> new RetainedSegment()).recordsByIndex.put(key.index(), record);
+    segments
+        .computeIfAbsent(key.segment(), id -> new RetainedSegment())
+        .recordsByIndex
+        .put(key.index(), record);
     updateReadability(key, record);
     store.releaseRecord(record);
     unlistedBytes += record.getStoredBytes();
@@ -147,7 +150,9 @@ final class RetainedBlocks {
     }
   }
 
-  /** The margin keeps a worker that deletes as fast as it releases from being a target of repair. */
+  /**
+   * The margin keeps a worker that deletes as fast as it releases from being a target of repair.
+   */
   boolean hasCapacity() {
     return store.getReleasedBytes() < capacityBytes / 16 * 15
         && deletionOrder.size() < maxBlockCount / 16 * 15;
@@ -160,8 +165,12 @@ final class RetainedBlocks {
   void addToInventory(StorageInventory.Builder inventory) {
     segments.forEach(
         (id, segment) ->
-            segment.readableIndexes.listIntervals().forEach(blocks -> inventory.addRetainedBlocks(blocks.toBlockInterval(id))));
-    expiredEnds.forEach((id, end) -> inventory.addExpiredBlocks(new Interval(0, end).toBlockInterval(id)));
+            segment
+                .readableIndexes
+                .listIntervals()
+                .forEach(blocks -> inventory.addRetainedBlocks(blocks.toBlockInterval(id))));
+    expiredEnds.forEach(
+        (id, end) -> inventory.addExpiredBlocks(new Interval(0, end).toBlockInterval(id)));
     inventory.setHasRetentionCapacity(hasCapacity());
   }
 

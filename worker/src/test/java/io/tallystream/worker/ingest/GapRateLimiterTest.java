@@ -1,15 +1,15 @@
 package io.tallystream.worker.ingest;
 
-import java.util.function.LongPredicate;
-import io.tallystream.protocol.CorrectionIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.worker.admission.AdmissionState;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -87,7 +87,8 @@ class GapRateLimiterTest {
     List<ValidFrame> openings =
         LongStream.range(2, 200_002).mapToObj(streamId -> createFrame(7, streamId, 0)).toList();
     assertThat(limiter.admitFrames(openings, HOUR_MILLIS)).isNull();
-    assertThat(limiter.admitFrames(openings.subList(200_000 - 65_536, 200_000), HOUR_MILLIS)).isNull();
+    assertThat(limiter.admitFrames(openings.subList(200_000 - 65_536, 200_000), HOUR_MILLIS))
+        .isNull();
     assertThat(countAdmitted(7, LongStream.of(2, 3), HOUR_MILLIS)).isEqualTo(2);
     assertThat(countAdmitted(7, LongStream.of(5), HOUR_MILLIS)).isZero();
   }

@@ -298,7 +298,8 @@ class BlockStorageTest {
 
     target.applyCommands(
         StorageCommands.newBuilder()
-            .addRetainedBlockCopies(BlockCopyCommand.newBuilder().setBlocks(repaired).setSource("worker-2")));
+            .addRetainedBlockCopies(
+                BlockCopyCommand.newBuilder().setBlocks(repaired).setSource("worker-2")));
     cluster.simulator.runFor(3_000);
 
     assertThat(target.getInventory().getBlocksList()).isEmpty();
@@ -314,7 +315,10 @@ class BlockStorageTest {
   void keepsSomeRetainedBlocksWhenFreeSpaceDipsBelowTheReserve() {
     TestWorkers cluster =
         new TestWorkers(
-            1, "a", Map.of(StorageSettings.DISK_RESERVE_BYTES, 50_000, StorageSettings.LOG_FILE_BYTES, 8_192));
+            1,
+            "a",
+            Map.of(
+                StorageSettings.DISK_RESERVE_BYTES, 50_000, StorageSettings.LOG_FILE_BYTES, 8_192));
     TestWorker worker = cluster.getWorker(0);
     cluster.connectSite(0).sendAcknowledgedFrames(400, 200);
     worker.releaseAllBlocks();
@@ -324,7 +328,8 @@ class BlockStorageTest {
     worker.host.getDisk().setCapacityBytes(retainedBytes + 90_000);
     cluster.simulator.runFor(5_000);
 
-    assertThat(worker.getMetric("retained_block_bytes")).isBetween(retainedBytes / 4, retainedBytes * 3 / 4);
+    assertThat(worker.getMetric("retained_block_bytes"))
+        .isBetween(retainedBytes / 4, retainedBytes * 3 / 4);
     cluster.connectSite(0).sendAcknowledgedFrames(10, 200);
   }
 

@@ -90,7 +90,8 @@ class FrameIndexTest {
         runs.addRun(recordIndex % 7, streamId, 0, 1, 0);
         ids.addRun(recordIndex % 7, streamId, 0, 1, 0);
         if (!deleted) {
-          expected.add(new FrameRange(SEGMENT, ordinal, recordIndex, 1, recordIndex % 7, streamId, 0));
+          expected.add(
+              new FrameRange(SEGMENT, ordinal, recordIndex, 1, recordIndex % 7, streamId, 0));
         }
       }
       index.addBlock(block, ByteStrings.toSlice(runs.encodeRuns()));

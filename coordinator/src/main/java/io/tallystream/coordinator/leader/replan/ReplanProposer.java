@@ -83,6 +83,7 @@ public final class ReplanProposer {
                 .increment();
             context.alarms.clearJobAlarms();
             state.publication.clearJobFailures();
+            state.checkpointProgress.recordReplan(state.publication.getPublishedBatch());
             state.attempts.handleReplan(state.workers.getWorkers());
           }
           commands.completePlanned();

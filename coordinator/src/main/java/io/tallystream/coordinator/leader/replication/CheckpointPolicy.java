@@ -116,11 +116,15 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
         .orElse(0);
   }
 
-  private static int getPressureFactor(int usagePercent) {
+  private int getPressureFactor(int usagePercent) {
     if (usagePercent >= 100) {
       return FULL_LOG_FACTOR;
     }
-    return usagePercent >= PRESSURE_PERCENT ? PRESSURE_FACTOR : 1;
+    // Every replan replays all partitions from their checkpoints, and poison records recur.
+    boolean followsReplay =
+        !state.hasStatesInLedger()
+            && metadata.getReleasedBatch() < state.checkpointProgress.getReplanBatch();
+    return usagePercent >= PRESSURE_PERCENT || followsReplay ? PRESSURE_FACTOR : 1;
   }
 
   /** Returns the partitions that lack a checkpoint of the published batch, oldest first. */

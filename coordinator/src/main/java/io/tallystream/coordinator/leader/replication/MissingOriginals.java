@@ -9,7 +9,6 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.SegmentId;
-import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.DiskLevel;
 import java.util.ArrayList;
@@ -57,7 +56,10 @@ final class MissingOriginals {
     List<Shortfall> shortfalls = new ArrayList<>();
     for (SegmentView segment : state.originals.getSegments()) {
       IntervalSet unreleased = new IntervalSet();
-      metadata.getReleasedBlocks().getBlocks(segment.id).listAbsent(0, Long.MAX_VALUE)
+      metadata
+          .getReleasedBlocks()
+          .getBlocks(segment.id)
+          .listAbsent(0, Long.MAX_VALUE)
           .forEach(blocks -> unreleased.addInterval(blocks.start(), blocks.end()));
       segment.listSpans(unreleased).forEach(span -> addShortfalls(segment.id, span, shortfalls));
     }
@@ -79,10 +81,13 @@ final class MissingOriginals {
         start = Math.max(start, expiry.end());
       }
     }
-    holders.removeIf(holder -> holder.isDraining() || !(holder.isEligible() || isExpectedBack.test(holder)));
+    holders.removeIf(
+        holder -> holder.isDraining() || !(holder.isEligible() || isExpectedBack.test(holder)));
     for (WorkerView target :
-        state.workers.chooseAdditionalReplicas(holders, copyCount, segment.low(), MissingOriginals::hasCapacity)) {
-      shortfalls.add(new Shortfall(new Interval(start, span.end()).toBlockInterval(segment), sources, target));
+        state.workers.chooseAdditionalReplicas(
+            holders, copyCount, segment.low(), MissingOriginals::hasCapacity)) {
+      shortfalls.add(
+          new Shortfall(new Interval(start, span.end()).toBlockInterval(segment), sources, target));
     }
   }
 

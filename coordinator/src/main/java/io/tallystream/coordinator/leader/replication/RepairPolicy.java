@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader.replication;
 
-import io.tallystream.coordinator.leader.state.Command.CopyRetainedBlocks;
 import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
@@ -9,6 +8,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.CopyBlocks;
 import io.tallystream.coordinator.leader.state.Command.CopyCheckpoint;
+import io.tallystream.coordinator.leader.state.Command.CopyRetainedBlocks;
 import io.tallystream.coordinator.leader.state.Command.FinishRepairRound;
 import io.tallystream.coordinator.leader.state.Command.RaiseAlarm;
 import io.tallystream.coordinator.leader.state.FailureDetector.Liveness;
@@ -92,14 +92,16 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
   private void repairOriginals(Round round) {
     boolean suspended =
         !state.budget.hasCapacityFor(Work.PROMPT_REPAIR)
-            || round.commands.stream().anyMatch(command -> command instanceof CopyBlocks copy && !copy.spare());
+            || round.commands.stream()
+                .anyMatch(command -> command instanceof CopyBlocks copy && !copy.spare());
     for (MissingOriginals.Shortfall shortfall :
         new MissingOriginals(state, metadata, this::isExpectedBack).listShortfalls()) {
       round.complete = false;
       round.drained &= shortfall.sources().stream().noneMatch(WorkerView::isDraining);
       if (!suspended) {
         round.commands.add(
-            new CopyRetainedBlocks(shortfall.blocks(), chooseSource(shortfall.sources()), shortfall.target()));
+            new CopyRetainedBlocks(
+                shortfall.blocks(), chooseSource(shortfall.sources()), shortfall.target()));
       }
     }
   }

@@ -15,6 +15,7 @@ public final class CheckpointProgress {
   private long releasedBatch;
   private long releaseMillis;
   private int planUsagePercent;
+  private long replanBatch;
 
   CheckpointProgress(int partitionCount, long publishedBatch, long nowMillis) {
     requestMillis = new long[partitionCount];
@@ -58,6 +59,15 @@ public final class CheckpointProgress {
 
   public void setPlanUsagePercent(int percent) {
     planUsagePercent = percent;
+  }
+
+  /** Returns the batch that was published at this leader's latest replan, or 0. */
+  public long getReplanBatch() {
+    return replanBatch;
+  }
+
+  public void recordReplan(long publishedBatch) {
+    replanBatch = publishedBatch;
   }
 
   public void recordRequest(int partition, long nowMillis) {

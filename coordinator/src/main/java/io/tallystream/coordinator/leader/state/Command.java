@@ -87,7 +87,8 @@ public sealed interface Command {
       implements Command {}
 
   /** Has {@code target} fetch and retain released blocks. */
-  record CopyRetainedBlocks(BlockInterval blocks, WorkerView source, WorkerView target) implements Command {}
+  record CopyRetainedBlocks(BlockInterval blocks, WorkerView source, WorkerView target)
+      implements Command {}
 
   /** Has {@code target} fetch a checkpoint. */
   record CopyCheckpoint(Copy source, WorkerView target, boolean spare) implements Command {}

@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader.state;
 
-import java.util.function.Predicate;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.FailureDetector.Liveness;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -335,7 +335,8 @@ public final class WorkerRegistry {
    */
   public List<WorkerView> chooseAdditionalReplicas(
       Collection<WorkerView> replicas, int copyCount, long key, DiskLevel diskLimit) {
-    return chooseAdditionalReplicas(replicas, copyCount, key, worker -> isDiskBelow(worker, diskLimit));
+    return chooseAdditionalReplicas(
+        replicas, copyCount, key, worker -> isDiskBelow(worker, diskLimit));
   }
 
   /** Chooses among the eligible workers that satisfy {@code hasSpace}. */

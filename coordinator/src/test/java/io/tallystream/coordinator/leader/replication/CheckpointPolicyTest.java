@@ -61,6 +61,20 @@ class CheckpointPolicyTest {
                     .advanceTime(250),
             "credit 0.40"),
         table.createRow(
+            "replay after a replan",
+            cluster -> cluster.advanceTime(250).state.checkpointProgress.recordReplan(6),
+            "credit 0.40"),
+        table.createRow(
+            "replan with the states in the ledger",
+            cluster ->
+                cluster
+                    .reportShard(shard -> shard.setStoresState(true))
+                    .advanceTime(250)
+                    .state
+                    .checkpointProgress
+                    .recordReplan(6),
+            "credit 0.05"),
+        table.createRow(
             "full log",
             cluster ->
                 cluster

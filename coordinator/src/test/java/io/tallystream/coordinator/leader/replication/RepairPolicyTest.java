@@ -29,20 +29,24 @@ class RepairPolicyTest {
         table.createRow("no capacity", cluster -> deleteReleasedBlocks(cluster), "complete"),
         table.createRow(
             "lost copy",
-            cluster -> deleteReleasedBlocks(cluster).reportStorage(3, storage -> storage.setHasRetentionCapacity(true)),
+            cluster ->
+                deleteReleasedBlocks(cluster)
+                    .reportStorage(3, storage -> storage.setHasRetentionCapacity(true)),
             "retain blocks 0 to 2 from w0 on w3",
             "incomplete"),
         table.createRow(
             "expired copy",
             cluster ->
                 deleteReleasedBlocks(cluster)
-                    .reportStorage(2, storage -> storage.addExpiredBlocks(TestCluster.createBlocks(0, 2)))
+                    .reportStorage(
+                        2, storage -> storage.addExpiredBlocks(TestCluster.createBlocks(0, 2)))
                     .reportStorage(3, storage -> storage.setHasRetentionCapacity(true)),
             "complete"));
   }
 
   private static TestCluster deleteReleasedBlocks(TestCluster cluster) {
-    return cluster.reportStorage(2, storage -> storage.clearBlocks().addBlocks(TestCluster.createBlocks(2, 6)));
+    return cluster.reportStorage(
+        2, storage -> storage.clearBlocks().addBlocks(TestCluster.createBlocks(2, 6)));
   }
 
   @TestFactory
