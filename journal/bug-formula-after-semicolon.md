@@ -6,6 +6,6 @@
 
 **Cause.** `FormulaEscape` looked only at a value's first character.
 
-**Fix.** It also puts an apostrophe after such a semicolon or line break, and readers of a marked column remove it. Quoting the value was tried first and does not help: the quote is not at the start of a cell, so Calc ignores it.
+**Fix.** It also puts an apostrophe after such a semicolon or line break, and readers of a marked column remove it. Quoting the value does not help: the quote is not at the start of a cell, so Calc ignores it.
 
 **Test.** `RowWriterTest.roundTripExportReadsBackExactlyAndHasNoFormula`.
