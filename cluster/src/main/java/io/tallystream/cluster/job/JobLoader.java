@@ -43,6 +43,12 @@ public final class JobLoader implements JobResolver {
   /** In access order. */
   private final Map<String, ClassLoader> loadersByJarHash = new LinkedHashMap<>(16, 0.75f, true);
 
+  /**
+   * Every job command needs the current version, whose definition may outlast the command's
+   * request.
+   */
+  private final Map<JobVersion, LoadedJob> jobsByVersion = new LinkedHashMap<>(16, 0.75f, true);
+
   // The latest JAR, whose classes a screening loads again after each poison record.
   private String expandedJarHash = "";
   private List<JobArchive> expandedArchives = List.of();
@@ -119,9 +125,29 @@ public final class JobLoader implements JobResolver {
 
   /** Loads {@code version} from {@code jar} or, if that is empty, from the configured code. */
   LoadedJob loadVersion(JobVersion version, ByteSlice jar) {
-    return version.getNumber() == 0
-        ? getConfiguredJob()
-        : defineVersion(version, jar, getClassLoader(jar));
+    if (version.getNumber() == 0) {
+      return getConfiguredJob();
+    }
+    synchronized (jobsByVersion) {
+      LoadedJob cached = jobsByVersion.get(version);
+      if (cached != null) {
+        return cached;
+      }
+    }
+    // Outside the lock, so that the validation of an upgrade does not delay the current version's
+    // status.
+    LoadedJob job = defineVersion(version, jar, getClassLoader(jar));
+    synchronized (jobsByVersion) {
+      jobsByVersion.put(version, job);
+      removeExcessEntry(jobsByVersion);
+    }
+    return job;
+  }
+
+  private static void removeExcessEntry(Map<?, ?> cache) {
+    if (cache.size() > MAX_CACHED_LOADER_COUNT) {
+      cache.remove(cache.keySet().iterator().next());
+    }
   }
 
   private ClassLoader createConfiguredLoader() {
@@ -138,9 +164,7 @@ public final class JobLoader implements JobResolver {
         loadersByJarHash.computeIfAbsent(
             JobCommands.computeJarHash(jar),
             jarHash -> new JobClassLoader(expandJar(jarHash, jar)));
-    if (loadersByJarHash.size() > MAX_CACHED_LOADER_COUNT) {
-      loadersByJarHash.remove(loadersByJarHash.keySet().iterator().next());
-    }
+    removeExcessEntry(loadersByJarHash);
     return loader;
   }
 

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
@@ -80,6 +81,22 @@ class JobLoaderTest {
       assertThat(computeCents(jar, 0, 2)).as(rate).isEqualTo(30);
       assertThat(computeCents(jar, 1, 2)).as(rate).isEqualTo(30);
     }
+  }
+
+  @Test
+  void definesEachVersionOnceForCommands() {
+    JobLoader loader = new JobLoader(new JobConfig("usage-totals", Map.of(), List.of()));
+    IntFunction<Object> loadPipeline =
+        number ->
+            loader
+                .loadVersion(
+                    JobVersions.createVersion(number, "usage-totals", "", JobParameters.EMPTY),
+                    ByteSlice.EMPTY)
+                .pipeline();
+    Object first = loadPipeline.apply(1);
+
+    assertThat(loadPipeline.apply(2)).isNotSameAs(first);
+    assertThat(loadPipeline.apply(1)).isSameAs(first);
   }
 
   @Test
