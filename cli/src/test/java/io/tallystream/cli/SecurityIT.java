@@ -228,6 +228,26 @@ class SecurityIT {
     }
   }
 
+  @Test
+  void revokesTheAdministratorFromAnOldCopyOfTheDirectory(@TempDir Path parent) throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(parent.resolve("cluster"))) {
+      cluster.createTlsCluster();
+      Path copy = Files.createDirectory(parent.resolve("copy"));
+      Tally.runProcess(
+              new ProcessBuilder("cp", "-a", "cluster.conf", "credentials", copy.toString())
+                  .directory(cluster.directory.toFile()))
+          .requireSuccess();
+      runTally("credentials", "revoke", "-d", cluster.directory, "--admin", "default")
+          .requireSuccess();
+      runTally("job", "status", "-d", cluster.directory).requireSuccess();
+
+      runTally("credentials", "revoke", "-d", copy, "--admin", "default").requireSuccess();
+
+      assertThat(runTally("job", "status", "-d", cluster.directory).errors())
+          .contains("unrevoked client certificate");
+    }
+  }
+
   private LocalCluster openHost(String host) {
     return LocalCluster.openCluster(
         directory.resolve("hosts").resolve(host), LaunchOptions.DEFAULT);

@@ -31,13 +31,12 @@ public final class RevocationPublisher {
   /** Signs a list that also revokes {@code principals}, and uploads it to every node. */
   public static Result revokePrincipals(ClusterConfig config, List<Principal> principals)
       throws IOException {
-    CredentialStore store = config.getCredentialStore();
-    adoptClusterLists(config);
-    RevocationList list = store.revokePrincipals(principals);
-    if (principals.contains(ADMINISTRATOR)) {
-      // Nodes accept the replacement under both the old and the new list.
-      store.issueCredentials(
-          List.of(ADMINISTRATOR), config.spec(), CredentialStore.DEFAULT_VALIDITY);
+    boolean adopted = adoptClusterLists(config);
+    RevocationList list = signList(config, principals);
+    // In an old copy of the directory, only the administrator's replacement can read the nodes'
+    // lists.
+    if (!adopted && adoptClusterLists(config)) {
+      list = signList(config, principals);
     }
     List<NodeSpec> nodes = config.spec().nodes();
     List<CompletableFuture<Optional<Response>>> uploads =
@@ -53,13 +52,30 @@ public final class RevocationPublisher {
     return new Result(list.getVersion(), unconfirmedNodes);
   }
 
-  /** Merges the running nodes' lists into this directory's, which may be an old copy. */
-  public static void adoptClusterLists(ClusterConfig config) throws IOException {
-    for (String text : Set.copyOf(fetchLists(config).values())) {
+  private static RevocationList signList(ClusterConfig config, List<Principal> principals)
+      throws IOException {
+    CredentialStore store = config.getCredentialStore();
+    RevocationList list = store.revokePrincipals(principals);
+    if (principals.contains(ADMINISTRATOR)) {
+      // Nodes accept the replacement under both the old and the new list.
+      store.issueCredentials(
+          List.of(ADMINISTRATOR), config.spec(), CredentialStore.DEFAULT_VALIDITY);
+    }
+    return list;
+  }
+
+  /**
+   * Merges the running nodes' lists into this directory's, which may be an old copy, and returns
+   * whether any node answered.
+   */
+  public static boolean adoptClusterLists(ClusterConfig config) throws IOException {
+    Set<String> texts = Set.copyOf(fetchLists(config).values());
+    for (String text : texts) {
       if (!text.isEmpty()) {
         config.getCredentialStore().adoptRevocations(text);
       }
     }
+    return !texts.isEmpty();
   }
 
   /** Returns the running nodes that lack a revocation of this directory, as after their restore. */
