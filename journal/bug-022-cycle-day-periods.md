@@ -10,10 +10,12 @@
 
 Waiting for the planned batches before the scan would have passed the first case, but under load a record can always be planned between the scan and the load. Holding all input during the scan was rejected, since it stops billing for as long as 90 million rows take. Instead, each partition checks its own state when it applies the load (`UsedDefaults`): an added key that already has state keeps the default. The command then reads the table back, and fails with those ids.
 
-**Cost.** Each partition scans its keys twice in the batch of such a load, and the command reads the table once more.
+An independent, model-run test of the operator's tools then showed the same interval for a date that has begun, and deletions had it too. For those, the last chunk lists each subscriber with the earliest period that forbids its change, and the partition keeps the present row (`GuardedKeys`). A callback into the job would need no limit on that list, but would add to the job API.
+
+**Cost.** A file without `--retroactive` may have 250,000 such subscribers. Each partition scans its keys twice in the batch of such a load, and the command reads the table once more.
 
 **What remains.** A subscriber whose only records in that interval belong to a closed period has no state left to find. Its adjustment stays under day 1.
 
 **A first version** read the table back before it submitted the dated rows, so a timeout dropped them. An independent, model-run test of the fix found that; `PeriodTotalsIT.loadPlansDatedRowsBeforeItWaitsForPublication` shows it.
 
-**Test.** `PeriodTotalsIT.noLoadBillsInAPeriodThatTheSubscriberNeverHad`.
+**Test.** `PeriodTotalsIT.noLoadBillsInAPeriodThatTheSubscriberNeverHad` and `subscriberBilledDuringItsChangeOrDeletionKeepsItsDay`.

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeriodTotalsIT {
   @TempDir Path directory;
@@ -181,6 +183,37 @@ class PeriodTotalsIT {
           1,1,4,05,2025-03-20T00:00:00Z,16,0
           """);
       waitForRows(cluster, "01 2025-03-15 5", "04 2025-03-01 10", "05 2025-03-09 16");
+    }
+  }
+
+  /** The subscriber's first record is published between the load's scan and its last chunk. */
+  @ParameterizedTest
+  @ValueSource(strings = {"01,18,2025-03-18\n02,18,2025-03-18", "02,15,\n03,9,"})
+  void subscriberBilledDuringItsChangeOrDeletionKeepsItsDay(String rows) throws IOException {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--job", "period-totals");
+      loadRows(cluster, "01,15,\n02,15,", "--merge").requireSuccess();
+      CycleDayUpload upload =
+          new CycleDayUpload(
+              new JobClient(cluster.openCluster().getConfig(), Duration.ofMinutes(1)),
+              consumer -> {
+                cluster.postCsvRows(
+                    "worker-0",
+                    "1,1,0,01,2025-03-20T00:00:00Z,1,0\n1,1,1,02,2025-02-20T00:00:00Z,2,0\n");
+                waitForRows(cluster, "01 2025-03-15 1", "02 2025-02-15 2");
+              },
+              TextFormat.CSV.openReader(
+                  new ByteArrayInputStream(
+                      ("subscriber_id,cycle_day,effective_date\n" + rows)
+                          .getBytes(StandardCharsets.UTF_8)),
+                  CycleDayUpload.FILE_SCHEMA));
+
+      assertThatThrownBy(
+              () -> upload.uploadRows(LookupTableUpload.Mode.REPLACE_ALLOWING_SHRINK, false))
+          .hasMessageContaining("first billed while the load ran: [01]");
+
+      cluster.postCsvRows("worker-0", "1,1,2,01,2025-03-20T00:00:00Z,4,0\n");
+      waitForRows(cluster, "01 2025-03-15 5", "02 2025-02-15 2");
     }
   }
 

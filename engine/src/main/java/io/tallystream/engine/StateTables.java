@@ -8,6 +8,7 @@ import io.tallystream.protocol.changelog.StateContent;
 import io.tallystream.protocol.changelog.TableLayouts;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.LookupChange;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.StateImageHeader;
@@ -120,14 +121,21 @@ final class StateTables {
         chunk.getLast() && chunk.getKeepsUsedDefaults()
             ? new UsedDefaults(table, definition, getLookupTable(definition.name()))
             : null;
+    List<EncodedRows> restoredRows =
+        new ArrayList<>(
+            GuardedKeys.encodeRestoredRows(
+                table, definition, getLookupTable(definition.name()), chunk));
     applyChange(describeChunk(definition, chunk), changes);
     if (usedDefaults != null) {
+      restoredRows.addAll(usedDefaults.encodeRestoredRows(getLookupTable(definition.name())));
+    }
+    if (usedDefaults != null || !restoredRows.isEmpty()) {
       applyChange(
           createChange(definition)
               .setFirst(true)
               .setLast(true)
               .setMerge(true)
-              .addAllRows(usedDefaults.encodeRestoredRows(getLookupTable(definition.name())))
+              .addAllRows(restoredRows)
               .build(),
           changes);
     }

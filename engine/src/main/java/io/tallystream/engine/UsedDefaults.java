@@ -3,12 +3,8 @@ package io.tallystream.engine;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.LookupTable;
-import io.tallystream.engine.operator.LookupDefaults;
-import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.table.RowHashTable;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -32,34 +28,11 @@ final class UsedDefaults {
     BitSet addedRows = findAbsentRows(loadedTable);
     addedRows.flip(0, state.getRowCount());
     addedRows.and(defaultedRows);
-    int[] rowIndexes = addedRows.stream().toArray();
-    List<EncodedRows> pages = new ArrayList<>();
-    for (int start = 0; start < rowIndexes.length; start += PAGE_ROW_COUNT) {
-      pages.add(
-          encodeDefaults(
-              Arrays.copyOfRange(
-                  rowIndexes, start, Math.min(rowIndexes.length, start + PAGE_ROW_COUNT))));
-    }
-    return pages;
-  }
-
-  private EncodedRows encodeDefaults(int[] rowIndexes) {
-    int keyFieldCount = definition.keyFields().size();
-    Columns keys = new Columns(new Schema(definition.keyFields()), rowIndexes.length);
-    state.getRows().gatherRows(rowIndexes, rowIndexes.length, keys);
-    Columns defaults = LookupDefaults.createRow(definition);
-    Columns rows = new Columns(definition.getSchema(), rowIndexes.length);
-    rows.addRows(rowIndexes.length);
-    for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
-      for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
-        if (fieldIndex < keyFieldCount) {
-          rows.copyCell(fieldIndex, rowIndex, keys, fieldIndex, rowIndex);
-        } else {
-          rows.copyCell(fieldIndex, rowIndex, defaults, fieldIndex - keyFieldCount, 0);
-        }
-      }
-    }
-    return RowCodec.encodeRows(rows);
+    return JoinedRows.encodeRows(
+        state,
+        addedRows,
+        definition,
+        new RowHashTable(definition.getSchema(), definition.keyFields().size()));
   }
 
   private BitSet findAbsentRows(RowHashTable table) {

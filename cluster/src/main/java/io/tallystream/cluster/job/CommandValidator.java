@@ -70,6 +70,13 @@ final class CommandValidator {
     LookupChunk chunk = JobCommands.parseLookupChunk(command);
     List<LookupTable> tables = current.pipeline().getLookupTables();
     LookupChunks.checkChunk(chunk, findTable(tables, chunk.getTableName()), partitionCount);
+    if (chunk.getGuardedKeysCount() != chunk.getGuardMinimumsCount()
+        || (chunk.getGuardedKeysCount() > 0
+            && !(chunk.getLast() && current.name().equals(PeriodTotalsJob.NAME)))) {
+      throw new MalformedDataException(
+          "guarded_keys needs as many guard_minimums, a last chunk, and job="
+              + PeriodTotalsJob.NAME);
+    }
     return command;
   }
 

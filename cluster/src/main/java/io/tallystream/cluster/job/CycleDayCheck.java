@@ -11,7 +11,9 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Refuses a load of undated cycle days that would bill in a period that a subscriber never had. */
@@ -55,7 +57,7 @@ final class CycleDayCheck implements LookupTableUpload.ChangeCheck {
   }
 
   boolean hasChangedRows() {
-    return !changedRows.isEmpty();
+    return !changedRows.isEmpty() || !deletedDays.isEmpty();
   }
 
   /** A dated row says nothing about the time before its date. */
@@ -83,18 +85,30 @@ final class CycleDayCheck implements LookupTableUpload.ChangeCheck {
   }
 
   @Override
-  public void checkKeys(DistinctKeys loadedKeys) throws IOException {
+  public NavigableMap<Long, Long> checkKeys(DistinctKeys loadedKeys) throws IOException {
     if (retroactive) {
       loadedChanges.readRows(rows -> checkNotOverridden(rows, loadedKeys.findKeys(rows)));
-    } else if (hasChangedRows() || !deletedDays.isEmpty()) {
+    } else if (hasChangedRows()) {
       totals.readTotals(rows -> checkNotBilled(rows, loadedKeys.findKeys(rows)));
     }
+    NavigableMap<Long, Long> guards = new TreeMap<>();
+    deletedDays
+        .keySet()
+        .longStream()
+        .forEach(subscriberId -> guards.put(subscriberId, (long) Integer.MIN_VALUE));
+    return guards;
   }
 
-  /** Returns the subscribers of {@code tableRows} that have day 1 although the load changed it. */
+  /**
+   * Returns the subscribers of {@code tableRows} that keep their day although the load added or
+   * deleted them.
+   */
   List<String> listUnchangedSubscribers(Columns tableRows, int[] loadedIndexes) {
     return IntStream.range(0, loadedIndexes.length)
-        .filter(rowIndex -> isChanged(loadedIndexes[rowIndex]) && getDay(tableRows, rowIndex) == 1)
+        .filter(
+            rowIndex ->
+                (isChanged(loadedIndexes[rowIndex]) && getDay(tableRows, rowIndex) == 1)
+                    || deletedDays.containsKey(tableRows.getLong(SUBSCRIBER_ID, rowIndex)))
         .mapToObj(rowIndex -> Digits.decodeDigits(tableRows.getLong(SUBSCRIBER_ID, rowIndex)))
         .toList();
   }

@@ -42,6 +42,8 @@ public final class CycleDayUpload {
   private final JobClient client;
   private final TotalsReader totals;
   private final RowReader file;
+  private final EffectiveDateCheck dateCheck;
+  private final LookupTableUpload datedUpload;
   private final Columns undatedRow = new Columns(FILE_SCHEMA, 1);
   private final NavigableMap<Long, NavigableMap<Long, Integer>> changesBySubscriber =
       new TreeMap<>();
@@ -54,6 +56,8 @@ public final class CycleDayUpload {
     this.client = client;
     this.totals = totals;
     this.file = file;
+    dateCheck = new EffectiveDateCheck(client);
+    datedUpload = new LookupTableUpload(client, CycleDayChanges.TABLE.name());
   }
 
   public static boolean isCycleDayTable(JobStatus status, String tableName) {
@@ -87,8 +91,8 @@ public final class CycleDayUpload {
     if (!changesBySubscriber.isEmpty()) {
       version = uploadDatedRows();
     }
-    if (!retroactive && check.hasChangedRows()) {
-      checkAddedSubscribers(upload, check, version);
+    if (!retroactive) {
+      checkChangesApplied(upload, check, version);
     }
     return new LookupTableUpload.Result(upload.getTable().name(), rowCount, version);
   }
@@ -100,9 +104,8 @@ public final class CycleDayUpload {
           loadedChanges,
           changesBySubscriber,
           (changes, loaded) -> loaded.forEach(changes::putIfAbsent));
-      LookupTableUpload upload = new LookupTableUpload(client, CycleDayChanges.TABLE.name());
-      upload.expectVersion(loadedChanges);
-      return upload.uploadRows(new ChangeRows(), LookupTableUpload.Mode.MERGE).version();
+      datedUpload.expectVersion(loadedChanges);
+      return datedUpload.uploadRows(new ChangeRows(), LookupTableUpload.Mode.MERGE).version();
     } catch (ClusterException failure) {
       throw new ClusterException(
           "any rows without an effective_date are loaded, but the file must be loaded again for the others: "
@@ -111,19 +114,22 @@ public final class CycleDayUpload {
     }
   }
 
-  private void checkAddedSubscribers(LookupTableUpload upload, CycleDayCheck check, long version)
+  private void checkChangesApplied(LookupTableUpload upload, CycleDayCheck check, long version)
       throws IOException {
-    client.waitUntilVisible(version);
-    List<String> unchangedSubscribers = new ArrayList<>();
-    client
-        .openTable(upload.getTable().name())
-        .readRows(
-            rows ->
-                unchangedSubscribers.addAll(
-                    check.listUnchangedSubscribers(rows, upload.findLoadedKeys(rows))));
+    List<String> unchangedSubscribers =
+        new ArrayList<>(dateCheck.listUnchangedSubscribers(version));
+    if (check.hasChangedRows()) {
+      client.waitUntilVisible(version);
+      client
+          .openTable(upload.getTable().name())
+          .readRows(
+              rows ->
+                  unchangedSubscribers.addAll(
+                      check.listUnchangedSubscribers(rows, upload.findLoadedKeys(rows))));
+    }
     if (!unchangedSubscribers.isEmpty()) {
       throw new MalformedDataException(
-          "%d added subscribers keep cycle_day=1, because they were first billed while the load ran: %s; the other rows are in effect from batch %d. Give those subscribers an effective_date, or use --retroactive"
+          "%d subscribers keep their earlier cycle days, because a period was first billed while the load ran: %s; the other rows are in effect from batch %d. Give those subscribers a future effective_date, or use --retroactive"
               .formatted(
                   unchangedSubscribers.size(),
                   unchangedSubscribers.stream().limit(MAX_NAMED_COUNT).toList(),
@@ -155,7 +161,8 @@ public final class CycleDayUpload {
       undatedRow.clear();
     }
     if (checksDates && !changesBySubscriber.isEmpty()) {
-      EffectiveDateCheck.checkChanges(client, totals, changesBySubscriber);
+      dateCheck.checkChanges(totals, changesBySubscriber);
+      datedUpload.guardKeys(dateCheck.computeGuards());
     }
   }
 

@@ -13,6 +13,7 @@ import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.LookupTableState;
 import java.io.IOException;
+import java.util.NavigableMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,11 +53,17 @@ public final class LookupTableUpload {
 
     void recordDeletion(Columns presentRows, int presentIndex);
 
-    /** Runs after every present row, and checks the additions and the deletions. */
-    void checkKeys(DistinctKeys loadedKeys) throws IOException;
+    /**
+     * Runs after every present row, checks the additions and the deletions, and returns the
+     * argument for {@link #guardKeys}.
+     */
+    NavigableMap<Long, Long> checkKeys(DistinctKeys loadedKeys) throws IOException;
   }
 
   private static final int TARGET_CHUNK_BYTES = 4 << 20;
+
+  /** Few enough guards that they fit the last chunk beside its rows. */
+  private static final int MAX_GUARD_COUNT = 250_000;
 
   /** Few enough rows that the longest strings keep a chunk below the payload limit. */
   private static final int ROWS_PER_READ = 8;
@@ -109,6 +116,19 @@ public final class LookupTableUpload {
   /** Gives the table's defaults to each added key with which the job has state by then. */
   void keepUsedDefaults() {
     lastChunk.setKeepsUsedDefaults(true);
+  }
+
+  /**
+   * Keeps the present row of each key for which the job has state by then, in a period that starts
+   * on or after that key's epoch day.
+   */
+  void guardKeys(NavigableMap<Long, Long> minimumsByKey) {
+    if (minimumsByKey.size() > MAX_GUARD_COUNT) {
+      throw new MalformedDataException(
+          "the file deletes, or has a date that has begun for, %d subscribers; at most %d can be checked against concurrent usage, so load it in parts, or use --retroactive"
+              .formatted(minimumsByKey.size(), MAX_GUARD_COUNT));
+    }
+    lastChunk.addAllGuardedKeys(minimumsByKey.keySet()).addAllGuardMinimums(minimumsByKey.values());
   }
 
   /** Returns the index among the loaded rows of each key of {@code tableRows}, or -1. */
@@ -201,7 +221,7 @@ public final class LookupTableUpload {
           }
         });
     if (check != null) {
-      check.checkKeys(keys);
+      guardKeys(check.checkKeys(keys));
     }
   }
 
