@@ -1,5 +1,12 @@
 package io.tallystream.cluster;
 
+import java.util.stream.Stream;
+import java.util.Properties;
+import java.util.Map;
+import java.util.Arrays;
+import java.nio.file.Files;
+import java.io.InputStream;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,9 +16,17 @@ import java.util.List;
 public final class ChildJvm {
   private ChildJvm() {}
 
+  /**
+   * Makes this JVM start processes without the JDK's jspawnhelper, which an update removes or replaces by an incompatible one. Call it before the first process is started.
+   */
+  public static void selectLaunchMechanism() {
+    // Java 25 deprecates VFORK.
+    System.getProperties().putIfAbsent("jdk.lang.Process.launchMechanism", Runtime.version().feature() < 25 ? "VFORK" : "FORK");
+  }
+
   public static ProcessBuilder createCommand(Class<?> mainClass, long heapBytes) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(findLauncher(Path.of(System.getProperty("java.home")), System.getenv()).toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(ChildJvm::isInheritedOption)
         .forEach(command::add);
@@ -31,6 +46,34 @@ public final class ChildJvm {
     List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
         .forEach(builder.environment()::remove);
     return builder;
+  }
+
+  /**
+   * Returns the launcher in {@code javaHome} or, if an update has removed it, one from JAVA_HOME or PATH. That must have this JVM's feature version, since valid calls could fail on another.
+   */
+  static Path findLauncher(Path javaHome, Map<String, String> environment) {
+    Path launcher = javaHome.resolve("bin/java");
+    if (Files.isExecutable(launcher)) {
+      return launcher;
+    }
+    return Stream.concat(
+            Stream.ofNullable(environment.get("JAVA_HOME")).map(home -> Path.of(home, "bin")),
+            Arrays.stream(environment.getOrDefault("PATH", "").split(":", -1)).map(Path::of))
+        .filter(Path::isAbsolute)
+        .map(directory -> directory.resolve("java"))
+        .filter(ChildJvm::hasSameFeatureVersion)
+        .findFirst()
+        .orElse(launcher);
+  }
+
+  private static boolean hasSameFeatureVersion(Path launcher) {
+    Properties release = new Properties();
+    try (InputStream input = Files.newInputStream(launcher.toRealPath().resolveSibling("../release"))) {
+      release.load(input);
+    } catch (IOException absent) {
+      return false;
+    }
+    return release.getProperty("JAVA_VERSION", "").matches("\"" + Runtime.version().feature() + "\\D.*");
   }
 
   /** The job's calls get the stack, modules and system properties that they have in the worker. */

@@ -1,5 +1,6 @@
 package io.tallystream.cluster.node;
 
+import io.tallystream.cluster.ChildJvm;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobFiles;
@@ -52,6 +53,7 @@ public final class NodeMain {
 
   public static void main(String[] arguments) {
     try {
+      ChildJvm.selectLaunchMechanism();
       JvmDefaults.applyToNode();
       installLogRotation();
       ClusterConfig config = ClusterConfig.readFile(Path.of(arguments[0]));

@@ -1,0 +1,28 @@
+package io.tallystream.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChildJvmTest {
+  @Test
+  void replacesARemovedJdkOnlyByOneOfTheSameFeatureVersion(@TempDir Path directory) throws IOException {
+    Path javaHome = Path.of(System.getProperty("java.home"));
+    Path removedHome = directory.resolve("removed");
+    Path otherBin = Files.createDirectories(directory.resolve("other/bin"));
+    Files.createFile(otherBin.resolve("java"));
+    Files.writeString(otherBin.resolveSibling("release"), "JAVA_VERSION=\"11.0.2\"\n");
+    Path link = Files.createSymbolicLink(directory.resolve("java"), javaHome.resolve("bin/java"));
+    Map<String, String> environment = Map.of("PATH", otherBin + ":" + directory);
+
+    assertThat(ChildJvm.findLauncher(removedHome, environment)).isEqualTo(link);
+    assertThat(ChildJvm.findLauncher(javaHome, environment)).isEqualTo(javaHome.resolve("bin/java"));
+    assertThat(ChildJvm.findLauncher(removedHome, Map.of("PATH", otherBin.toString())))
+        .isEqualTo(removedHome.resolve("bin/java"));
+  }
+}
