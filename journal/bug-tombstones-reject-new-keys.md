@@ -10,4 +10,6 @@ What remains: past that size, a new key between the minimum and the maximum is r
 
 The same check found that a predicate which reads a unique field left one tombstone per key, until both workers exhausted their heaps. Tombstones now take about 128 KiB per partition at most. Further keys leave one row per job version, with their ranges and the last key. Applying those ranges always would reject open keys in plain use, so they apply only while the predicate does not match that key. The cost: for such a job, a narrower predicate that still matches it can let a final total be replaced, as before the fix of bug 28.
 
-`FinalTotalsTest` shows both.
+A unit test then replaced 943 of 6,000 final totals by reopening one of two periods. The row now has the keys with each field's minimum and maximum instead of the last key, so a moved threshold on a key field is noticed. An exception for a key between them is not: bounded memory cannot list unbounded keys.
+
+`FinalTotalsTest` shows these cases.

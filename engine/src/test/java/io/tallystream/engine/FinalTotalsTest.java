@@ -306,6 +306,25 @@ class FinalTotalsTest {
   }
 
   @Test
+  void keysBeyondTheTombstoneLimitStayFinalWhenOnlySomeAreReopened() {
+    for (int reopenedPeriod : List.of(1, 2)) {
+      JobTester tester = createTester(SUMS);
+      String padding = "x".repeat(1000);
+      IntStream.range(0, 6000).forEach(index -> tester.addRecord(index + padding, 1 + index % 2, 100));
+      tester.runBatch();
+      Predicate<Row> hasAccount = row -> !row.getString(ACCOUNT).isEmpty();
+      upgradeJob(tester, SUMS.finalizeWhen(hasAccount));
+      IntStream.range(0, 3).forEach(unused -> tester.runBatch());
+      assertThat(tester.getKeyCount()).isZero();
+
+      upgradeJob(tester, SUMS.finalizeWhen(hasAccount.and(row -> row.getLong(PERIOD) != reopenedPeriod)));
+      IntStream.range(0, 6000).forEach(index -> tester.addRecord(index + padding, 1 + index % 2, 5));
+
+      assertThat(tester.runBatch().getRejectReasons().size()).isEqualTo(6000);
+    }
+  }
+
+  @Test
   void tombstonesOfUniqueKeysAreBounded() {
     KeyTombstones tombstones = new KeyTombstones(List.of(ACCOUNT));
     LookupTables lookups = new LookupTables();
