@@ -1,27 +1,31 @@
 package io.tallystream.cluster;
 
-import java.util.stream.Stream;
-import java.util.Properties;
-import java.util.Map;
-import java.util.Arrays;
-import java.nio.file.Files;
-import java.io.InputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Stream;
 
 /** The command of a JVM in which a node runs job code that may not return. */
 public final class ChildJvm {
   private ChildJvm() {}
 
   /**
-   * Makes this JVM start processes without the JDK's jspawnhelper, which an update removes or replaces by an incompatible one. Call it before the first process is started.
+   * Makes this JVM start processes without the JDK's jspawnhelper, which an update removes or
+   * replaces by an incompatible one. Call it before the first process is started.
    */
   public static void selectLaunchMechanism() {
     // Java 25 deprecates VFORK.
-    System.getProperties().putIfAbsent("jdk.lang.Process.launchMechanism", Runtime.version().feature() < 25 ? "VFORK" : "FORK");
+    System.getProperties()
+        .putIfAbsent(
+            "jdk.lang.Process.launchMechanism",
+            Runtime.version().feature() < 25 ? "VFORK" : "FORK");
   }
 
   public static ProcessBuilder createCommand(Class<?> mainClass, long heapBytes) {
@@ -49,7 +53,8 @@ public final class ChildJvm {
   }
 
   /**
-   * Returns the launcher in {@code javaHome} or, if an update has removed it, one from JAVA_HOME or PATH. That must have this JVM's feature version, since valid calls could fail on another.
+   * Returns the launcher in {@code javaHome} or, if an update has removed it, one from JAVA_HOME or
+   * PATH. That must have this JVM's feature version, since valid calls could fail on another.
    */
   static Path findLauncher(Path javaHome, Map<String, String> environment) {
     Path launcher = javaHome.resolve("bin/java");
@@ -68,12 +73,15 @@ public final class ChildJvm {
 
   private static boolean hasSameFeatureVersion(Path launcher) {
     Properties release = new Properties();
-    try (InputStream input = Files.newInputStream(launcher.toRealPath().resolveSibling("../release"))) {
+    try (InputStream input =
+        Files.newInputStream(launcher.toRealPath().resolveSibling("../release"))) {
       release.load(input);
     } catch (IOException absent) {
       return false;
     }
-    return release.getProperty("JAVA_VERSION", "").matches("\"" + Runtime.version().feature() + "\\D.*");
+    return release
+        .getProperty("JAVA_VERSION", "")
+        .matches("\"" + Runtime.version().feature() + "\\D.*");
   }
 
   /** The job's calls get the stack, modules and system properties that they have in the worker. */

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ChildJvmTest {
   @Test
-  void replacesARemovedJdkOnlyByOneOfTheSameFeatureVersion(@TempDir Path directory) throws IOException {
+  void replacesARemovedJdkOnlyByOneOfTheSameFeatureVersion(@TempDir Path directory)
+      throws IOException {
     Path javaHome = Path.of(System.getProperty("java.home"));
     Path removedHome = directory.resolve("removed");
     Path otherBin = Files.createDirectories(directory.resolve("other/bin"));
@@ -21,7 +22,8 @@ class ChildJvmTest {
     Map<String, String> environment = Map.of("PATH", otherBin + ":" + directory);
 
     assertThat(ChildJvm.findLauncher(removedHome, environment)).isEqualTo(link);
-    assertThat(ChildJvm.findLauncher(javaHome, environment)).isEqualTo(javaHome.resolve("bin/java"));
+    assertThat(ChildJvm.findLauncher(javaHome, environment))
+        .isEqualTo(javaHome.resolve("bin/java"));
     assertThat(ChildJvm.findLauncher(removedHome, Map.of("PATH", otherBin.toString())))
         .isEqualTo(removedHome.resolve("bin/java"));
   }

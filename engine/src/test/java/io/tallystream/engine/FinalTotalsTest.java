@@ -310,15 +310,18 @@ class FinalTotalsTest {
     for (int reopenedPeriod : List.of(1, 2)) {
       JobTester tester = createTester(SUMS);
       String padding = "x".repeat(1000);
-      IntStream.range(0, 6000).forEach(index -> tester.addRecord(index + padding, 1 + index % 2, 100));
+      IntStream.range(0, 6000)
+          .forEach(index -> tester.addRecord(index + padding, 1 + index % 2, 100));
       tester.runBatch();
       Predicate<Row> hasAccount = row -> !row.getString(ACCOUNT).isEmpty();
       upgradeJob(tester, SUMS.finalizeWhen(hasAccount));
       IntStream.range(0, 3).forEach(unused -> tester.runBatch());
       assertThat(tester.getKeyCount()).isZero();
 
-      upgradeJob(tester, SUMS.finalizeWhen(hasAccount.and(row -> row.getLong(PERIOD) != reopenedPeriod)));
-      IntStream.range(0, 6000).forEach(index -> tester.addRecord(index + padding, 1 + index % 2, 5));
+      upgradeJob(
+          tester, SUMS.finalizeWhen(hasAccount.and(row -> row.getLong(PERIOD) != reopenedPeriod)));
+      IntStream.range(0, 6000)
+          .forEach(index -> tester.addRecord(index + padding, 1 + index % 2, 5));
 
       assertThat(tester.runBatch().getRejectReasons().size()).isEqualTo(6000);
     }

@@ -234,6 +234,31 @@ class LeaderFaultsTest {
     assertThat(fullCluster.ledger.getPublishedBatch()).isGreaterThan(5);
   }
 
+  @Test
+  void confirmsNoBatchToAWorkerWhoseCommitWasDiscarded() {
+    FakeCluster discarding = new FakeCluster(4, 1, 4, Map.of());
+    discarding.publishBatches(1);
+    discarding.ledger.lostRecordCount = 1;
+    discarding.planBatch(10);
+    discarding.waitForAlarm("control_totals");
+    FakeWorker worker = discarding.getWorker(3);
+    assertThat(worker.getPartitions()).isNotEmpty();
+    worker.dropsMessages = true;
+    discarding.waitUntil("a discard", () -> discarding.ledger.statuses.get(0).getGeneration() > 0);
+    discarding.ledger.lostRecordCount = 0;
+    discarding.waitUntilPublished();
+
+    worker.received.clear();
+    worker.dropsMessages = false;
+    discarding.waitUntil("the confirmation", () -> worker.lastPoll.getPublishedBatch() == 2);
+
+    assertThat(
+            worker.listReceived(Envelope::hasWorkerPoll, Envelope::getWorkerPoll).stream()
+                .takeWhile(poll -> !poll.hasAssignment()))
+        .isNotEmpty()
+        .allMatch(poll -> poll.getPublishedBatch() < 2);
+  }
+
   private static void setStateBytes(WorkerReport.Builder report, long byteCount) {
     for (int index = 0; index < report.getAttemptsCount(); index++) {
       report.setAttempts(index, report.getAttempts(index).toBuilder().setStateBytes(byteCount));

@@ -3,7 +3,9 @@ package io.tallystream.coordinator.leader.polling;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.scheduling.WarmStatePlanner;
 import io.tallystream.coordinator.leader.shards.RefusedSiteUnion;
+import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.IntervalSet.Interval;
@@ -11,6 +13,7 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Assignment;
+import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.Envelope;
@@ -184,7 +187,23 @@ public final class WorkerPoller {
         .setLeastAppliedBatch(state.launches.getLeastAppliedBatch())
         .setReplanCount(context.metadata.getReplanCount())
         .setIntentBatch(context.metadata.getIntentBatch())
-        .setPublishedBatch(state.publication.getPublishedBatch());
+        .setPublishedBatch(
+            worker.getReport().getAttemptsList().stream()
+                    .allMatch(progress -> isCurrentAttempt(worker, progress))
+                ? state.publication.getPublishedBatch()
+                : 0);
+  }
+
+  /**
+   * Any other attempt may have committed output that was discarded, and must store no checkpoint.
+   */
+  private boolean isCurrentAttempt(WorkerView worker, AttemptProgress progress) {
+    Attempt attempt = worker.attempts.get(progress.getPartition());
+    ShardView shard = state.shards.getShard(progress.getPartition());
+    return attempt != null
+        && attempt.getSpec().getAttempt() == progress.getAttempt()
+        && progress.getViewNumber() == shard.getViewNumber()
+        && progress.getGeneration() == shard.getStatus().getGeneration();
   }
 
   private void sendPolls(Collection<WorkerView> workers) {
