@@ -13,3 +13,25 @@ as released; the synced export has their other records.
 At first, all records followed the repeated commands, which [was a bug of its own](bug-hold-moves-invoiced-usage.md).
 
 `ForkIT.holdsBillingUntilTheExportIsSentAndStopsTheChangeFeed` fails without the fix. `ForkResolutionTest.acceptsButPlansNoInputUntilTheHoldEnds` adds a restart.
+
+## Usage between two commands
+
+Only the blocks before the first abandoned command were exempt, so after an upgrade, usage, a close and an adjustment, the closed period had 507 bytes instead of 500 and 7.
+The hold now has a stage for each abandoned command, with the blocks that followed it. A stage is planned once the job has its version, its close and as many loads of each table,
+and the next command waits for that. An operator who left out an upgrade would have moved invoiced usage behind the close, so such a close is refused.
+`ForkIT.billsUsageBetweenAbandonedCommandsInItsOriginalOrder` shows both.
+
+A stage names blocks, so it cannot order a record that must be sent again: one that the workers lack, or that shares a block with a conflict or a corrected reject.
+Its new block may also hold current input, and a plan takes whole blocks. `resolve-fork` then still says to postpone the close; that remains a known issue.
+
+## Full logs
+
+Input that was stored during the hold could fill the workers' logs, so that the export, which ends the hold, was refused. A reserve would not do, since an export can be as large as the logs.
+The hold now has two parts. `send` ends the hold on billing before the first record, which frees the logs, and the hold on the watermark and the expiry time after the last.
+A job with windows and no abandoned command gets only the second part; its open windows use state memory meanwhile.
+`ForkIT.sendsExportAfterOtherInputHasFilledTheLogs` and `ForkResolutionTest.billsInputUnderFixedWatermarkUntilTheHoldEnds` show it.
+
+## Gaps
+
+The id of a corrected reject was never sent again, so `audit gaps` listed it, and a sender that filled the gap was billed twice. The export now lists such ids, and `send` declares them empty.
+`ForkIT.leavesNoGapForCorrectedReject` shows it.

@@ -7,6 +7,6 @@ The export wrote blocks, not outcomes. `BlockExporter` now writes one row per un
 rejected as a conflict. Unequal copies, and records whose correction is known, go to `excluded-records.csv`. Corrected ids leave `abandoned-ids.csv`.
 
 The export reads the block logs two or three times instead of once, and keeps a hash in memory for each id that occurs more than once.
-A sender that resends a corrected record although its id is not listed is still billed for both.
+A sender that resends a corrected record although its id is not listed is billed for both, unless `records.csv`, which declares that id empty, was sent first.
 
 `BlockExporterTest` covers each case.

@@ -6,7 +6,7 @@ The hold put every record behind a repeated period close, so usage that an invoi
 audit trail lists before the first abandoned upgrade or load, and `resolve-fork` waits until they are planned.
 
 That is exact only if the workers have those blocks, none is superseded, and no usage lies between two abandoned commands. The command asks the leader for the ids
-that preceded the last close, and otherwise says to close after the send. The abandoned adjustments then join the period's own totals; that case remains open.
+that preceded the last close, and otherwise says to close after the send. The abandoned adjustments then join the period's own totals; [bug 49](bug-049-billing-before-repeated-commands.md) says what is left of that case.
 
 A block with a rejected conflict is superseded, so that the conflict cannot take its original's id, and its reject was gone. Such records now also go to
 `conflicts.csv`, which `send` sends after `records.csv` once the leader has all of their ids. A conflict whose unpublished original was corrected stays only in

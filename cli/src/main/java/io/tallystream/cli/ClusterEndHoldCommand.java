@@ -5,6 +5,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code tally cluster end-hold}. */
@@ -16,9 +17,15 @@ final class ClusterEndHoldCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
   @Mixin private DirectoryOption directoryOption;
 
+  @Option(
+      names = "--keep-windows-open",
+      description =
+          "Bill all input, but close no window and expire no key until the export is sent.")
+  private boolean keepWindowsOpen;
+
   @Override
   public Integer call() {
-    new ClusterRecovery(directoryOption.openCluster().getConfig()).endHold();
+    new ClusterRecovery(directoryOption.openCluster().getConfig()).endHold(keepWindowsOpen);
     command.commandLine().getErr().println("Billing is not held.");
     return ExitCode.SUCCESS;
   }

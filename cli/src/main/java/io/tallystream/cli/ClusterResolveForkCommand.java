@@ -58,9 +58,17 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
     recovery.resolveFork(fork.historyNumber(), resolution);
     progress.println("The fork is resolved. Send the exported records; each id is billed once.");
     boolean canRepeatCloses = waitForEarlierUsage(config, summary, progress);
-    if (resolution.hasHold()) {
+    if (!summary.abandonedCommands().isEmpty()) {
       progress.printf(
-          "Billing is held. Repeat the abandoned commands%s, have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold. Pause other input until then, because it uses the log space that the export needs.%n",
+          "The audit trail lists these abandoned commands, to be repeated in this order: %s.%n",
+          String.join("; ", summary.abandonedCommands()));
+    }
+    if (resolution.getHold().getPlansAllInput()) {
+      progress.println(
+          "Windows are held open. Have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold.");
+    } else if (resolution.hasHold()) {
+      progress.printf(
+          "Billing is held. Repeat the abandoned commands%s, have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold.%n",
           canRepeatCloses ? "" : " except period closes");
     }
     if (!canRepeatCloses) {
@@ -77,7 +85,7 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
       ClusterConfig config, RecordExporter.Summary summary, PrintWriter progress) {
     AcceptedIds acceptedIds = new AcceptedIds(config, null);
     try {
-      if (summary.resolution().getHold().getExemptBlocksCount() > 0) {
+      if (summary.resolution().getHold().getStagesCount() > 0) {
         waitUntilPlanned(
             acceptedIds,
             summary.exemptRuns(),

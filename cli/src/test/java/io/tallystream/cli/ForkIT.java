@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -245,9 +247,102 @@ class ForkIT {
     }
   }
 
+  @Test
+  void billsUsageBetweenAbandonedCommandsInItsOriginalOrder() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      Path cycleDays =
+          Files.writeString(directory.resolve("days.csv"), "subscriber_id,cycle_day\n200,15\n");
+      runTally("job", "load", "cycle_days", cycleDays, "-d", cluster.directory).requireSuccess();
+      cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,500,0\n");
+      waitForRows(cluster, "/v1/totals", 1);
+      Object[] closeCommand = {"period", "close", "2024-03-15", "-d", cluster.directory};
+      runTally(closeCommand).requireSuccess();
+      cluster.postCsvRows("worker-0", "1,1,1,200,2024-03-21T00:00:00Z,7,0\n");
+      waitForRows(cluster, "/v1/totals", 2);
+
+      String instructions = restoreAndResolveFork(cluster);
+      String refusal = runTally(closeCommand).errors();
+      runTally("job", "load", "cycle_days", cycleDays, "-d", cluster.directory).requireSuccess();
+      runTally(closeCommand).requireSuccess();
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/totals", 2))
+          .allMatch(row -> row.toString().contains("2024-03-15"))
+          .filteredOn(row -> row.path("adjustment_batch").asLong() == 0)
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactly(500L);
+      assertThat(instructions)
+          .contains("job load cycle_days; period close 2024-03-15")
+          .doesNotContain("Do not repeat a period close");
+      assertThat(refusal).contains("would become an adjustment");
+    }
+  }
+
+  @Test
+  void sendsExportAfterOtherInputHasFilledTheLogs() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster, "max_log_bytes=100000");
+      runTally("period", "close", "2024-02-01", "-d", cluster.directory).requireSuccess();
+      cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,500,0\n");
+      waitForRows(cluster, "/v1/totals", 1);
+      restoreAndResolveFork(cluster);
+      String body =
+          IntStream.range(0, 2_000)
+              .mapToObj(index -> "2,1,%d,201,2024-03-20T00:00:00Z,%1$d,0\n".formatted(index))
+              .collect(Collectors.joining("", ClusterFixture.CSV_HEADER, ""));
+      for (String worker : List.of("worker-0", "worker-1")) {
+        ClusterFixture.waitUpToTimeout()
+            .untilAsserted(
+                () ->
+                    assertThat(cluster.postRecords(worker, "text/csv", body).body())
+                        .contains("full"));
+      }
+
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/totals", 2))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(500L, 1_999_000L);
+    }
+  }
+
+  @Test
+  void leavesNoGapForCorrectedReject() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      cluster.postCsvRows(
+          "worker-0",
+          """
+          1,1,0,200,2024-03-20T00:00:00Z,1,0
+          1,1,1,201,1970-03-20T00:00:00Z,20,0
+          1,1,2,202,2024-03-20T00:00:00Z,300,0
+          """);
+      waitForRows(cluster, "/v1/rejects", 1);
+      Path rejects = directory.resolve("rejects.csv");
+      runTally("ledger", "rejects", "--output", rejects, "-d", cluster.directory).requireSuccess();
+      Files.writeString(rejects, Files.readString(rejects).replace("1970-", "2024-"));
+      cluster.sendFile(rejects).requireSuccess();
+      waitForRows(cluster, "/v1/totals", 3);
+
+      restoreAndResolveFork(cluster);
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/totals", 3))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(1L, 20L, 300L);
+      ClusterFixture.waitUpToTimeout()
+          .untilAsserted(
+              () -> assertThat(cluster.getPath("ledger-0", "/v1/audit/gaps").body()).isEmpty());
+    }
+  }
+
   private static void startAfterBackup(ClusterFixture cluster) throws Exception {
-    cluster.createCluster(
-        "--workers", 2, "--job", "period-totals", "--set", "checkpoint_interval_millis=3600000");
+    startAfterBackup(cluster, "checkpoint_interval_millis=3600000");
+  }
+
+  private static void startAfterBackup(ClusterFixture cluster, String setting) throws Exception {
+    cluster.createCluster("--workers", 2, "--job", "period-totals", "--set", setting);
     cluster.runClusterCommand("stop").requireSuccess();
     runShell(cluster, "cp -a data night");
     cluster.runClusterCommand("start").requireSuccess();

@@ -37,18 +37,15 @@ final class AbandonedBatches {
   private final IntervalSet listedBatches = new IntervalSet();
   private final Set<Optional<JobChanges>> jobChanges = new HashSet<>();
   private final NavigableMap<Long, RecordIdSet> idsByJobVersion = new TreeMap<>();
-  private final RecordIdSet idsBeforeJobChanges = new RecordIdSet();
+  private final AbandonedStages stages;
   private final Metadata metadata;
-
-  /** Every batch up to this one is known to have used the job and the tables of the log. */
-  private long lastUnchangedBatch;
 
   private long lastBatch;
   private long rejectCount;
 
   AbandonedBatches(Schema rejectSchema, Metadata metadata) {
     this.metadata = metadata;
-    lastUnchangedBatch = metadata.getIntentBatch();
+    stages = new AbandonedStages(metadata);
     this.rejectSchema = rejectSchema;
   }
 
@@ -111,14 +108,13 @@ final class AbandonedBatches {
         .map(number -> BillingHold.newBuilder().setUntilJobVersionNumber(number).build());
   }
 
-  /** Returns whether a batch accepted this id before the first abandoned upgrade or table load. */
-  boolean precedesJobChanges(StreamKey stream, long sequence) {
-    return idsBeforeJobChanges.containsId(stream, sequence);
+  AbandonedStages getStages() {
+    return stages;
   }
 
   /**
-   * Returns the runs that were accepted before the last abandoned upgrade or period close, or
-   * nothing if the audit trails do not determine them.
+   * Returns the runs that were accepted before the last abandoned upgrade or period close and that
+   * no block of their stage has, or nothing if the audit trails do not determine them.
    */
   Optional<Columns> findRunsBeforeLastUpgrade() {
     Optional<Long> lastNumber = findLastUpgradeNumber();
@@ -131,6 +127,7 @@ final class AbandonedBatches {
         .headMap(lastNumber.orElse(0L))
         .values()
         .forEach(versionIds -> earlierIds.addRuns(versionIds.listRuns()));
+    earlierIds.removeRuns(stages.listStoredRuns());
     return Optional.of(earlierIds.listRuns());
   }
 
@@ -160,8 +157,11 @@ final class AbandonedBatches {
     return listedBatches.listAbsent(loggedBatch + 1, Math.max(loggedBatch, lastBatch) + 1);
   }
 
-  /** Removes the ids that senders must not resend, because a correction has replaced the record. */
-  void removeCorrectedIds(BiPredicate<StreamKey, Long> isCorrected) {
+  /**
+   * Removes and returns the ids that senders must not resend, because a correction has replaced the
+   * record.
+   */
+  RecordIdSet removeCorrectedIds(BiPredicate<StreamKey, Long> isCorrected) {
     // A correction may be corrected in turn, so no id is removed until all are tested.
     RecordIdSet correctedIds = new RecordIdSet();
     rejectedIds.visitIds(
@@ -172,18 +172,14 @@ final class AbandonedBatches {
         });
     correctedIds.visitIds(ids::removeId);
     idsByJobVersion.values().forEach(versionIds -> correctedIds.visitIds(versionIds::removeId));
+    return correctedIds;
   }
 
   private void classifyRuns(long batch, JobChanges changes, Columns runs) {
     idsByJobVersion
         .computeIfAbsent(changes.getVersionNumber(), absent -> new RecordIdSet())
         .addRuns(runs);
-    if (batch == lastUnchangedBatch + 1
-        && changes.getTableLoadBatch() == 0
-        && changes.getVersionNumber() <= metadata.getJobRegistry().getVersion().getNumber()) {
-      lastUnchangedBatch = batch;
-      idsBeforeJobChanges.addRuns(runs);
-    }
+    stages.addBatch(batch, changes, runs);
   }
 
   private void addRejects(Columns rejects) {

@@ -48,8 +48,7 @@ final class BlockExporter {
   private final RecordIdSet writtenRepeatedIds = new RecordIdSet();
   private final Map<StreamKey, Long2LongMap> candidatesByStream = new HashMap<>();
   private final SegmentBlocks supersededBlocks = new SegmentBlocks();
-  private final SegmentBlocks exemptBlocks = new SegmentBlocks();
-  private final RecordIdSet exemptIds = new RecordIdSet();
+  private final RecordIdSet correctedIds = new RecordIdSet();
   private long conflictCount;
   private long recordCount;
   private long excludedCount;
@@ -82,14 +81,9 @@ final class BlockExporter {
     return conflictCount;
   }
 
-  /** Returns the blocks whose records all preceded every abandoned job change. */
-  List<BlockInterval> listExemptBlocks() {
-    return exemptBlocks.listBlocks();
-  }
-
-  /** Returns the ids of the records in {@link #listExemptBlocks}. */
-  Columns listExemptRuns() {
-    return exemptIds.listRuns();
+  /** Returns the ids of the stored records that a correction has replaced. */
+  Columns listCorrectedRuns() {
+    return correctedIds.listRuns();
   }
 
   /**
@@ -212,6 +206,7 @@ final class BlockExporter {
       }
       if (reason.isEmpty() && isCorrected(stream, sequence)) {
         reason = CORRECTED_REASON;
+        correctedIds.addIds(stream, sequence, 1);
       }
       if (reason.isEmpty()) {
         records.appendRow(rows, row);
@@ -233,25 +228,9 @@ final class BlockExporter {
     if (isSuperseded) {
       supersededBlocks.addBlocks(location);
       writeConflicts(excluded, conflictWriter);
-    } else if (!reusesUnpublishedId && precedesJobChanges(rows)) {
-      exemptBlocks.addBlocks(location);
-      for (int row = 0; row < rows.getRowCount(); row++) {
-        exemptIds.addIds(
-            StreamKey.fromRow(rows, row), rows.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
-      }
+    } else if (!reusesUnpublishedId) {
+      abandoned.getStages().addBlock(location, block, published);
     }
-  }
-
-  private boolean precedesJobChanges(Columns rows) {
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      StreamKey stream = StreamKey.fromRow(rows, row);
-      long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
-      if (!abandoned.precedesJobChanges(stream, sequence)
-          && !published.containsId(stream, sequence)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Writes the rows of {@code excluded} that reuse an id and have no correction. */

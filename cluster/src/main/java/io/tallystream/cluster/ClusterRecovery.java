@@ -149,9 +149,9 @@ public final class ClusterRecovery {
     }
   }
 
-  /** Returns once billing is not held. */
-  public void endHold() {
-    if (!Polling.waitUntil(REPORT_TIMEOUT, history::requestHoldEnd)) {
+  /** Returns once billing is not held, nor event time unless {@code keepsWindowsOpen}. */
+  public void endHold(boolean keepsWindowsOpen) {
+    if (!Polling.waitUntil(REPORT_TIMEOUT, () -> history.requestHoldEnd(keepsWindowsOpen))) {
       throw new ClusterException(
           "no leader confirmed the end of the hold within %d s"
               .formatted(REPORT_TIMEOUT.toSeconds()));

@@ -30,8 +30,9 @@ public final class HistoryClient {
   }
 
   /** Asks the leader to end a resolution's hold, and returns whether billing is no longer held. */
-  public boolean requestHoldEnd() {
-    return client.startUploads(coordinators, "/v1/history/hold-end", "{}").stream()
+  public boolean requestHoldEnd(boolean keepsWindowsOpen) {
+    String path = keepsWindowsOpen ? "/v1/history/billing-resumption" : "/v1/history/hold-end";
+    return client.startUploads(coordinators, path, "{}").stream()
         .flatMap(upload -> upload.join().stream())
         .anyMatch(NodeHttpClient.Response::isOk);
   }

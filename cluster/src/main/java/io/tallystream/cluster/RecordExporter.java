@@ -53,6 +53,7 @@ public final class RecordExporter {
   public static final String IDS_FILE = "abandoned-ids.csv";
   public static final String EXCLUDED_FILE = "excluded-records.csv";
   public static final String CONFLICTS_FILE = "conflicts.csv";
+  public static final String CORRECTED_IDS_FILE = "corrected-ids.csv";
 
   /**
    * What was written.
@@ -66,7 +67,8 @@ public final class RecordExporter {
    * @param resolution the hold and the superseded blocks with which to resolve the fork
    * @param exemptRuns the ids of the records that a hold does not delay
    * @param runsBeforeLastUpgrade the ids that preceded the last abandoned upgrade or period close,
-   *     if they are known
+   *     and that the hold cannot plan before it, if they are known
+   * @param abandonedCommands describes the commands that the audit trails list, oldest first
    */
   public record Summary(
       long publishedBatch,
@@ -79,7 +81,8 @@ public final class RecordExporter {
       List<IntervalSet.Interval> unlistedBatches,
       ForkResolution resolution,
       Columns exemptRuns,
-      Optional<Columns> runsBeforeLastUpgrade) {}
+      Optional<Columns> runsBeforeLastUpgrade,
+      List<String> abandonedCommands) {}
 
   private final ClusterConfig config;
   private final JobSchemas schemas;
@@ -141,15 +144,16 @@ public final class RecordExporter {
     OwnerOnlyFiles.createDirectories(outputDirectory);
     long publishedBatch = readAuditTrails(outputDirectory);
     BlockExporter blocks = exportBlocks(publishedBatch, outputDirectory);
-    abandoned.removeCorrectedIds(blocks::isCorrected);
-    try (OutputStream file = Files.newOutputStream(outputDirectory.resolve(IDS_FILE))) {
-      RowWriter ids = TextFormat.CSV.openWriter(file, AuditSchemas.RUNS);
-      ids.writeRows(abandoned.getIds().listRuns());
-      ids.flush();
-    }
+    RecordIdSet correctedIds = abandoned.removeCorrectedIds(blocks::isCorrected);
+    correctedIds.addRuns(blocks.listCorrectedRuns());
+    writeIds(outputDirectory.resolve(IDS_FILE), abandoned.getIds());
     List<String> names =
         new ArrayList<>(
             List.of(RECORDS_FILE, EXCLUDED_FILE, CONFLICTS_FILE, REJECTS_FILE, IDS_FILE, "."));
+    if (!correctedIds.isEmpty()) {
+      writeIds(outputDirectory.resolve(CORRECTED_IDS_FILE), correctedIds);
+      names.add(0, CORRECTED_IDS_FILE);
+    }
     if (blocks.getConflictCount() == 0) {
       Files.delete(outputDirectory.resolve(CONFLICTS_FILE));
       names.remove(CONFLICTS_FILE);
@@ -162,14 +166,7 @@ public final class RecordExporter {
     readAbandonedUpdates().forEach(abandoned::addUpdate);
     ForkResolution.Builder resolution =
         ForkResolution.newBuilder().addAllSupersededBlocks(blocks.listSupersededBlocks());
-    // Current input would close the windows of the exported records.
-    (hasWindows
-            ? Optional.of(BillingHold.getDefaultInstance())
-            : abandoned
-                .findHold()
-                .map(
-                    hold -> hold.toBuilder().addAllExemptBlocks(blocks.listExemptBlocks()).build()))
-        .ifPresent(resolution::setHold);
+    findHold().ifPresent(resolution::setHold);
     return new Summary(
         publishedBatch,
         Optional.of(publishedBatch)
@@ -182,8 +179,30 @@ public final class RecordExporter {
         abandoned.getIds().countIds(),
         abandoned.listUnlistedBatches(metadata.getIntentBatch()),
         resolution.build(),
-        blocks.listExemptRuns(),
-        abandoned.findRunsBeforeLastUpgrade());
+        abandoned.getStages().listFirstStageRuns(),
+        abandoned.findRunsBeforeLastUpgrade(),
+        abandoned.getStages().listCommands());
+  }
+
+  private Optional<BillingHold.Builder> findHold() {
+    Optional<BillingHold.Builder> hold =
+        abandoned
+            .findHold()
+            .map(found -> found.toBuilder().addAllStages(abandoned.getStages().listStages()));
+    // Current input would close the windows of the exported records.
+    return hasWindows
+        ? Optional.of(
+            hold.orElseGet(() -> BillingHold.newBuilder().setPlansAllInput(true))
+                .setHoldsEventTime(true))
+        : hold;
+  }
+
+  private static void writeIds(Path path, RecordIdSet ids) throws IOException {
+    try (OutputStream file = Files.newOutputStream(path)) {
+      RowWriter writer = TextFormat.CSV.openWriter(file, AuditSchemas.RUNS);
+      writer.writeRows(ids.listRuns());
+      writer.flush();
+    }
   }
 
   private static Metadata readMetadata(ClusterConfig config, Optional<HistoryStatus> leaderHistory)

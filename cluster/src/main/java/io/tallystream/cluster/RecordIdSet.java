@@ -62,6 +62,15 @@ final class RecordIdSet {
     }
   }
 
+  /** Removes rows of {@link AuditSchemas#RUNS}. */
+  void removeRuns(Columns runs) {
+    for (int row = 0; row < runs.getRowCount(); row++) {
+      long start = runs.getLong(SEQUENCE_FIELD, row) - 1;
+      getIntervals(StreamKey.fromRow(runs, row))
+          .removeInterval(start, start + runs.getLong(3, row));
+    }
+  }
+
   void visitIds(ObjLongConsumer<StreamKey> visitor) {
     intervalsByStream.forEach(
         (stream, intervals) ->

@@ -260,7 +260,12 @@ public final class Coordinator implements MetadataLog.StateMachine {
    * held.
    */
   public boolean endHold() {
-    return getLeader().map(Leader::endHold).orElse(false);
+    return getLeader().map(current -> current.endHold(/* keepsWindowsOpen= */ false)).orElse(false);
+  }
+
+  /** Like {@link #endHold}, but the watermark and the expiry time stay fixed. */
+  public boolean resumeBilling() {
+    return getLeader().map(current -> current.endHold(/* keepsWindowsOpen= */ true)).orElse(false);
   }
 
   /** See {@link MetadataLog#resumeWithout}. */

@@ -28,6 +28,8 @@ public final class HistoryMarks {
     return JobChanges.newBuilder()
         .setVersionNumber(header.getJobVersion().getNumber())
         .setTableLoadBatch(loadsTable ? header.getBatch() : 0)
+        .addAllCompletedTableNames(JobCommands.listCompletedTableNames(header.getCommandsList()))
+        .setClosedThrough(JobCommands.getClosedThrough(header.getJobVersion()))
         .build();
   }
 

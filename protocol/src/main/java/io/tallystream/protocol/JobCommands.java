@@ -3,6 +3,7 @@ package io.tallystream.protocol;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.runtime.Checksums;
 import java.util.HexFormat;
@@ -27,6 +28,9 @@ public final class JobCommands {
 
   /** The path at which a worker serves its partitions of a lookup table. */
   public static final String LOOKUP_TABLE_PATH = "/v1/lookup-table";
+
+  /** The option of the job {@code period-totals} that a period close sets. */
+  private static final String CLOSED_THROUGH = "closed_through";
 
   private JobCommands() {}
 
@@ -66,6 +70,29 @@ public final class JobCommands {
         .filter(chunk -> chunk.getAbortedLoadId().isEmpty())
         .map(LookupChunk::getTableName)
         .toList();
+  }
+
+  /** Returns the table of each load that {@code commands} complete. */
+  public static List<String> listCompletedTableNames(List<ControlCommand> commands) {
+    return commands.stream()
+        .filter(command -> command.getType().equals(LOOKUP_TABLE))
+        .map(JobCommands::parseLookupChunk)
+        .filter(LookupChunk::getLast)
+        .map(LookupChunk::getTableName)
+        .toList();
+  }
+
+  public static boolean closesPeriod(ControlCommand command) {
+    return command.getType().equals(UPGRADE) && parseUpgrade(command).getClosesPeriod();
+  }
+
+  /** Returns the ISO date of the latest period close, or the empty string. */
+  public static String getClosedThrough(JobVersion version) {
+    return version.getParametersList().stream()
+        .filter(parameter -> parameter.getName().equals(CLOSED_THROUGH))
+        .map(JobVersion.Parameter::getValue)
+        .findFirst()
+        .orElse("");
   }
 
   public static JobUpgrade parseUpgrade(ControlCommand command) {

@@ -6,6 +6,7 @@ import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.simulation.cluster.ClusterShape;
@@ -173,6 +174,43 @@ class ForkResolutionTest {
         .isEqualTo(plannedBatch);
     leader.runOnCoordinator(Coordinator::endHold);
     assertBilled(acknowledgedCount);
+  }
+
+  @SeededTest
+  void billsInputUnderFixedWatermarkUntilTheHoldEnds(long seed) {
+    startCluster(seed, 3_600_000);
+    produceRecords();
+    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
+    produceRecords();
+    restoreDisks(backup);
+    waitForFork()
+        .runOnCoordinator(
+            role ->
+                role.resolveFork(
+                    0,
+                    ForkResolution.newBuilder().setHold(BillingHold.getDefaultInstance()).build()));
+    produceRecords();
+    BatchHeader before = getLastHeader();
+
+    cluster.findLeader().orElseThrow().node().runOnCoordinator(Coordinator::resumeBilling);
+    produceRecords();
+
+    assertThat(getLastHeader().getBatch()).isGreaterThan(before.getBatch());
+    assertThat(getLastHeader().getWatermarkMillis()).isEqualTo(before.getWatermarkMillis());
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis())
+        .isEqualTo(before.getTimes().getExpiryTimeMillis());
+    cluster.findLeader().orElseThrow().node().runOnCoordinator(Coordinator::endHold);
+    int acknowledgedCount = produceRecords();
+    assertThat(getLastHeader().getWatermarkMillis()).isGreaterThan(before.getWatermarkMillis());
+    assertBilled(acknowledgedCount);
+  }
+
+  private BatchHeader getLastHeader() {
+    return cluster
+        .findLeader()
+        .orElseThrow()
+        .node()
+        .callCoordinator(role -> role.getMetadata().getLastHeader());
   }
 
   /** Returns one coordinator's disk of the abandoned history. */

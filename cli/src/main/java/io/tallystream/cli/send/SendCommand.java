@@ -131,7 +131,7 @@ public final class SendCommand implements Callable<Integer> {
       } else {
         duplicateCount = sendFile(file, config, pipeline, spool);
         if (!keepHold && RecordExporter.isRecordsFile(file)) {
-          endHold(config);
+          endHold(config, /* keepsWindowsOpen= */ false);
         }
       }
       printResult(
@@ -226,8 +226,16 @@ public final class SendCommand implements Callable<Integer> {
                 .formatted(path, missingCount, RecordExporter.RECORDS_FILE));
       }
     }
+    if (!keepHold && RecordExporter.isRecordsFile(path)) {
+      // Only billing frees the log space that the export needs.
+      endHold(config, /* keepsWindowsOpen= */ true);
+    }
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
+      if (RecordExporter.isRecordsFile(path)) {
+        sender.sendEmptyIds(
+            CorrectedIdsFile.readIds(path.resolveSibling(RecordExporter.CORRECTED_IDS_FILE)));
+      }
       AssignedIds ids =
           hash == null
               ? AssignedIds.NONE
@@ -270,15 +278,17 @@ public final class SendCommand implements Callable<Integer> {
             .formatted(timeout.toSeconds()));
   }
 
-  /** The records are acknowledged, so a failure here is not the command's. */
-  private void endHold(ClusterConfig config) {
+  /** A sender need not have the administrator's credential, so a failure is only reported. */
+  private void endHold(ClusterConfig config, boolean keepsWindowsOpen) {
     try {
-      new ClusterRecovery(config).endHold();
+      new ClusterRecovery(config).endHold(keepsWindowsOpen);
     } catch (ClusterException | ConfigurationException failure) {
       command
           .commandLine()
           .getErr()
-          .printf("If billing is held, run `tally cluster end-hold`: %s%n", failure.getMessage());
+          .printf(
+              "If billing is held, run `tally cluster end-hold%s`: %s%n",
+              keepsWindowsOpen ? " --keep-windows-open" : "", failure.getMessage());
     }
   }
 

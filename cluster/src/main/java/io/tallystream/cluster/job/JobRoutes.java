@@ -8,6 +8,7 @@ import io.tallystream.cluster.node.LeaderHandlers;
 import io.tallystream.cluster.node.NodeContext;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.leader.state.JobAlarms;
+import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.JobRegistry;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
@@ -163,6 +164,11 @@ public final class JobRoutes {
       responder.sendResponse(createResult(OptionalLong.of(JobCommands.REFUSED_BATCH)));
     } else if (jobStall.isPresent() && !JobCommands.canReplan(command)) {
       responder.sendResponse(createStallRefusal(jobStall.get()));
+    } else if (new HoldView(coordinator.getMetadata()).closesPeriodOfHeldBlocks(command)) {
+      responder.sendResponse(
+          HttpResponse.createError(
+              409,
+              "nothing was changed, because usage that preceded this close is held since the fork was resolved, and would become an adjustment. First repeat the earlier commands that resolve-fork listed, or send its export"));
     } else {
       ByteSlice jar = getJar(version);
       List<LookupTableState> loadedTables =

@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * A coordinator's routes for comparing histories, resolving a fork and resuming without a member.
@@ -56,17 +57,8 @@ final class HistoryRoutes {
                     400, "number=%s is not a history number".formatted(number)));
           }
         });
-    addRoute(
-        context,
-        "PUT",
-        "/v1/history/hold-end",
-        Access.ADMIN,
-        (request, responder) ->
-            responder.sendResponse(
-                coordinator.endHold()
-                    ? createResponse(Map.of())
-                    : HttpResponse.createUnavailable(
-                        "this coordinator is not a leader that has ended the hold")));
+    addHoldRoute(context, "/v1/history/hold-end", coordinator::endHold);
+    addHoldRoute(context, "/v1/history/billing-resumption", coordinator::resumeBilling);
     addRoute(
         context,
         "PUT",
@@ -78,6 +70,20 @@ final class HistoryRoutes {
                     .resumeWithout(List.of(request.getPathParameter("names").split(",", -1)))
                     .map(refusal -> HttpResponse.createError(400, refusal))
                     .orElseGet(() -> createResponse(Map.of()))));
+  }
+
+  private static void addHoldRoute(NodeContext context, String path, BooleanSupplier endHold) {
+    addRoute(
+        context,
+        "PUT",
+        path,
+        Access.ADMIN,
+        (request, responder) ->
+            responder.sendResponse(
+                endHold.getAsBoolean()
+                    ? createResponse(Map.of())
+                    : HttpResponse.createUnavailable(
+                        "this coordinator is not a leader that has ended the hold")));
   }
 
   private static HttpResponse resolveFork(

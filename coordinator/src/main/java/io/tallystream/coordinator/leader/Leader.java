@@ -234,8 +234,8 @@ public final class Leader {
     return forks.isForked();
   }
 
-  public boolean endHold() {
-    return new ForkResolver(context, state.shards, forks).endHold();
+  public boolean endHold(boolean keepsWindowsOpen) {
+    return new ForkResolver(context, state.shards, forks).endHold(keepsWindowsOpen);
   }
 
   public void resolveFork(int historyNumber, ForkResolution request) {

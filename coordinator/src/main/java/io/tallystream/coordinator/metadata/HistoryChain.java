@@ -1,6 +1,9 @@
 package io.tallystream.coordinator.metadata;
 
+import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BillingHold;
+import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.History;
@@ -95,6 +98,27 @@ public final class HistoryChain {
     if (historyNumber == resolution.getHistoryNumber()) {
       resolution = resolution.toBuilder().clearHold().build();
     }
+  }
+
+  void resumeBilling(int historyNumber) {
+    if (historyNumber == resolution.getHistoryNumber() && resolution.hasHold()) {
+      replaceHold(BillingHold.newBuilder().setPlansAllInput(true).setHoldsEventTime(true));
+    }
+  }
+
+  /** Counts the loads that the accepted {@code commands} complete during a hold. */
+  void countLoads(List<ControlCommand> commands) {
+    if (resolution.getHold().getStagesCount() > 0) {
+      BillingHold.Builder hold = resolution.getHold().toBuilder();
+      for (String name : JobCommands.listCompletedTableNames(commands)) {
+        hold.putLoadCountsByTable(name, hold.getLoadCountsByTableOrDefault(name, 0) + 1);
+      }
+      replaceHold(hold);
+    }
+  }
+
+  private void replaceHold(BillingHold.Builder hold) {
+    resolution = resolution.toBuilder().setHold(hold).build();
   }
 
   void applyEvidence(ForkEvidence next) {

@@ -41,13 +41,6 @@ public record HistoryView(Metadata metadata) {
         .build();
   }
 
-  /** Returns whether the latest resolution still keeps input from being planned. */
-  public boolean isBillingHeld() {
-    long untilNumber = getResolution().getHold().getUntilJobVersionNumber();
-    return getResolution().hasHold()
-        && (untilNumber == 0 || metadata.getJobRegistry().getVersion().getNumber() < untilNumber);
-  }
-
   /** Returns whether {@code mark} was taken before the latest fork was resolved. */
   public boolean precedesResolution(HistoryMark mark) {
     return mark.getHistoryNumber() < getResolution().getHistoryNumber();

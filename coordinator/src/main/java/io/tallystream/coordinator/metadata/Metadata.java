@@ -147,6 +147,7 @@ public final class Metadata {
       case SHARD_HOLDER -> ledgerView = LedgerViews.mergeHolder(ledgerView, entry.getShardHolder());
       case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());
       case HOLD_END -> history.endHold(entry.getHoldEnd());
+      case BILLING_RESUMPTION -> history.resumeBilling(entry.getBillingResumption());
 
       case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
@@ -449,6 +450,7 @@ public final class Metadata {
     }
     watermarkMillis.ifPresent(header::setWatermarkMillis);
     allocation.getCommandsList().forEach(command -> planCommand(command, header));
+    history.countLoads(header.getCommandsList());
     jobRegistry.completeHeader(header);
 
     retainPlan(

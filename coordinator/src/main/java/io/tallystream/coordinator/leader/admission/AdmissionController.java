@@ -5,7 +5,7 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.Timeouts;
@@ -225,7 +225,7 @@ public final class AdmissionController {
       lastActivityMillis = nowMillis;
     }
     return !state.publication.hasFencedAll()
-        || new HistoryView(metadata).isBillingHeld()
+        || new HoldView(metadata).isBillingHeld()
         || !state.isLedgerCaughtUp(context.getMonotonicMillis())
         || (context.alarms.findJobAlarm().isPresent()
             && state.publication.hasJobFailure(state.publication.getPublishedBatch() + 1))

@@ -4,6 +4,7 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkEvidence;
@@ -131,9 +132,14 @@ public final class ForkDetector {
     }
     logEvidenceIfChanged();
     verifier.updateAlarm(isForked());
-    if (history.isBillingHeld()) {
+    HoldView hold = new HoldView(context.metadata);
+    if (hold.isEventTimeHeld()) {
       context.alarms.raiseAlarm(
-          BILLING_HELD, "", "Since the fork was resolved, records are stored but not billed.");
+          BILLING_HELD,
+          "",
+          hold.isBillingHeld()
+              ? "Since the fork was resolved, new records are stored but not billed, and a command waits for the records that preceded it."
+              : "Since the fork was resolved, no window closes and no key expires.");
     } else {
       context.alarms.clearAlarm(BILLING_HELD, "");
     }

@@ -3,7 +3,7 @@ package io.tallystream.coordinator.leader.history;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.ShardView;
-import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.IntervalSet;
@@ -46,14 +46,22 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
             .toList());
   }
 
-  /** Proposes the end of the hold, and returns whether it has already ended. */
-  public boolean endHold() {
-    HistoryView history = forks.getComparison().history();
-    if (!history.isBillingHeld()) {
+  /**
+   * Proposes the end of the hold, and returns whether it has already ended.
+   *
+   * @param keepsWindowsOpen whether the watermark and the expiry time stay fixed
+   */
+  public boolean endHold(boolean keepsWindowsOpen) {
+    HoldView hold = new HoldView(context.metadata);
+    if (!(keepsWindowsOpen ? hold.isBillingHeld() : hold.isEventTimeHeld())) {
       return true;
     }
+    int historyNumber = context.metadata.getHistory().getResolution().getHistoryNumber();
+    MetadataEntry.Builder entry = MetadataEntry.newBuilder();
     context.appendEntry(
-        MetadataEntry.newBuilder().setHoldEnd(history.getResolution().getHistoryNumber()),
+        keepsWindowsOpen
+            ? entry.setBillingResumption(historyNumber)
+            : entry.setHoldEnd(historyNumber),
         () -> {});
     return false;
   }
@@ -83,8 +91,9 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
       }
     }
     ForkResolution.Builder resolution = request.toBuilder();
-    if (forks.getComparison().history().isBillingHeld()) {
-      resolution.setHold(BillingHold.getDefaultInstance());
+    HoldView earlierHold = new HoldView(context.metadata);
+    if (earlierHold.isEventTimeHeld()) {
+      resolution.setHold(BillingHold.newBuilder().addAllStages(request.getHold().getStagesList()));
     }
     // Applying the entry ends this epoch.
     context.appendEntryAtFork(

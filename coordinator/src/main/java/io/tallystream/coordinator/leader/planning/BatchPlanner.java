@@ -131,7 +131,10 @@ public final class BatchPlanner {
         new BlockSelector(state, context.metadata).selectBlocks(maxRecordCount, limits.byteCount());
     admission.recordSelection(selection.capped());
     VerdictQueue.Selection verdicts = verifier.selectVerdicts();
-    BatchAllocation.Builder started = timePlanner.startAllocation(commands.listNextCommands());
+    BatchAllocation.Builder started =
+        timePlanner.startAllocation(
+            new HeldCommandFilter(state, context.metadata)
+                .filterCommands(commands.listNextCommands()));
     if (timePlanner.defersRanges(selection.ranges(), started.getTimes())) {
       selection = new BlockSelector.Selection(List.of(), /* capped= */ false);
     }

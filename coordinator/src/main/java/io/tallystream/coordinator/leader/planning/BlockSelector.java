@@ -8,7 +8,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.RunCollector.PendingBlock;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.SegmentBlocks;
 import io.tallystream.protocol.IntervalSet;
@@ -123,12 +123,12 @@ record BlockSelector(ClusterState state, Metadata metadata) {
   }
 
   private void removeHeldBlocks(List<Candidates> segments) {
-    HistoryView history = new HistoryView(metadata);
-    if (!history.isBillingHeld()) {
+    HoldView hold = new HoldView(metadata);
+    if (!hold.isBillingHeld()) {
       return;
     }
     SegmentBlocks exemptBlocks = new SegmentBlocks();
-    history.getResolution().getHold().getExemptBlocksList().forEach(exemptBlocks::addBlocks);
+    hold.listExemptBlocks().forEach(exemptBlocks::addBlocks);
     for (Candidates candidates : segments) {
       IntervalSet indexes = exemptBlocks.getBlocks(candidates.segment);
       candidates.blocks.removeIf(

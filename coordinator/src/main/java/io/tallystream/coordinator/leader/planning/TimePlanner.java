@@ -9,7 +9,7 @@ import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.time.BatchTimeRules;
 import io.tallystream.coordinator.time.InputProgress;
 import io.tallystream.coordinator.time.PlanClock;
@@ -63,6 +63,9 @@ public final class TimePlanner {
   private Optional<StreamTimes.Stream> slowestStream = Optional.empty();
   private List<Alarm> raisedAlarms = List.of();
 
+  /** When a resolution's hold was last seen. The watermark waits for all earlier input. */
+  private OptionalLong lastHeldMillis = OptionalLong.empty();
+
   public TimePlanner(
       LeaderContext context, ClusterState state, String nodeName, SteadyTime steadyTime) {
     this.context = context;
@@ -100,8 +103,13 @@ public final class TimePlanner {
         state.workers.getWorkers().stream()
             .filter(worker -> worker.isLive() && !worker.getReport().getRefusesInput())
             .toList();
+    boolean isHeld = new HoldView(context.metadata).isEventTimeHeld();
+    if (isHeld) {
+      lastHeldMillis = OptionalLong.of(nowMillis);
+    }
     progress.recordAvailability(
-        WorkerRegistry.countDomains(accepting) >= context.cluster.getDurableDomainCount(),
+        !isHeld
+            && WorkerRegistry.countDomains(accepting) >= context.cluster.getDurableDomainCount(),
         nowMillis);
   }
 
@@ -159,7 +167,7 @@ public final class TimePlanner {
     if (acceptClocks) {
       progress.clearWatermarks();
       sources.clearWatermarks();
-    } else {
+    } else if (!awaitsHeldInput(nowMillis)) {
       advanceWatermark(allocation, firstExpiryTimeMillis.getAsLong() + previousRunningMillis);
     }
     progress.finishAllocation(nowMillis);
@@ -220,7 +228,7 @@ public final class TimePlanner {
         workerMillis.isPresent() ? workerMillis.getAsLong() : null,
         header.hasWatermarkMillis() ? header.getWatermarkMillis() : null,
         waitMillis.isPresent() ? waitMillis.getAsLong() : null,
-        new HistoryView(context.metadata).isBillingHeld(),
+        new HoldView(context.metadata).isBillingHeld(),
         header.hasWatermarkMillis() ? describeWatermarkDelay() : "");
   }
 
@@ -248,6 +256,12 @@ public final class TimePlanner {
             || released.getAsLong() > allocation.getWatermarkMillis())) {
       allocation.setWatermarkMillis(released.getAsLong());
     }
+  }
+
+  private boolean awaitsHeldInput(long nowMillis) {
+    return lastHeldMillis.isPresent()
+        && progress.findWaitMillis(nowMillis).orElse(Long.MAX_VALUE)
+            > nowMillis - lastHeldMillis.getAsLong() - InputProgress.CONCURRENCY_MILLIS;
   }
 
   /** A block that only one unreachable domain holds was never acknowledged, and is not awaited. */

@@ -1,0 +1,150 @@
+package io.tallystream.cluster;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.cluster.RecordIdSet.StreamKey;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.protocol.Block;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.HoldStage;
+import io.tallystream.protocol.proto.JobChanges;
+import io.tallystream.protocol.proto.JobVersion;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+
+/**
+ * Divides the abandoned batches into stages, at each upgrade, table load and period close, and
+ * assigns the stored blocks to them. The stages end before the first batch that is not listed.
+ */
+final class AbandonedStages {
+  private record Stage(HoldStage condition, RecordIdSet ids, SegmentBlocks blocks) {}
+
+  private final long plannedBatch;
+  private final List<Stage> stages = new ArrayList<>();
+  private final List<String> commands = new ArrayList<>();
+  private final RecordIdSet storedIds = new RecordIdSet();
+  private final RecordIdSet firstStageStoredIds = new RecordIdSet();
+  private long lastBatch;
+
+  AbandonedStages(Metadata metadata) {
+    plannedBatch = metadata.getPlannedBatch();
+    lastBatch = metadata.getIntentBatch();
+    JobVersion version = metadata.getJobRegistry().getVersion();
+    addStage(
+        HoldStage.newBuilder()
+            .setJobVersionNumber(version.getNumber())
+            .setClosedThrough(JobCommands.getClosedThrough(version))
+            .build());
+  }
+
+  /** Adds the ids that {@code batch} accepted, unless it does not follow the previous batch. */
+  void addBatch(long batch, JobChanges changes, Columns runs) {
+    if (batch != lastBatch + 1) {
+      return;
+    }
+    lastBatch = batch;
+    HoldStage previous = getLastStage().condition;
+    HoldStage.Builder next = previous.toBuilder();
+    if (changes.getVersionNumber() > previous.getJobVersionNumber()) {
+      next.setJobVersionNumber(changes.getVersionNumber())
+          .setClosedThrough(changes.getClosedThrough());
+      commands.add(
+          changes.getClosedThrough().equals(previous.getClosedThrough())
+              ? "job upgrade to version " + changes.getVersionNumber()
+              : "period close " + changes.getClosedThrough());
+    }
+    // The log still has the commands of its unpublished plans.
+    if (batch > plannedBatch) {
+      for (String name : changes.getCompletedTableNamesList()) {
+        next.putLoadCountsByTable(name, next.getLoadCountsByTableOrDefault(name, 0) + 1);
+        commands.add("job load " + name);
+      }
+    }
+    if (!next.build().equals(previous)) {
+      addStage(next.build());
+    }
+    getLastStage().ids.addRuns(runs);
+  }
+
+  /** Assigns a block to the latest stage of its ids, unless the stage of one is unknown. */
+  void addBlock(BlockInterval location, ByteSlice block, PublishedInput published) {
+    RecordIdSet ids = readIds(block);
+    IntSummaryStatistics stageIndexes = new IntSummaryStatistics();
+    stageIndexes.accept(0);
+    ids.visitIds(
+        (stream, sequence) ->
+            stageIndexes.accept(
+                published.containsId(stream, sequence) ? 0 : findStageIndex(stream, sequence)));
+    if (stageIndexes.getMin() < 0) {
+      return;
+    }
+    Stage stage = stages.get(stageIndexes.getMax());
+    stage.blocks.addBlocks(location);
+    ids.visitIds(
+        (stream, sequence) -> {
+          if (stage.ids.containsId(stream, sequence)) {
+            storedIds.addIds(stream, sequence, 1);
+          }
+        });
+    if (stageIndexes.getMax() == 0) {
+      firstStageStoredIds.addRuns(ids.listRuns());
+    }
+  }
+
+  List<HoldStage> listStages() {
+    return stages.stream()
+        .map(stage -> stage.condition.toBuilder().addAllBlocks(stage.blocks.listBlocks()).build())
+        .toList();
+  }
+
+  /** Describes the commands between the stages, oldest first. */
+  List<String> listCommands() {
+    return List.copyOf(commands);
+  }
+
+  /** Returns the ids that are in a block of their own stage. */
+  Columns listStoredRuns() {
+    return storedIds.listRuns();
+  }
+
+  /** Returns the ids of the blocks that precede every abandoned command. */
+  Columns listFirstStageRuns() {
+    return firstStageStoredIds.listRuns();
+  }
+
+  private static RecordIdSet readIds(ByteSlice block) {
+    RunList runs =
+        RunList.decodeRuns(
+            ByteString.copyFrom(Block.decodeBlock(block).encodedRuns().toByteArray()));
+    RecordIdSet ids = new RecordIdSet();
+    for (int index = 0; index < runs.getRunCount(); index++) {
+      ids.addIds(
+          new StreamKey(runs.getSiteId(index), runs.getStreamId(index)),
+          runs.getFirstSequence(index),
+          runs.getCount(index));
+    }
+    return ids;
+  }
+
+  /** Returns -1 if no stage has the id. */
+  private int findStageIndex(StreamKey stream, long sequence) {
+    int index = stages.size() - 1;
+    while (index >= 0 && !stages.get(index).ids.containsId(stream, sequence)) {
+      index--;
+    }
+    return index;
+  }
+
+  private void addStage(HoldStage condition) {
+    stages.add(new Stage(condition, new RecordIdSet(), new SegmentBlocks()));
+  }
+
+  private Stage getLastStage() {
+    return stages.get(stages.size() - 1);
+  }
+}

@@ -1,0 +1,67 @@
+package io.tallystream.coordinator.metadata;
+
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.BillingHold;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.HoldStage;
+import io.tallystream.protocol.proto.JobVersion;
+import java.util.List;
+
+/** Decides what the hold of the latest fork resolution in {@code metadata} still delays. */
+public record HoldView(Metadata metadata) {
+  /** Returns whether only the {@link #listExemptBlocks exempt blocks} may be planned. */
+  public boolean isBillingHeld() {
+    long untilNumber = getHold().getUntilJobVersionNumber();
+    return metadata.getHistory().getResolution().hasHold()
+        && !getHold().getPlansAllInput()
+        && (untilNumber == 0
+            || getVersion().getNumber() < untilNumber
+            || !getHold().getStagesList().stream().allMatch(this::isReached));
+  }
+
+  /** Returns whether the watermark and the expiry time must not advance. */
+  public boolean isEventTimeHeld() {
+    return isBillingHeld() || getHold().getHoldsEventTime();
+  }
+
+  /** Returns the blocks, planned or not, whose preceding abandoned commands have been repeated. */
+  public List<BlockInterval> listExemptBlocks() {
+    return getHold().getStagesList().stream()
+        .takeWhile(this::isReached)
+        .flatMap(stage -> stage.getBlocksList().stream())
+        .toList();
+  }
+
+  /** Returns whether {@code command} closes a period that was open for blocks that are held. */
+  public boolean closesPeriodOfHeldBlocks(ControlCommand command) {
+    if (!isBillingHeld() || !JobCommands.closesPeriod(command)) {
+      return false;
+    }
+    String closedThrough =
+        JobCommands.getClosedThrough(JobCommands.parseUpgrade(command).getVersion());
+    return getHold().getStagesList().stream()
+        .dropWhile(this::isReached)
+        .anyMatch(
+            stage ->
+                stage.getBlocksCount() > 0
+                    && stage.getClosedThrough().compareTo(closedThrough) < 0);
+  }
+
+  private boolean isReached(HoldStage stage) {
+    return getVersion().getNumber() >= stage.getJobVersionNumber()
+        && JobCommands.getClosedThrough(getVersion()).compareTo(stage.getClosedThrough()) >= 0
+        && stage.getLoadCountsByTableMap().entrySet().stream()
+            .allMatch(
+                loads ->
+                    getHold().getLoadCountsByTableOrDefault(loads.getKey(), 0) >= loads.getValue());
+  }
+
+  private BillingHold getHold() {
+    return metadata.getHistory().getResolution().getHold();
+  }
+
+  private JobVersion getVersion() {
+    return metadata.getJobRegistry().getVersion();
+  }
+}

@@ -1,0 +1,36 @@
+"""A fork abandons usage that shares a block with a conflict, a period close and an adjustment. The repeated close includes the adjustment.
+
+--control has no adjustment."""
+from harness import Cluster, IS_CONTROL, format_records, report_result, run_isolated, wait_until
+
+
+def run_case(work_directory):
+    cluster = Cluster(work_directory, coordinator_count=1, configuration="job = period-totals")
+
+    def list_totals():
+        rows = []
+        wait_until(lambda: rows.extend(cluster.read_rows("/v1/totals") or []) or rows, 30)
+        return sorted((row["adjustment_batch"] > 0, row["uplink_bytes"]) for row in rows)
+
+    def create_record(sequence, byte_count):
+        return 1, 1, sequence, 100, "2026-01-10T00:00:00Z", byte_count, byte_count
+
+    cluster.start_cluster()
+    cluster.back_up_coordinator()
+    cluster.post_records(format_records([create_record(0, 10)]))
+    cluster.require_outcomes(1)
+    cluster.post_records(format_records([create_record(0, 99), create_record(1, 500)]))
+    cluster.require_outcomes(3)
+    cluster.run_tally("period", "close", "2026-01-01", check=True)
+    if not IS_CONTROL:
+        cluster.post_records(format_records([create_record(2, 7)]))
+        cluster.require_outcomes(4)
+    expected_totals = list_totals()
+    cluster.run_tally("send", cluster.restore_coordinator_and_resolve_fork(), check=True)
+    cluster.require_outcomes(3 if IS_CONTROL else 4)
+    cluster.run_tally("period", "close", "2026-01-01", check=True)
+    totals = list_totals()
+    return report_result(f"(is_adjustment, uplink_bytes)={expected_totals}", totals, totals == expected_totals)
+
+
+run_isolated(run_case)
