@@ -35,3 +35,7 @@ A job with windows and no abandoned command gets only the second part; its open 
 
 The id of a corrected reject was never sent again, so `audit gaps` listed it, and a sender that filled the gap was billed twice. The export now lists such ids, and `send` declares them empty.
 `ForkIT.leavesNoGapForCorrectedReject` shows it.
+
+## Expiry
+
+A job with `restartAfter` and no abandoned command had no hold, so a key could expire before the export brought its next record. Such a job now gets the hold on the expiry time too.

@@ -9,7 +9,7 @@ That is exact only if the workers have those blocks, none is superseded, and no 
 that preceded the last close, and otherwise says to close after the send. The abandoned adjustments then join the period's own totals; [bug 49](bug-049-billing-before-repeated-commands.md) says what is left of that case.
 
 A block with a rejected conflict is superseded, so that the conflict cannot take its original's id, and its reject was gone. Such records now also go to
-`conflicts.csv`, which `send` sends after `records.csv` once the leader has all of their ids. A conflict whose unpublished original was corrected stays only in
-`excluded-records.csv`.
+`conflicts.csv`, which `send` sends after `records.csv` once the leader has all of their ids. A conflict whose unpublished original was corrected was left out at first.
+It is sent now that the original's id is declared empty (`BlockExporterTest.exportsConflictWhoseOriginalWasCorrected`).
 
 `ForkIT.keepsUsageOnItsSideOfAnAbandonedClose` and `rejectsConflictsAgainAndPostponesCloseAfterUnbilledUsage` cover the two fixes.

@@ -1,4 +1,4 @@
-"""After all nodes were killed, one of three coordinators stays down. No record is acknowledged or billed.
+"""After all nodes were killed, one of three coordinators stays down. Records are acknowledged, but not billed.
 
 --control starts every node."""
 from harness import Cluster, IS_CONTROL, create_records, format_records, report_result, run_isolated, wait_until

@@ -65,7 +65,7 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
     }
     if (resolution.getHold().getPlansAllInput()) {
       progress.println(
-          "Windows are held open. Have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold.");
+          "No window closes and no key expires for now. Have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold.");
     } else if (resolution.hasHold()) {
       progress.printf(
           "Billing is held. Repeat the abandoned commands%s, have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold.%n",

@@ -240,11 +240,10 @@ final class BlockExporter {
       StreamKey stream = StreamKey.fromRow(excluded, row);
       long sequence = excluded.getLong(RecordIdSet.SEQUENCE_FIELD, row);
       CorrectionIds.CorrectionId correction = CorrectionIds.deriveId(excluded, row, 0);
-      // An unpublished original that has a correction is never accepted again.
       if (CorrectionIds.isReusedId(CorrectionIds.getReason(excluded, row))
           && !isKnownId(
               new StreamKey(stream.siteId(), correction.streamId()), correction.sequence())
-          && (published.containsId(stream, sequence) || !isCorrected(stream, sequence))) {
+          ) {
         conflicts.appendRow(excluded, row);
       }
     }

@@ -86,7 +86,7 @@ public final class RecordExporter {
 
   private final ClusterConfig config;
   private final JobSchemas schemas;
-  private final boolean hasWindows;
+  private final boolean dependsOnTime;
   private final Metadata metadata;
   private final AbandonedBatches abandoned;
 
@@ -99,7 +99,7 @@ public final class RecordExporter {
     this.config = config;
     Pipeline pipeline = JobLoader.loadJob(config.job()).pipeline();
     schemas = pipeline.getSchemas();
-    hasWindows = pipeline.window().isPresent();
+    dependsOnTime = pipeline.window().isPresent() || pipeline.timeToLive().isPresent();
     metadata = readMetadata(config, leaderHistory);
     abandoned = new AbandonedBatches(schemas.getRejectSchema(), metadata);
     workersByName.putAll(Members.mergeWorkers(config.spec(), metadata.getMembership()));
@@ -189,8 +189,8 @@ public final class RecordExporter {
         abandoned
             .findHold()
             .map(found -> found.toBuilder().addAllStages(abandoned.getStages().listStages()));
-    // Current input would close the windows of the exported records.
-    return hasWindows
+    // Current input would close the windows, or expire the keys, of the exported records.
+    return dependsOnTime
         ? Optional.of(
             hold.orElseGet(() -> BillingHold.newBuilder().setPlansAllInput(true))
                 .setHoldsEventTime(true))

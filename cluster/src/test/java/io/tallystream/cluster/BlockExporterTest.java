@@ -128,6 +128,19 @@ class BlockExporterTest {
         .containsExactly(new IntervalSet.Interval(0, 1));
   }
 
+  @Test
+  void exportsConflictWhoseOriginalWasCorrected() throws IOException {
+    Columns reject = rejectBlock(addBlock(1, 0, 10), "record_too_old");
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
+    abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, id.streamId()), id.sequence(), 1);
+    rejectBlock(addBlock(1, 0, 77), JobSchemas.CONFLICT_REASON);
+
+    BlockExporter exporter =
+        assertExport(0, List.of(), List.of("1,1,0,10,corrected", "1,1,0,77,sequence_conflict"));
+
+    assertThat(exporter.getConflictCount()).isEqualTo(1);
+  }
+
   private int addBlock(long streamId, long firstSequence, long... amounts) {
     Columns rows = new Columns(SCHEMAS.inputSchema(), amounts.length);
     for (long amount : amounts) {

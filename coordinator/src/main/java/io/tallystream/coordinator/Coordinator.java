@@ -76,9 +76,10 @@ public final class Coordinator implements MetadataLog.StateMachine {
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
     MembershipTracker membership = new MembershipTracker(environment, cluster, nodeName, messenger);
     MetadataLog log = new RaftMetadataLog(environment, cluster, nodeName, messenger);
-    LeaderWatchdog watchdog = new LeaderWatchdog(environment, cluster, log);
     Coordinator coordinator =
         new Coordinator(environment, cluster, nodeName, messenger, log, membership);
+    LeaderWatchdog watchdog =
+        new LeaderWatchdog(environment, cluster, log, coordinator.links, coordinator::listWorkers);
     messenger.setHandler(
         Envelope.BodyCase.WORKER_REPORT,
         (sender, envelope) ->
@@ -325,9 +326,13 @@ public final class Coordinator implements MetadataLog.StateMachine {
   @Override
   public void handleLeaderSilence() {
     cluster.getNodes(Role.LEDGER).forEach(node -> links.probePeer(node.name()));
-    Members.mergeWorkers(cluster, metadata.getMembership()).values().stream()
+    listWorkers().forEach(member -> links.probePeer(member.getName()));
+  }
+
+  private List<WorkerMember> listWorkers() {
+    return Members.mergeWorkers(cluster, metadata.getMembership()).values().stream()
         .filter(member -> member.getState() != WorkerMember.State.REMOVED)
-        .forEach(member -> links.probePeer(member.getName()));
+        .toList();
   }
 
   @Override

@@ -6,16 +6,22 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.SilentCoordinator;
+import io.tallystream.protocol.proto.WorkerMember;
+import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.runtime.NodeEnvironment;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Lets a follower depose a leader that has its quorum but does not answer the probes of a ledger
- * node, or of two workers, which may hold the only copies of a block. Those nodes tell the other
- * coordinators; a node that is down sends nothing, and causes no election.
+ * node, of two workers, which may hold the only copies of a block, or of one without which no block
+ * has copies in enough live domains. Those nodes tell the other coordinators; a node that is down
+ * sends nothing, and causes no election.
  */
 final class LeaderWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWatchdog.class);
@@ -28,6 +34,8 @@ final class LeaderWatchdog {
   private final NodeEnvironment environment;
   private final ClusterSpec cluster;
   private final MetadataLog log;
+  private final LinkMonitor links;
+  private final Supplier<List<WorkerMember>> workers;
 
   /** A longer gap between a node's reports means that the leader answered in between. */
   private final long maxReportGapMillis;
@@ -38,7 +46,14 @@ final class LeaderWatchdog {
   private long lastElectionMillis;
   private int backoffExponent;
 
-  LeaderWatchdog(NodeEnvironment environment, ClusterSpec cluster, MetadataLog log) {
+  LeaderWatchdog(
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      MetadataLog log,
+      LinkMonitor links,
+      Supplier<List<WorkerMember>> workers) {
+    this.links = links;
+    this.workers = workers;
     this.environment = environment;
     this.cluster = cluster;
     this.log = log;
@@ -60,6 +75,9 @@ final class LeaderWatchdog {
       electionMillis = NO_ELECTION;
     }
     reportMillisByNode.put(sender, nowMillis);
+    if (reportMillisByNode.size() == 1 && !hasLedgerReport()) {
+      workers.get().forEach(worker -> links.probePeer(worker.getName()));
+    }
     if (nowMillis >= electionMillis) {
       startElection(silent.getName(), nowMillis);
     } else if (electionMillis == NO_ELECTION && isLeaderInsufficient()) {
@@ -72,9 +90,28 @@ final class LeaderWatchdog {
   }
 
   private boolean isLeaderInsufficient() {
-    return reportMillisByNode.size() >= 2
-        || cluster.getNodes(Role.LEDGER).stream()
-            .anyMatch(node -> reportMillisByNode.containsKey(node.name()));
+    return reportMillisByNode.size() >= 2 || hasLedgerReport() || needsReportingWorker();
+  }
+
+  private boolean needsReportingWorker() {
+    List<WorkerMember> liveWorkers =
+        workers.get().stream()
+            .filter(worker -> links.getSilenceMillis(worker.getName()) < maxReportGapMillis)
+            .toList();
+    return hasDurableDomainCount(liveWorkers.stream())
+        && !hasDurableDomainCount(
+            liveWorkers.stream()
+                .filter(worker -> !reportMillisByNode.containsKey(worker.getName())));
+  }
+
+  private boolean hasDurableDomainCount(Stream<WorkerMember> members) {
+    return members.map(WorkerMember::getDomain).distinct().count()
+        >= cluster.getDurableDomainCount();
+  }
+
+  private boolean hasLedgerReport() {
+    return cluster.getNodes(Role.LEDGER).stream()
+        .anyMatch(node -> reportMillisByNode.containsKey(node.name()));
   }
 
   private void startElection(String leader, long nowMillis) {

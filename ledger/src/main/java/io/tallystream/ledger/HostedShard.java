@@ -77,6 +77,10 @@ final class HostedShard {
     return Optional.ofNullable(session).filter(current -> !current.hasEnded());
   }
 
+  boolean isHosted() {
+    return hosted;
+  }
+
   boolean isReady() {
     return !hosted || findSession().filter(ShardSession::isReady).isPresent();
   }

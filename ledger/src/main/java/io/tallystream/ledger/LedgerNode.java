@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.StateRequest;
+import io.tallystream.protocol.proto.StoredMarks;
 import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.NodeEnvironment;
@@ -78,6 +79,18 @@ public final class LedgerNode {
     LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger);
     messenger.setHandler(Envelope.BodyCase.LEDGER, this::handlePeerMessage);
     messenger.setHandler(
+        Envelope.BodyCase.HISTORY_VERIFICATION,
+        (sender, envelope) ->
+            findStoredMarks()
+                .ifPresent(
+                    marks ->
+                        messenger.sendMessage(
+                            sender,
+                            Envelope.newBuilder()
+                                .setHistoryVerification(
+                                    envelope.getHistoryVerification().toBuilder()
+                                        .setStoredMarks(marks)))));
+    messenger.setHandler(
         Envelope.BodyCase.STATE_REQUEST,
         (sender, envelope) ->
             messenger
@@ -121,6 +134,20 @@ public final class LedgerNode {
    */
   public boolean isReadable() {
     return fenceReceived && router.isConnected() && shards.stream().allMatch(HostedShard::isReady);
+  }
+
+  /** Returns nothing while a shard of this node is not open. */
+  private Optional<StoredMarks> findStoredMarks() {
+    StoredMarks.Builder marks = StoredMarks.newBuilder();
+    for (int index = 0; index < shards.size(); index++) {
+      Optional<ShardSession> session = findSession(index);
+      if (session.isPresent()) {
+        marks.putMarksByShard(index, session.get().getStoredMark());
+      } else if (shards.get(index).isHosted()) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(marks.build());
   }
 
   private void handleWrite(String sender, Envelope envelope) {

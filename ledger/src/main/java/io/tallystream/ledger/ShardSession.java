@@ -19,6 +19,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -160,6 +161,12 @@ final class ShardSession {
     return view.isFencedCopy()
         && view.status().getStartNonce() == fence.getStartNonce()
         && view.status().getEpoch() == fence.getEpoch();
+  }
+
+  HistoryMark getStoredMark() {
+    return archive.getLocalMark().toBuilder()
+        .setBatch(Math.max(archive.getLocalBatch(), getPublishedBatch()))
+        .build();
   }
 
   void advanceCopy() {

@@ -132,6 +132,50 @@ class ForkTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void acknowledgesNothingOnRestoredWorkersWithoutLeader(long seed) {
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(listCoordinatorsAndWorkers());
+    faults.killNodes(cluster.listNodes()).endFault();
+    run.waitForBatches(4);
+    assertNoAcknowledgementWithoutLeader(backup);
+  }
+
+  @SeededTest
+  void acknowledgesNothingOnOldSnapshotsOfRunningWorkersWithoutLeader(long seed) {
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(listCoordinatorsAndWorkers());
+    run.waitForBatches(30);
+    assertNoAcknowledgementWithoutLeader(backup);
+  }
+
+  /** Until the two return, the other nodes have the same disks as after an ordinary restart. */
+  @SeededTest
+  void answersNoReadWithoutTwoWorkersThatWereLostAtTheBackup(long seed) {
+    shape.setWorkerCount(5);
+    startCluster(seed);
+    List<SimulatedNode> witnesses = cluster.listNodes(Role.WORKER).subList(3, 5);
+    List<ActiveFault> losses = new ArrayList<>();
+    for (SimulatedNode witness : witnesses) {
+      losses.add(faults.killNodes(List.of(witness)));
+      simulator.runFor(20_000);
+    }
+    List<SimulatedNode> restored =
+        cluster.listNodes().stream().filter(node -> !witnesses.contains(node)).toList();
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(restored);
+    losses.forEach(ActiveFault::endFault);
+    run.waitForBatches(30);
+    ActiveFault slowStart = faults.killNodes(witnesses);
+    restoreDisks(backup, restored);
+    simulator.runFor(100);
+    long readCount = getCount("ledger_read_status_200");
+
+    assertThat(waitForAlarm("Started nodes refuse")).contains("worker-3, worker-4");
+    assertThat(getCount("ledger_read_status_200")).isEqualTo(readCount);
+    slowStart.endFault();
+    assertStopped("worker-");
+  }
+
+  @SeededTest
   void stopsOnCopyOfRunningCluster(long seed) {
     startCluster(seed);
     Map<SimulatedNode, SimulatedDisk.Image> copy = new LinkedHashMap<>();
@@ -207,6 +251,22 @@ class ForkTest extends ScenarioTestBase {
 
     slowStart.endFault();
     assertStopped("worker-");
+  }
+
+  private void assertNoAcknowledgementWithoutLeader(
+      Map<SimulatedNode, SimulatedDisk.Image> backup) {
+    ActiveFault absence = faults.killNodes(cluster.listNodes(Role.COORDINATOR).subList(2, 3));
+    ActiveFault outage = faults.killNodes(cluster.listNodes());
+    simulator.runFor(1_000);
+    int acknowledgedCount = getAcknowledgedCount();
+    restoreDisks(backup, List.of());
+    outage.endFault();
+    simulator.runFor(20_000);
+
+    assertThat(cluster.findLeader()).isEmpty();
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    absence.endFault();
+    assertStopped("ledger-0 is ahead");
   }
 
   private List<SimulatedNode> listCoordinatorsAndWorkers() {

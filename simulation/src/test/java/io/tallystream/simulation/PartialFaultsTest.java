@@ -169,6 +169,45 @@ class PartialFaultsTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void deposesLeaderThatReachesOneOfTwoLiveWorkers(long seed) {
+    shape.setWorkerCount(seed % 2 == 0 ? 2 : 3);
+    startCluster(seed);
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.WORKER).stream().skip(2).toList());
+    run.waitForBatches(3);
+    SimulatedNode leader = getLeader();
+    ActiveFault fault = faults.separateHosts(List.of(leader.getHost()), listWorkerHosts(0, 1));
+    run.waitForBatches(20);
+    assertThat(getLeader()).isNotSameAs(leader);
+    fault.endFault();
+    outage.endFault();
+    run.finishRun();
+  }
+
+  /** The first candidacy fails, as it does whenever an append is in flight. */
+  @SeededTest
+  void electsSuccessorOfDeposedLeaderAtOnce(long seed) {
+    startCluster(seed);
+    for (int round = 0; round < 3; round++) {
+      SimulatedNode leader = getLeader();
+      long epochCount = getCount("epochs_led_total");
+      long term = getStatus().epoch();
+      ActiveFault lostVotes =
+          faults.withholdMessages(
+              message ->
+                  message.envelope().getRaft().getVoteResponse()
+                      && message.envelope().getRaft().getTerm() == term + 1);
+      ActiveFault fault =
+          faults.separateHosts(List.of(leader.getHost()), faults.listHosts(Role.LEDGER));
+      run.waitUntil("another epoch", () -> getCount("epochs_led_total") > epochCount);
+      assertThat(getLeader()).isNotSameAs(leader);
+      lostVotes.endFault();
+      fault.endFault();
+      run.waitForBatches(10);
+    }
+    run.finishRun();
+  }
+
+  @SeededTest
   void deposesLeaderThatLosesLargePackets(long seed) {
     startCluster(seed);
     SimulatedNode leader = getLeader();

@@ -182,12 +182,7 @@ class RepairTest extends ScenarioTestBase {
     waitForResize();
     // The restart gate keeps the other two coordinators from electing a leader.
     ActiveFault outage = faults.killNodes(List.of(getLeader()));
-    // A started worker is verified by a running one, so the workers lose power in turn.
-    faults
-        .cutPower(cluster.listNodes().stream().filter(node -> !node.equals(getWorker(0))).toList())
-        .endFault();
-    simulator.runFor(2_000);
-    faults.cutPower(List.of(getWorker(0))).endFault();
+    faults.cutPower(cluster.listNodes()).endFault();
     int acknowledgedCount = getAcknowledgedCount();
     run.waitUntil("input without a leader", () -> getAcknowledgedCount() > acknowledgedCount + 200);
     assertThat(cluster.findLeader()).isEmpty();

@@ -43,6 +43,9 @@ public final class RaftMetadataLog implements MetadataLog {
   private static final int MESSAGE_OVERHEAD_BYTES = 1024;
   private static final long UNREADABLE_LOG_TIMEOUT_MILLIS = 60_000;
 
+  /** The leader timeouts in which the other members can elect a deposed leader's successor. */
+  private static final int DEPOSED_TIMEOUT_COUNT = 5;
+
   private final NodeEnvironment environment;
   private final ClusterSpec spec;
   private final Messenger messenger;
@@ -65,6 +68,9 @@ public final class RaftMetadataLog implements MetadataLog {
   private @Nullable RaftReplica replica;
 
   private long queuedBytes;
+
+  /** A deposed leader has the longest log, and would otherwise often win the next election. */
+  private long earliestCandidacyMillis = Long.MIN_VALUE;
 
   /** When the leader's next ping is overdue; never, before the first and after the report. */
   private long pingDeadlineMillis = Long.MAX_VALUE;
@@ -134,6 +140,9 @@ public final class RaftMetadataLog implements MetadataLog {
   @Override
   public void startElection() {
     if (replica != null && gate.isCaughtUp()) {
+      view.leader()
+          .filter(group::isPeer)
+          .ifPresent(leader -> sendMessage(leader, createMessage().setDeposition(true).build()));
       replica.startElection();
     }
   }
@@ -318,6 +327,9 @@ public final class RaftMetadataLog implements MetadataLog {
       case PROBE_RESPONSE -> handleProbeResponse(sender, message);
       case PING -> handlePing(sender, message);
       case PONG -> handlePong(sender, message);
+      case DEPOSITION ->
+          earliestCandidacyMillis =
+              loop.getMonotonicMillis() + DEPOSED_TIMEOUT_COUNT * group.leaderTimeoutMillis();
       default -> forwardToReplica(sender, message);
     }
   }
@@ -454,6 +466,9 @@ public final class RaftMetadataLog implements MetadataLog {
 
     @Override
     public void sendMessage(String peerName, RaftMessage message) {
+      if (message.hasPreVoteRequest() && loop.getMonotonicMillis() < earliestCandidacyMillis) {
+        return;
+      }
       if (countIfBlocked(gate.allowsMessage(message))) {
         RaftMetadataLog.this.sendMessage(peerName, message);
       }

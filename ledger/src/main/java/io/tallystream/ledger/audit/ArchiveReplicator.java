@@ -168,6 +168,10 @@ public final class ArchiveReplicator {
     hosts.forEach(host -> host.rolledBack = false);
   }
 
+  public HistoryMark getLocalMark() {
+    return localPosition.getMark();
+  }
+
   /** Returns the last batch of this node's copy. */
   public long getLocalBatch() {
     return localPosition.getBatch();

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class HistoryWitness {
   /** Why a worker refuses input until it {@link #isVerified}. */
   public static final String UNVERIFIED =
-      "this worker's data directory is not verified yet; that needs a leader that has reached the ledger and the other workers, or another running worker";
+      "this worker's data directory is not verified yet; that needs the ledger and the other workers, or another running worker";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryWitness.class);
   private static final String FILE_NAME = "history";
@@ -37,6 +37,9 @@ public final class HistoryWitness {
   private final TaskExecutor writeExecutor;
   private final long writeIntervalMillis;
 
+  /** The batches of two writes, at two batches per interval. */
+  private final long maxUnstoredBatchCount;
+
   // Without the compared mark and the verified flag.
   private HistoryUpdate current;
   private HistoryUpdate stored;
@@ -45,10 +48,17 @@ public final class HistoryWitness {
   private boolean writing;
   private boolean verified;
 
-  HistoryWitness(NodeEnvironment environment, int hostWorkerCount) {
+  /** Whether no other node is ahead. That allows input, but is no evidence for other nodes. */
+  private boolean hasCurrentDirectory;
+
+  private long lastPollMillis;
+
+  HistoryWitness(NodeEnvironment environment, int hostWorkerCount, long batchIntervalMillis) {
     this.environment = environment;
     writeIntervalMillis =
         Math.max(MIN_WRITE_INTERVAL_MILLIS, 1_000L * hostWorkerCount / MAX_HOST_WRITES_PER_SECOND);
+    maxUnstoredBatchCount = 2 * (1 + 2 * writeIntervalMillis / batchIntervalMillis);
+    lastPollMillis = environment.getEventLoop().getMonotonicMillis();
     writeExecutor = environment.createSerialExecutor("history");
     file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
     stored = readFile(file);
@@ -83,12 +93,37 @@ public final class HistoryWitness {
     return settledBatch;
   }
 
+  /** Returns whether this worker's data directory is known not to be restored. */
+  public boolean allowsInput() {
+    return verified || hasCurrentDirectory;
+  }
+
+  void markCurrent() {
+    hasCurrentDirectory = true;
+  }
+
+  /** Returns when a leader last polled this worker, or when it started. */
+  long getLastPollMillis() {
+    return lastPollMillis;
+  }
+
+  /**
+   * Returns whether {@code other} is further ahead than the lag of the writes explains. What
+   * follows the backup of a stopped cluster is always on another branch.
+   */
+  boolean isBehind(HistoryMark other) {
+    long allowedCount = other.getBranchId() == getMark().getBranchId() ? maxUnstoredBatchCount : 0;
+    return other.getHistoryNumber() > getMark().getHistoryNumber()
+        || other.getBatch() > getMark().getBatch() + allowedCount;
+  }
+
   public void markVerified() {
     verified = true;
   }
 
   /** Receives the update of a poll, and returns whether it shows that a fork was resolved. */
   public boolean applyUpdate(HistoryUpdate update) {
+    lastPollMillis = environment.getEventLoop().getMonotonicMillis();
     HistoryMark previous = getMark();
     HistoryMark next = update.getMark();
     boolean extendsBranch =
@@ -110,6 +145,7 @@ public final class HistoryWitness {
 
   /** Receives the update of a poll of a lower epoch, which is what a restored log sends. */
   public void applyIgnoredUpdate(HistoryUpdate update) {
+    lastPollMillis = environment.getEventLoop().getMonotonicMillis();
     if (update.getForked() && update.getComparedMark().equals(getMark())) {
       setState(current.toBuilder().setForked(true));
     }

@@ -5,6 +5,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.HistoryVerification;
+import io.tallystream.protocol.proto.StoredMarks;
 import java.util.List;
 
 /**
@@ -14,12 +15,14 @@ import java.util.List;
 public final class PeerVerification {
   private final WorkerContext context;
   private final HistoryWitness history;
+  private final LeaderlessVerification leaderless;
   private final long nonce;
   private int nextPeerIndex;
 
   private PeerVerification(WorkerContext context) {
     this.context = context;
     history = context.history();
+    leaderless = new LeaderlessVerification(context);
     nonce = context.environment().getRandom().nextLong();
     nextPeerIndex = context.cluster().getNodes(Role.WORKER).indexOf(context.node());
   }
@@ -43,12 +46,22 @@ public final class PeerVerification {
     sendMessage(
         peers.get(Math.floorMod(++nextPeerIndex, peers.size())).name(),
         HistoryVerification.newBuilder().setNonce(nonce).setRequestMark(history.getMark()));
+    for (String name : leaderless.selectRequestTargets()) {
+      sendMessage(name, HistoryVerification.newBuilder().setNonce(nonce).setMarksRequest(true));
+    }
     context.getEventLoop().schedule(Timeouts.POLL_MILLIS, this::requestUntilVerified);
   }
 
   private void handleMessage(String sender, HistoryVerification message) {
     if (message.getVerified() && message.getNonce() == nonce) {
       history.markVerified();
+    } else if (message.hasStoredMarks() && message.getNonce() == nonce) {
+      leaderless.handleMarks(sender, message.getStoredMarks());
+    } else if (message.getMarksRequest()) {
+      sendMessage(
+          sender,
+          message.toBuilder()
+              .setStoredMarks(StoredMarks.newBuilder().setWorkerMark(history.getMark())));
     } else if (message.hasRequestMark()
         && history.isVerified()
         && !history.isForked()

@@ -63,7 +63,7 @@ public record WorkerContext(
         messenger,
         new WorkerMembership(
             cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger)),
-        new HistoryWitness(environment, (int) hostWorkerCount),
+        new HistoryWitness(environment, (int) hostWorkerCount, cluster.batchIntervalMillis()),
         new RefusedSiteSet(
             environment.getEventLoop()::getMonotonicMillis, cluster.batchIntervalMillis()),
         new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),

@@ -98,7 +98,7 @@ public final class Receiver {
     if (context.history().isForked()) {
       return Deferral.FORKED;
     }
-    if (!context.history().isVerified()) {
+    if (!context.history().allowsInput()) {
       return Deferral.UNVERIFIED;
     }
     if (context.admission().isStateMemoryFull()) {
