@@ -19,7 +19,8 @@ At first, all records followed the repeated commands, which [was a bug of its ow
 Only the blocks before the first abandoned command were exempt, so after an upgrade, usage, a close and an adjustment, the closed period had 507 bytes instead of 500 and 7.
 The hold now has a stage for each abandoned command, with the blocks that followed it. A stage is planned once the job has its version, its close and as many loads of each table,
 and the next command waits for that. An operator who left out an upgrade would have moved invoiced usage behind the close, so such a close is refused.
-`ForkIT.billsUsageBetweenAbandonedCommandsInItsOriginalOrder` shows both.
+So is an export that is sent before a close that can be repeated.
+`ForkIT.billsUsageBetweenAbandonedCommandsInItsOriginalOrder` shows all three.
 
 A stage names blocks, so it cannot order a record that must be sent again: one that the workers lack, or that shares a block with a conflict or a corrected reject.
 Its new block may also hold current input, and a plan takes whole blocks. `resolve-fork` then still says to postpone the close; that remains a known issue.

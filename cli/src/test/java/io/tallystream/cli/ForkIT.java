@@ -263,6 +263,7 @@ class ForkIT {
 
       String instructions = restoreAndResolveFork(cluster);
       String refusal = runTally(closeCommand).errors();
+      String sendRefusal = cluster.sendFile(directory.resolve("abandoned/records.csv")).errors();
       runTally("job", "load", "cycle_days", cycleDays, "-d", cluster.directory).requireSuccess();
       runTally(closeCommand).requireSuccess();
       cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
@@ -276,6 +277,7 @@ class ForkIT {
           .contains("job load cycle_days; period close 2024-03-15")
           .doesNotContain("Do not repeat a period close");
       assertThat(refusal).contains("would become an adjustment");
+      assertThat(sendRefusal).contains("period close 2024-03-15");
     }
   }
 
@@ -283,7 +285,8 @@ class ForkIT {
   void sendsExportAfterOtherInputHasFilledTheLogs() throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       startAfterBackup(cluster, "max_log_bytes=100000");
-      runTally("period", "close", "2024-02-01", "-d", cluster.directory).requireSuccess();
+      runTally("job", "upgrade", "--job-option", "time_zone=UTC", "-d", cluster.directory)
+          .requireSuccess();
       cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,500,0\n");
       waitForRows(cluster, "/v1/totals", 1);
       restoreAndResolveFork(cluster);

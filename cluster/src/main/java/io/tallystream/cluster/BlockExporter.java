@@ -238,12 +238,10 @@ final class BlockExporter {
     Columns conflicts = new Columns(excluded.getSchema(), 0);
     for (int row = 0; row < excluded.getRowCount(); row++) {
       StreamKey stream = StreamKey.fromRow(excluded, row);
-      long sequence = excluded.getLong(RecordIdSet.SEQUENCE_FIELD, row);
       CorrectionIds.CorrectionId correction = CorrectionIds.deriveId(excluded, row, 0);
       if (CorrectionIds.isReusedId(CorrectionIds.getReason(excluded, row))
           && !isKnownId(
-              new StreamKey(stream.siteId(), correction.streamId()), correction.sequence())
-          ) {
+              new StreamKey(stream.siteId(), correction.streamId()), correction.sequence())) {
         conflicts.appendRow(excluded, row);
       }
     }

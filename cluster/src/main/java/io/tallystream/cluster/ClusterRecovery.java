@@ -149,6 +149,17 @@ public final class ClusterRecovery {
     }
   }
 
+  /** Returns the date of an abandoned period close that must be repeated before the export. */
+  public Optional<String> findAwaitedClose() {
+    List<String> dates = new ArrayList<>();
+    if (!Polling.waitUntil(
+        REPORT_TIMEOUT, () -> history.readAwaitedClose().map(dates::add).isPresent())) {
+      throw new ClusterException(
+          "no leader answered within %d s".formatted(REPORT_TIMEOUT.toSeconds()));
+    }
+    return dates.stream().filter(date -> !date.isEmpty()).findFirst();
+  }
+
   /** Returns once billing is not held, nor event time unless {@code keepsWindowsOpen}. */
   public void endHold(boolean keepsWindowsOpen) {
     if (!Polling.waitUntil(REPORT_TIMEOUT, () -> history.requestHoldEnd(keepsWindowsOpen))) {

@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Asks the coordinators about the cluster's history. */
 public final class HistoryClient {
@@ -35,6 +36,17 @@ public final class HistoryClient {
     return client.startUploads(coordinators, path, "{}").stream()
         .flatMap(upload -> upload.join().stream())
         .anyMatch(NodeHttpClient.Response::isOk);
+  }
+
+  /**
+   * Returns the date of the period close that a hold awaits, "" if there is none, or nothing
+   * without a leader.
+   */
+  public Optional<String> readAwaitedClose() {
+    return client.startQueries(coordinators, "/v1/history/hold").stream()
+        .flatMap(query -> query.join().stream())
+        .flatMap(answer -> Stream.ofNullable(answer.path("awaited_close").textValue()))
+        .findFirst();
   }
 
   /** Returns the leader's answer, or empty if no leader can confirm its quorum now. */

@@ -188,7 +188,15 @@ public final class RecordExporter {
     Optional<BillingHold.Builder> hold =
         abandoned
             .findHold()
-            .map(found -> found.toBuilder().addAllStages(abandoned.getStages().listStages()));
+            .map(
+                found ->
+                    found.toBuilder()
+                        .addAllStages(abandoned.getStages().listStages())
+                        .setAwaitsCloses(
+                            abandoned
+                                .findRunsBeforeLastUpgrade()
+                                .filter(runs -> runs.getRowCount() == 0)
+                                .isPresent()));
     // Current input would close the windows, or expire the keys, of the exported records.
     return dependsOnTime
         ? Optional.of(

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -281,7 +282,14 @@ public final class SendCommand implements Callable<Integer> {
   /** A sender need not have the administrator's credential, so a failure is only reported. */
   private void endHold(ClusterConfig config, boolean keepsWindowsOpen) {
     try {
-      new ClusterRecovery(config).endHold(keepsWindowsOpen);
+      ClusterRecovery recovery = new ClusterRecovery(config);
+      Optional<String> closeDate = recovery.findAwaitedClose();
+      if (closeDate.isPresent()) {
+        throw new MalformedDataException(
+            "%s has records that followed the abandoned `period close %s`, and could change that period's totals; first repeat the commands that resolve-fork listed, or give them up with `tally cluster end-hold`"
+                .formatted(file, closeDate.get()));
+      }
+      recovery.endHold(keepsWindowsOpen);
     } catch (ClusterException | ConfigurationException failure) {
       command
           .commandLine()

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
@@ -57,6 +58,19 @@ final class HistoryRoutes {
                     400, "number=%s is not a history number".formatted(number)));
           }
         });
+    addRoute(
+        context,
+        "GET",
+        "/v1/history/hold",
+        Access.ADMIN,
+        (request, responder) ->
+            responder.sendResponse(
+                coordinator.isLeading()
+                    ? createResponse(
+                        Map.of(
+                            "awaited_close",
+                            new HoldView(coordinator.getMetadata()).findAwaitedClose().orElse("")))
+                    : HttpResponse.createUnavailable("this coordinator does not lead")));
     addHoldRoute(context, "/v1/history/hold-end", coordinator::endHold);
     addHoldRoute(context, "/v1/history/billing-resumption", coordinator::resumeBilling);
     addRoute(

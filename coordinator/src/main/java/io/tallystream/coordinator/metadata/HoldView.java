@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.HoldStage;
 import io.tallystream.protocol.proto.JobVersion;
 import java.util.List;
+import java.util.Optional;
 
 /** Decides what the hold of the latest fork resolution in {@code metadata} still delays. */
 public record HoldView(Metadata metadata) {
@@ -46,6 +47,17 @@ public record HoldView(Metadata metadata) {
             stage ->
                 stage.getBlocksCount() > 0
                     && stage.getClosedThrough().compareTo(closedThrough) < 0);
+  }
+
+  /**
+   * Returns the date of the next period close that must be repeated before held blocks are billed.
+   */
+  public Optional<String> findAwaitedClose() {
+    return getHold().getStagesList().stream()
+        .filter(stage -> getHold().getAwaitsCloses() && stage.getBlocksCount() > 0)
+        .map(HoldStage::getClosedThrough)
+        .filter(date -> date.compareTo(JobCommands.getClosedThrough(getVersion())) > 0)
+        .findFirst();
   }
 
   private boolean isReached(HoldStage stage) {

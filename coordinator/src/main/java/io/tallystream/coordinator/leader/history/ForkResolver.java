@@ -93,7 +93,10 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
     ForkResolution.Builder resolution = request.toBuilder();
     HoldView earlierHold = new HoldView(context.metadata);
     if (earlierHold.isEventTimeHeld()) {
-      resolution.setHold(BillingHold.newBuilder().addAllStages(request.getHold().getStagesList()));
+      resolution.setHold(
+          BillingHold.newBuilder()
+              .addAllStages(request.getHold().getStagesList())
+              .setAwaitsCloses(request.getHold().getAwaitsCloses()));
     }
     // Applying the entry ends this epoch.
     context.appendEntryAtFork(
