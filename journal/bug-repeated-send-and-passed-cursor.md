@@ -8,6 +8,6 @@ would drop the records of a program that sends one constant batch for each event
 A batch holds its encoded frames until it is collected. Records that are put into a new batch cannot be told from new usage.
 
 Of three pipelined sends with the cursors 1, 2 and 3, the second failed, and the next start continued at 3. Sends with a cursor now fail after such a
-failure, until the application calls `findCursor`.
+failure, until the application calls `findCursor`. That call throws while earlier sends are pending, because their records would be sent again.
 
 `TallyClientTest.keepsTheIdsOfABatchThatIsRepeatedAfterATimeout`, the test after it, and `SpoolAccidentTest.cursorDoesNotPassAFailedSend` show them.

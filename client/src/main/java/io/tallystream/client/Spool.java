@@ -122,9 +122,17 @@ public final class Spool implements Closeable {
   /**
    * Returns the cursor that was stored last, by this or an earlier process.
    *
-   * @throws SendException if there may have been one that is lost
+   * @throws SendException if there may have been one that is lost, or the sends before a failed
+   *     one are still pending
    */
   public Optional<String> findCursor() {
+    if (cursorFailure != null && !writeListeners.isEmpty()) {
+      // The caller would send the records of those sends again.
+      throw new SendException(
+          "%d sends are not stored yet; wait for their futures before continuing after a failure"
+              .formatted(writeListeners.size()),
+          cursorFailure);
+    }
     cursorFailure = null;
     Optional<String> value = summary.cursor().findValue();
     if (value.isEmpty() && summary.losses().contains(SpoolStore.STATE_LOSS_MESSAGE)) {

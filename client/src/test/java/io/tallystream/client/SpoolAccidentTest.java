@@ -192,6 +192,16 @@ class SpoolAccidentTest {
   }
 
   @Test
+  void refusesTheCursorAfterAFailureWhileEarlierSendsWaitForSpace() throws Exception {
+    try (TallyClient client = openClient()) {
+      client.sendRecords(7, createBatch(), "1".repeat(40_000)).join();
+      var unused = client.sendRecords(7, createBatch(), "2".repeat(40_000));
+      assertThat(client.sendRecords(7, createBatch(), "3".repeat(65_536))).failsWithin(TIMEOUT);
+      assertThatThrownBy(client::findCursor).hasMessageContaining("1 sends are not stored yet");
+    }
+  }
+
+  @Test
   void inspectionLeavesTheFilesUnchanged() throws Exception {
     try (TallyClient client = openClient()) {
       sendRecords(client);
