@@ -98,6 +98,11 @@ final class ConfigParser {
           "ledger_shards_per_node=%d must be 1 with ledger.url, since a database has no hot copies"
               .formatted(spec.getSetting(ClusterSpec.SHARDS_PER_NODE)));
     }
+    Database database = root.hasPath("ledger") ? parseLedger(file, root.getConfig("ledger")) : null;
+    if (database != null && root.hasPath("credentials") && database.url().needsSslMode()) {
+      throw new ConfigurationException(
+          "ledger.url names another machine and has no sslmode, so any server at that address would get the password and the totals; add sslmode=verify-full and sslrootcert=FILE, or accept that with sslmode=prefer");
+    }
     return new ClusterConfig(
         file,
         spec,
@@ -107,7 +112,7 @@ final class ConfigParser {
         root.hasPath("credentials")
             ? file.resolveSibling(root.getString("credentials")).normalize()
             : null,
-        root.hasPath("ledger") ? parseLedger(file, root.getConfig("ledger")) : null);
+database);
   }
 
   private static Database parseLedger(Path file, Config ledger) {

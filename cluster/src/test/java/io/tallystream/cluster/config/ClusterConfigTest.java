@@ -64,6 +64,19 @@ class ClusterConfigTest {
         .hasMessageContaining("format_version=4");
   }
 
+  /** Only parses the URLs. */
+  @Test
+  void requiresAnSslModeForARemoteDatabaseUnderTls() throws IOException {
+    String text =
+        new ClusterTemplate().formatConfig()
+            + "credentials = credentials\nledger.url = \"jdbc:postgresql://ADDRESS\"\n";
+    assertThatThrownBy(() -> readConfig(text.replace("ADDRESS", "db.invalid/db")))
+        .hasMessageContaining("has no sslmode");
+    for (String address : List.of("localhost/db", "db.invalid/db?sslmode=prefer", "db.invalid/db?ssl=true")) {
+      assertThat(readConfig(text.replace("ADDRESS", address)).ledgerDatabase()).isNotNull();
+    }
+  }
+
   @Test
   void failureDomainIsNodeOnOneHost() throws IOException {
     assertThat(readConfig(new ClusterTemplate().formatConfig()).spec().getNodes(Role.WORKER))

@@ -84,6 +84,11 @@ public record DatabaseUrl(String text) {
         && !(parameters.containsKey("ssl") && !parameters.containsKey("sslmode"));
   }
 
+  /** Returns whether {@link #isUnverifiedRemote} holds only through the driver's default. */
+  public boolean needsSslMode() {
+    return isUnverifiedRemote() && !parseParameters().containsKey("sslmode");
+  }
+
   private Properties parseParameters() {
     return Objects.requireNonNull(Driver.parseURL(text, null));
   }
