@@ -10,7 +10,7 @@ and check that the two logs have no gap. A difference is XX001, and the usual re
 rows of a zeroed page. A partition's digest is split between its row and its latest commit, so that commits and merges still share no lock.
 
 It costs one more query for each group of commits and each read of a partition. A query of `rejects`, `manifests` or `changes` scans the row headers
-of its table or log. None of this was measured at full size. The loss of a log's oldest rows looks like their expiry, and manifests that a rebuild
-copied back are not checked for gaps. An upgrade computes the digests from the chunks that it finds.
+of its table or log. None of this was measured at full size. The loss of the oldest rows behind `changes` looks like their expiry;
+manifests [have a digest](bug-postgresql-damaged-manifests.md). An upgrade computes the digests from the chunks that it finds.
 
 `DataLossTest.servesAndMergesNoTotalsThatLackRows` and the three tests after it show it.

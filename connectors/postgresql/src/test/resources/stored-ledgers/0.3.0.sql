@@ -120,7 +120,8 @@ CREATE TABLE tally.shards (
     confirmed_instance_id bigint,
     missing_audit_batch bigint DEFAULT 0 NOT NULL,
     reject_digest bigint DEFAULT 0 NOT NULL,
-    lease_end_time timestamp with time zone DEFAULT 'infinity'::timestamp with time zone NOT NULL
+    lease_end_time timestamp with time zone DEFAULT 'infinity'::timestamp with time zone NOT NULL,
+    audit_digest bigint DEFAULT 0 NOT NULL
 );
 CREATE FUNCTION tally.get_visible_batch() RETURNS bigint
     LANGUAGE sql STABLE PARALLEL SAFE
@@ -140,7 +141,7 @@ BEGIN
   IF intact THEN
     RETURN true;
   END IF;
-  RAISE data_corrupted USING MESSAGE = format('rows of %s are missing; the running cluster will rebuild the ledger', subject);
+  RAISE data_corrupted USING MESSAGE = format('rows of %s are missing or damaged; the running cluster will rebuild the ledger', subject);
 END $$;
 CREATE FUNCTION tally.select_partition(hash bigint) RETURNS integer
     LANGUAGE sql IMMUTABLE PARALLEL SAFE
@@ -293,6 +294,9 @@ END;
 CREATE FUNCTION tally.get_audited_batch() RETURNS bigint
     LANGUAGE sql STABLE PARALLEL SAFE
     RETURN (SELECT COALESCE(tally.raise_unavailable(CASE WHEN (max(shards.missing_audit_batch) > 0) THEN 'the manifests and rejects are being rebuilt; retry later'::text ELSE NULL::text END), tally.get_visible_batch()) AS "coalesce" FROM tally.shards);
+CREATE FUNCTION tally.hash_history(target_shard integer, target_batch bigint, manifest bytea) RETURNS bigint
+    LANGUAGE sql STABLE PARALLEL SAFE
+    RETURN (hash_array_extended(ARRAY[manifest], target_batch) # (SELECT COALESCE(bit_xor(hash_array_extended(ARRAY[commits.details], (commits.partition)::bigint)), (0)::bigint) AS "coalesce" FROM tally.commits WHERE ((commits.shard = hash_history.target_shard) AND (commits.batch = hash_history.target_batch))));
 CREATE FUNCTION tally.refuse_foreign_write() RETURNS trigger
     LANGUAGE plpgsql
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -319,9 +323,6 @@ BEGIN
   new.checksums := ARRAY[hash_array_extended(new.f0, new.precedence # (new.partition::bigint << 40)), hash_array_extended(new.f1, new.precedence # (new.partition::bigint << 40)), hash_array_extended(new.f2, new.precedence # (new.partition::bigint << 40)), hash_array_extended(new.f3, new.precedence # (new.partition::bigint << 40)), hash_array_extended(new.f4, new.precedence # (new.partition::bigint << 40))];
   RETURN new;
 END $$;
-CREATE FUNCTION tally.verify_batch_range(target_shard integer, first_batch bigint, batch_count bigint, table_name text) RETURNS boolean
-    LANGUAGE sql STABLE PARALLEL SAFE
-    RETURN tally.require_intact((SELECT bool_and((shards.reseeding OR (verify_batch_range.batch_count = (shards.published_batch - COALESCE((verify_batch_range.first_batch - 1), shards.reseeded_batch))))) AS bool_and FROM tally.shards WHERE (shards.shard = verify_batch_range.target_shard)), ('the table '::text || table_name));
 CREATE TABLE tally.audit_log (
     shard integer NOT NULL,
     batch bigint NOT NULL,
@@ -335,7 +336,9 @@ CREATE TABLE tally.audit_log (
     site_ids bigint[] NOT NULL,
     stream_ids bigint[] NOT NULL,
     first_sequences bigint[] NOT NULL,
-    counts bigint[] NOT NULL
+    counts bigint[] NOT NULL,
+    run_checksum bigint DEFAULT 0 NOT NULL,
+    expired_digest bigint DEFAULT 0 NOT NULL
 );
 ALTER TABLE ONLY tally.audit_log ALTER COLUMN site_ids SET STATISTICS 0;
 ALTER TABLE ONLY tally.audit_log ALTER COLUMN site_ids SET COMPRESSION lz4;
@@ -347,7 +350,10 @@ ALTER TABLE ONLY tally.audit_log ALTER COLUMN counts SET STATISTICS 0;
 ALTER TABLE ONLY tally.audit_log ALTER COLUMN counts SET COMPRESSION lz4;
 CREATE FUNCTION tally.verify_audit_log(target_shard integer) RETURNS boolean
     LANGUAGE sql STABLE STRICT PARALLEL SAFE
-    RETURN (SELECT tally.verify_batch_range(verify_audit_log.target_shard, min(audit_log.batch), count(*), 'audit_log'::text) AS verify_batch_range FROM tally.audit_log WHERE ((audit_log.shard = verify_audit_log.target_shard) AND (audit_log.batch > (SELECT max(shards.reseeded_batch) AS max FROM tally.shards WHERE (shards.shard = verify_audit_log.target_shard))) AND (audit_log.byte_count > 0)));
+    RETURN (SELECT tally.require_intact((COALESCE(bit_xor((audit_log.expired_digest # hash_array_extended(ARRAY[audit_log.cut_time_millis, audit_log.record_count, audit_log.excluded_count, audit_log.conflict_count, audit_log.rejected_count, audit_log.run_checksum], audit_log.batch))), (0)::bigint) = (SELECT max(shards.audit_digest) AS max FROM tally.shards WHERE (shards.shard = verify_audit_log.target_shard))), 'the table audit_log'::text) AS require_intact FROM tally.audit_log WHERE (audit_log.shard = verify_audit_log.target_shard));
+CREATE FUNCTION tally.verify_batch_range(target_shard integer, first_batch bigint, batch_count bigint, table_name text) RETURNS boolean
+    LANGUAGE sql STABLE PARALLEL SAFE
+    RETURN tally.require_intact((SELECT bool_and((shards.reseeding OR (verify_batch_range.batch_count = (shards.published_batch - COALESCE((verify_batch_range.first_batch - 1), shards.reseeded_batch))))) AS bool_and FROM tally.shards WHERE (shards.shard = verify_batch_range.target_shard)), ('the table '::text || table_name));
 CREATE FUNCTION tally.verify_commit(target integer, target_batch bigint) RETURNS boolean
     LANGUAGE sql STABLE STRICT PARALLEL SAFE
     RETURN tally.require_intact((SELECT bool_and(((commits.delta_digest = tally.digest_deltas(verify_commit.target, verify_commit.target_batch, verify_commit.target_batch)) AND (commits.reject_digest = tally.digest_rejects(verify_commit.target, verify_commit.target_batch)))) AS bool_and FROM tally.commits WHERE ((commits.shard = (verify_commit.target % 1)) AND (commits.batch = verify_commit.target_batch) AND (commits.partition = verify_commit.target))), ((('partition='::text || target) || ' batch='::text) || target_batch));
@@ -356,7 +362,8 @@ CREATE TABLE tally.history_log (
     batch bigint NOT NULL,
     end_offset bigint NOT NULL,
     byte_count bigint NOT NULL,
-    manifest bytea NOT NULL
+    manifest bytea NOT NULL,
+    checksum bigint DEFAULT 0 NOT NULL
 );
 ALTER TABLE ONLY tally.history_log ALTER COLUMN manifest SET STATISTICS 0;
 ALTER TABLE ONLY tally.history_log ALTER COLUMN manifest SET COMPRESSION lz4;
@@ -446,14 +453,23 @@ CREATE VIEW tally.manifests AS
   GROUP BY audit_log.batch
  HAVING (count(*) = 1);
 CREATE VIEW tally.manifest_runs AS
- SELECT audit_log.batch,
-    unnest(audit_log.site_ids) AS site_id,
-    unnest(audit_log.stream_ids) AS stream_id,
-    unnest(audit_log.first_sequences) AS first_sequence,
-    unnest(audit_log.counts) AS count
-   FROM (tally.audit_log
+ SELECT checked.batch,
+    unnest(checked.site_ids) AS site_id,
+    unnest(checked.stream_ids) AS stream_id,
+    unnest(checked.first_sequences) AS first_sequence,
+    unnest(checked.counts) AS count
+   FROM (( SELECT audit_log.batch,
+                CASE
+                    WHEN tally.require_intact((audit_log.run_checksum = hash_array_extended(audit_log.site_ids, hash_array_extended(audit_log.stream_ids, hash_array_extended(audit_log.first_sequences, hash_array_extended(audit_log.counts, (0)::bigint))))), 'the table audit_log'::text) THEN audit_log.site_ids
+                    ELSE NULL::bigint[]
+                END AS site_ids,
+            audit_log.stream_ids,
+            audit_log.first_sequences,
+            audit_log.counts
+           FROM tally.audit_log
+          WHERE (audit_log.shard = 0)) checked
      JOIN tally.manifests USING (batch))
-  WHERE ((audit_log.shard = 0) AND ( SELECT tally.verify_manifests() AS verify_manifests));
+  WHERE ( SELECT tally.verify_manifests() AS verify_manifests);
 CREATE VIEW tally.rejects AS
  SELECT rejected.f0 AS site_id,
     rejected.f1 AS stream_id,
@@ -509,9 +525,9 @@ CREATE VIEW tally.status AS
  SELECT tally.get_visible_batch() AS visible_batch,
     max(shards.epoch) AS epoch
    FROM tally.shards;
-INSERT INTO tally.audit_log VALUES (0, 1, 336, 336, 1000, 10, 3, 1, 2, '{7}', '{9223372036854775807}', '{10}', '{10}');
-INSERT INTO tally.audit_log VALUES (0, 2, 672, 336, 2000, 10, 3, 1, 2, '{7}', '{9223372036854775807}', '{20}', '{10}');
-INSERT INTO tally.audit_log VALUES (0, 3, 1008, 336, 3000, 10, 3, 1, 2, '{7}', '{9223372036854775807}', '{30}', '{10}');
+INSERT INTO tally.audit_log VALUES (0, 1, 336, 336, 1000, 10, 3, 1, 2, '{7}', '{9223372036854775807}', '{10}', '{10}', 9019575766237845052, 0);
+INSERT INTO tally.audit_log VALUES (0, 2, 672, 336, 2000, 10, 3, 1, 2, '{7}', '{9223372036854775807}', '{20}', '{10}', 3113396003205910156, 0);
+INSERT INTO tally.audit_log VALUES (0, 3, 1008, 336, 3000, 10, 3, 1, 2, '{7}', '{9223372036854775807}', '{30}', '{10}', 4552950261468120455, 0);
 INSERT INTO tally.commits VALUES (0, 1, 0, -9223372036854775798, '\x64657461696c730031', 313, 144, 0, 0, 4742664517505572053);
 INSERT INTO tally.commits VALUES (0, 1, 1, -9223372036854775797, '\x64657461696c730031', 492, 0, 6504640297073883293, 6504640297073883293, 0);
 INSERT INTO tally.commits VALUES (0, 2, 0, -9223372036854775788, '\x64657461696c730032', 454, 144, 4762040805135094040, 4762040805135094040, 2039397511818290710);
@@ -520,17 +536,17 @@ INSERT INTO tally.commits VALUES (0, 3, 0, -9223372036854775778, '\x64657461696c
 INSERT INTO tally.commits VALUES (0, 3, 1, -9223372036854775777, '\x64657461696c730033', 310, 0, 4251095635915154459, -1955327174331295896, 0);
 INSERT INTO tally.commits VALUES (0, 4, 0, -9223372036854775768, '\x64657461696c730034', 636, 144, -8258948343886605317, -5925919685012059893, -301493494744142449);
 INSERT INTO tally.commits VALUES (0, 4, 1, -9223372036854775767, '\x64657461696c730034', 169, 0, 0, -1955327174331295896, 0);
-INSERT INTO tally.history_log VALUES (0, 1, 975, 975, '\x6d616e69666573740031');
-INSERT INTO tally.history_log VALUES (0, 2, 2050, 1075, '\x6d616e69666573740032');
-INSERT INTO tally.history_log VALUES (0, 3, 3025, 975, '\x6d616e69666573740033');
-INSERT INTO tally.instance VALUES (-7645705692236638199, '2027-01-08 15:18:12.195902+00', '725', 5);
-INSERT INTO tally.partitions VALUES (1, 0, 2, 0, 6934720841035266439);
+INSERT INTO tally.history_log VALUES (0, 1, 975, 975, '\x6d616e69666573740031', 2474995395672539094);
+INSERT INTO tally.history_log VALUES (0, 2, 2050, 1075, '\x6d616e69666573740032', -6774661069521247891);
+INSERT INTO tally.history_log VALUES (0, 3, 3025, 975, '\x6d616e69666573740033', -217032875211541254);
+INSERT INTO tally.instance VALUES (-374352880917025761, '2027-01-08 17:41:15.167555+00', '725', 5);
 INSERT INTO tally.partitions VALUES (0, 0, 2, 0, -3315247643483892241);
+INSERT INTO tally.partitions VALUES (1, 0, 2, 0, 6934720841035266439);
 INSERT INTO tally.reject_chunks VALUES (0, 1, 0, '{7}', '{1}', '{1}', '{-1}', '{"\\x6e65676174697665"}', '{-3604598377573523737,-7620678293940249792,-7620678293940249792,3987656643895367179,6728276147234416188}', NULL);
 INSERT INTO tally.reject_chunks VALUES (0, 2, 0, '{7}', '{1}', '{2}', '{-2}', '{"\\x6e65676174697665"}', '{-9183140840125845123,7177384568905846783,5133114014946616267,-3749481397549305231,-4391805763860075993}', NULL);
 INSERT INTO tally.reject_chunks VALUES (0, 3, 0, '{7}', '{1}', '{3}', '{-3}', '{"\\x6e65676174697665"}', '{102571149161929903,8154189042689340244,-4460696064598510796,-4859089429047017170,574573057551520860}', NULL);
 INSERT INTO tally.reject_chunks VALUES (0, 4, 0, '{7}', '{1}', '{4}', '{-4}', '{"\\x6e65676174697665"}', '{-4485615496855313786,-6650399473901181250,-8023140882896062498,8249972936286230779,-5169066735186725577}', NULL);
-INSERT INTO tally.shards VALUES (0, 'format=3 cluster=stored shard=0/1 partitions=2 keyFields=2 fields=[subscriber_id:DIGITS, period:DATE, tariff:STRING, last_time:TIMESTAMP, total:INTEGER] partitionFields=1 inputFields=[volume:INTEGER]', 3, 1, 3, -3, false, 0, NULL, 0, -8575000818017426742, 'infinity');
+INSERT INTO tally.shards VALUES (0, 'format=3 cluster=stored shard=0/1 partitions=2 keyFields=2 fields=[subscriber_id:DIGITS, period:DATE, tariff:STRING, last_time:TIMESTAMP, total:INTEGER] partitionFields=1 inputFields=[volume:INTEGER]', 3, 1, 3, -3, false, 0, NULL, 0, -8575000818017426742, 'infinity', -1301067341280063100);
 INSERT INTO tally.total_chunks VALUES (1, 2, 2, '{102,103}', '{20089,20089}', '{"\\x436166c3a9","\\x436166c3a9"}', '{1,1}', '{102,103}', '{7280689481247377273,1876295244801450657,-2176756286197480159,7383464137552549249,7280689481247377273}');
 INSERT INTO tally.total_chunks VALUES (1, 3, 1, '{101}', '{20089}', '{"\\x436166c3a9"}', '{1}', '{101}', '{-5322321810127779228,2905749292608416444,-7130495108681386975,1520518426061511172,-5322321810127779228}');
 INSERT INTO tally.total_chunks VALUES (0, 4, 1, '{104}', '{20089}', '{"\\x436166c3a9"}', '{2}', '{204}', '{7654807693251172197,-6954837882202100675,6012512671011457213,-4047577035374806159,-1360509326868782943}');
@@ -538,8 +554,8 @@ INSERT INTO tally.total_chunks VALUES (1, 4, 1, '{103}', '{20089}', '{"\\x436166
 INSERT INTO tally.total_chunks VALUES (1, 5, 1, '{102}', '{20089}', '{"\\x436166c3a9"}', '{2}', '{202}', '{-6785554565916916508,6502200750787305686,8049193025895654886,8777636073644622984,242489621754870847}');
 INSERT INTO tally.total_chunks VALUES (0, 6, 2, '{104,105}', '{20089,20089}', '{"\\x436166c3a9","\\x436166c3a9"}', '{3,3}', '{304,305}', '{-2617314732366851877,2600716371467712193,1916121985068300513,936090679260463425,-5414078492716378453}');
 INSERT INTO tally.total_chunks VALUES (1, 7, 1, '{103}', '{20089}', '{"\\x436166c3a9"}', '{3}', '{303}', '{8633810051101886184,-7530984120018577764,6439416852410284532,-239044007352315702,-2554034724012860989}');
-INSERT INTO tally.total_chunks VALUES (1, 0, 3, '{102,103,101}', '{20089,20089,20089}', '{"\\x436166c3a9","\\x436166c3a9","\\x436166c3a9"}', '{2,2,1}', '{202,203,101}', '{-6290302692902402322,-522262588421491157,2079523435825509962,-8952597066614695994,3274032551205222894}');
 INSERT INTO tally.total_chunks VALUES (0, 0, 1, '{104}', '{20089}', '{"\\x436166c3a9"}', '{2}', '{204}', '{1252374988453275917,-6470604138209003837,-7872496796987160341,3647684041653542165,7315126684696213061}');
+INSERT INTO tally.total_chunks VALUES (1, 0, 3, '{102,103,101}', '{20089,20089,20089}', '{"\\x436166c3a9","\\x436166c3a9","\\x436166c3a9"}', '{2,2,1}', '{202,203,101}', '{-6290302692902402322,-522262588421491157,2079523435825509962,-8952597066614695994,3274032551205222894}');
 INSERT INTO tally.total_chunks VALUES (0, 8, 2, '{105,106}', '{20089,20089}', '{"\\x436166c3a9","\\x436166c3a9"}', '{4,4}', '{405,406}', '{3377190314774527343,2577015527364531041,-707545494141855071,-7262682515279322111,-951019708863779361}');
 INSERT INTO tally.total_chunks VALUES (0, 9, 1, '{104}', '{20089}', '{"\\x436166c3a9"}', '{4}', '{404}', '{7286477338418937072,-6435926796756046800,6520592151331751895,7304826171475129342,86743769254100987}');
 ALTER TABLE ONLY tally.audit_log

@@ -12,6 +12,14 @@ import java.util.TreeMap;
 
 /** Writes the rows behind the views of manifests and rejects. */
 final class AuditLog {
+  // SQL expressions over a row of audit_log; see format-3.sql.
+  static final String RUN_HASH =
+      "hash_array_extended(site_ids, hash_array_extended(stream_ids, hash_array_extended(first_sequences, hash_array_extended(counts, 0))))";
+  static final String RUN_CHECK =
+      "require_intact(run_checksum = " + RUN_HASH + ", 'the table audit_log')";
+  static final String ROW_DIGEST =
+      "expired_digest # hash_array_extended(ARRAY[cut_time_millis, record_count, excluded_count, conflict_count, rejected_count, run_checksum], batch)";
+
   /** A run's latest event time is not stored. */
   private static final int RUN_FIELD_COUNT = 4;
 
@@ -205,7 +213,7 @@ final class AuditLog {
     session.copyRows(
         "audit_log",
         new CopyBuffer(Math.toIntExact(2 * getRowBytes(manifest)))
-            .startRow(9 + RUN_FIELD_COUNT)
+            .startRow(11 + RUN_FIELD_COUNT)
             .addInt(shard)
             .addLong(batch)
             .addLong(endOffset)
@@ -215,6 +223,15 @@ final class AuditLog {
             .addLong(manifest.excludedCount())
             .addLong(manifest.conflictCount())
             .addLong(manifest.rejectedCount())
-            .addArrays(runs, RUN_FIELD_COUNT));
+            .addArrays(runs, RUN_FIELD_COUNT).addLong(0).addLong(0));
+    session.executeUpdate(
+        "WITH added AS (UPDATE audit_log SET run_checksum = "
+            + RUN_HASH
+            + " WHERE shard = ? AND batch = ? RETURNING "
+            + ROW_DIGEST
+            + " AS digest) UPDATE shards SET audit_digest = audit_digest # digest FROM added WHERE shard = ?",
+        shard,
+        batch,
+        shard);
   }
 }

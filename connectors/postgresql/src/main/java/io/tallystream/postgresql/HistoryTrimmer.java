@@ -17,6 +17,17 @@ final class HistoryTrimmer {
   private static final String FIRST_HISTORY_BATCH = FIRST_BATCH.replace("%s", "history_log");
   private static final String FIRST_AUDIT_BATCH = FIRST_BATCH.replace("%s", "audit_log");
 
+  /** Keeps the digest of a shard's audit_log unchanged; see format-3.sql. */
+  private static final String MOVE_AUDIT_DIGEST =
+      """
+      , moved AS (
+        UPDATE audit_log SET expired_digest = expired_digest # (SELECT bit_xor(%s) FROM deleted)
+        WHERE (shard, batch) = (
+          SELECT shard, batch FROM audit_log
+          WHERE shard = (SELECT max(shard) FROM deleted) AND batch > (SELECT max(batch) FROM deleted) ORDER BY batch LIMIT 1))
+      """
+          .formatted(AuditLog.ROW_DIGEST);
+
   /**
    * @param deletedRowCount the rows in the deleted chunks of totals
    */
@@ -37,8 +48,8 @@ final class HistoryTrimmer {
   Result trimHistory(Session session, Retention retention) throws SQLException {
     long lastExpendableBatch = Math.min(retention.archivedBatch(), retention.floorBatch() - 1);
     long batchCount =
-        trimLog(session, "history_log", retention.historyBytes(), lastExpendableBatch)
-            + trimLog(session, "audit_log", auditBytes, lastExpendableBatch);
+        trimLog(session, "history_log", "", retention.historyBytes(), lastExpendableBatch)
+            + trimLog(session, "audit_log", MOVE_AUDIT_DIGEST, auditBytes, lastExpendableBatch);
     // The commits of the published batch hold the partitions' heads.
     session.executeUpdate(
         "DELETE FROM commits WHERE shard = ? AND batch < least((SELECT published_batch FROM shards WHERE shard = ?), "
@@ -91,23 +102,26 @@ final class HistoryTrimmer {
         .orElseThrow();
   }
 
-  /** Deletes the oldest batches while the log exceeds {@code maxBytes}, but never the newest. */
-  private long trimLog(Session session, String table, long maxBytes, long lastExpendableBatch)
+  /** Deletes the oldest batches while the log exceeds {@code maxBytes}, but never the newest.
+   *
+   * @param furtherQueries continues the statement's WITH list, and may read {@code deleted}
+   */
+  private long trimLog(Session session, String table, String furtherQueries, long maxBytes, long lastExpendableBatch)
       throws SQLException {
-    return session.executeUpdate(
+    return session.findLong(
         """
         WITH newest AS (SELECT batch, end_offset FROM %s WHERE shard = ? ORDER BY batch DESC LIMIT 1),
-          oldest AS (SELECT batch, end_offset - byte_count AS start_offset FROM %s WHERE shard = ? ORDER BY batch LIMIT ?)
-        DELETE FROM %s WHERE shard = ? AND batch <= (
+          oldest AS (SELECT batch, end_offset - byte_count AS start_offset FROM %s WHERE shard = ? ORDER BY batch LIMIT ?),
+        deleted AS (DELETE FROM %s WHERE shard = ? AND batch <= (
           SELECT max(oldest.batch) FROM oldest, newest
-          WHERE oldest.batch < newest.batch AND oldest.batch <= ? AND newest.end_offset - start_offset > ?)
+          WHERE oldest.batch < newest.batch AND oldest.batch <= ? AND newest.end_offset - start_offset > ?) RETURNING *)
         """
-            .replace("%s", table),
+            .replace("%s", table) + furtherQueries + "SELECT count(*) FROM deleted",
         shard,
         shard,
         MAX_DELETED_BATCHES,
         shard,
         lastExpendableBatch,
-        maxBytes);
+        maxBytes).orElseThrow();
   }
 }

@@ -152,7 +152,7 @@ final class LedgerSchema {
     }
     if (session.findLong("SELECT 1 WHERE current_setting('data_checksums') = 'off'").isPresent()) {
       LOGGER.warn(
-          "The PostgreSQL server has data_checksums=off, so only damage to totals and rejects is detected");
+          "The PostgreSQL server has data_checksums=off, so only damage to totals, rejects and manifests is detected");
     }
     if (url.isUnverifiedRemote()) {
       LOGGER.warn("The ledger URL lacks sslmode=verify-full, so the server is not authenticated");
@@ -196,6 +196,9 @@ final class LedgerSchema {
               values.put(prefix + ".checksums", checksums.formatChecksums("new"));
               values.put(prefix + ".checked", checksums.formatCheckedTable());
             });
+    values.put("audit.runHash", AuditLog.RUN_HASH);
+    values.put("audit.runCheck", AuditLog.RUN_CHECK);
+    values.put("audit.rowDigest", AuditLog.ROW_DIGEST);
     values.put("tables", TABLES);
     values.put("keys", SqlFields.joinFields(schemas.keyFieldCount(), index -> "f" + index));
     values.put("partitionCount", Integer.toString(spec.partitionCount()));

@@ -50,6 +50,7 @@ final class Scrubber {
   private long nextStepNanos = System.nanoTime();
   private int partitionIndex;
   private long historyBatch;
+  private long auditBatch;
   private long nextTableCheckNanos = System.nanoTime();
 
   Scrubber(SinkSpec spec, ConnectionPool pool) {
@@ -74,6 +75,7 @@ final class Scrubber {
           session -> {
             verifyNextPartitions(session);
             verifyNextBatch(session);
+            verifyNextRuns(session);
             return totals.verifyNextChunks(session) + rejects.verifyNextChunks(session);
           });
       nextStepNanos = computeNextNanos(startNanos);
@@ -102,6 +104,19 @@ final class Scrubber {
     partitionIndex = endIndex % partitions.size();
   }
 
+  private void verifyNextRuns(Session session) throws SQLException {
+    auditBatch =
+        session
+            .findLong(
+                "SELECT max(batch) FILTER (WHERE "
+                    + AuditLog.RUN_CHECK
+                    + ") FROM (SELECT * FROM audit_log WHERE shard = ? AND batch > ? ORDER BY batch LIMIT ?) page",
+                spec.shardIndex(),
+                auditBatch,
+                CHUNKS_PER_STEP)
+            .orElseThrow();
+  }
+
   private void verifyNextBatch(Session session) throws SQLException {
     historyBatch =
         session
@@ -111,7 +126,7 @@ final class Scrubber {
                 historyBatch)
             .orElseThrow();
     if (historyBatch > 0) {
-      ShardReader.verifyCommits(session, historyBatch, spec.listPartitions());
+      ShardReader.verifyBatch(session, spec, historyBatch);
     }
   }
 }

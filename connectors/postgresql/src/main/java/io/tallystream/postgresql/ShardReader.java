@@ -74,7 +74,7 @@ final class ShardReader {
     if (manifests.isEmpty()) {
       return Optional.empty();
     }
-    verifyCommits(session, batch, spec.listPartitions());
+    verifyBatch(session, spec, batch);
     return Optional.of(
         new PublishedBatch(
             manifests.get(0),
@@ -122,8 +122,17 @@ final class ShardReader {
     return Optional.of(chunks.mergeVersion(session, partition, snapshotBatch.get(), batch, filter));
   }
 
+  /** Fails with SQLSTATE XX001 if a batch of the history is incomplete or damaged. */
+  static void verifyBatch(Session session, SinkSpec spec, long batch) throws SQLException {
+    verifyCommits(session, batch, spec.listPartitions());
+    session.findLong(
+        "SELECT require_intact(checksum = hash_history(shard, batch, manifest), 'batch=' || batch)::integer FROM history_log WHERE shard = ? AND batch = ?",
+        spec.shardIndex(),
+        batch);
+  }
+
   /** Fails with SQLSTATE XX001 if a commit of the history or one of its chunks is missing. */
-  static void verifyCommits(Session session, long batch, List<Integer> partitions)
+  private static void verifyCommits(Session session, long batch, List<Integer> partitions)
       throws SQLException {
     session.findLong(
         "SELECT count(*) FROM unnest(?::integer[]) partition WHERE verify_commit(partition, ?)",

@@ -171,7 +171,7 @@ final class ShardWriter {
       // This waits for running merges, so that the statements below see the snapshots they wrote.
       session.executeUpdate("DELETE FROM partitions WHERE shard = ?", shard);
       session.executeUpdate(
-          "UPDATE shards SET reseeding = true, published_batch = 0, plan_hash = 0, missing_audit_batch = 0, reject_digest = 0 WHERE shard = ?",
+          "UPDATE shards SET reseeding = true, published_batch = 0, plan_hash = 0, missing_audit_batch = 0, reject_digest = 0, audit_digest = 0 WHERE shard = ?",
           shard);
     }
     session.executeUpdate(
@@ -257,11 +257,15 @@ final class ShardWriter {
     session.copyRows(
         "history_log",
         new CopyBuffer(manifest.encoded().length() + ROW_OVERHEAD_BYTES)
-            .startRow(5)
+            .startRow(6)
             .addInt(shard)
             .addLong(batch)
             .addLong(startOffset + byteCount)
             .addLong(byteCount)
-            .addBytes(manifest.encoded()));
+            .addBytes(manifest.encoded()).addLong(0));
+    session.executeUpdate(
+        "UPDATE history_log SET checksum = hash_history(shard, batch, manifest) WHERE shard = ? AND batch = ?",
+        shard,
+        batch);
   }
 }

@@ -57,3 +57,19 @@ UPDATE commits c SET delta_digest = digest_deltas(c.partition, batch, batch),
 FROM partitions p JOIN shards USING (shard) WHERE p.partition = c.partition;
 UPDATE shards s SET identity = regexp_replace(identity, '^format=2 ', 'format=3 '),
   reject_digest = (SELECT coalesce(bit_xor(hash_chunk(checksums)), 0) FROM reject_chunks WHERE shard = s.shard AND batch <= published_batch);
+
+-- A shard's audit_digest is the XOR of a hash of all rows of audit_log since its last reseed.
+-- The share of deleted rows moves to the expired_digest of the next one, so that expiry does not lock the shard.
+ALTER TABLE shards ADD audit_digest bigint NOT NULL DEFAULT 0;
+ALTER TABLE audit_log ADD run_checksum bigint NOT NULL DEFAULT 0, ADD expired_digest bigint NOT NULL DEFAULT 0;
+ALTER TABLE history_log ADD checksum bigint NOT NULL DEFAULT 0;
+
+CREATE FUNCTION hash_history(target_shard integer, target_batch bigint, manifest bytea) RETURNS bigint
+LANGUAGE sql STABLE PARALLEL SAFE
+RETURN hash_array_extended(ARRAY[manifest], target_batch) # (
+  SELECT coalesce(bit_xor(hash_array_extended(ARRAY[details], partition)), 0) FROM commits
+  WHERE shard = target_shard AND batch = target_batch);
+
+UPDATE history_log SET checksum = hash_history(shard, batch, manifest);
+UPDATE audit_log SET run_checksum = ${audit.runHash};
+UPDATE shards s SET audit_digest = (SELECT coalesce(bit_xor(${audit.rowDigest}), 0) FROM audit_log WHERE shard = s.shard);

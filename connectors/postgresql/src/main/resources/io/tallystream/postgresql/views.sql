@@ -76,7 +76,7 @@ BEGIN
   IF intact THEN
     RETURN true;
   END IF;
-  RAISE data_corrupted USING MESSAGE = format('rows of %s are missing; the running cluster will rebuild the ledger', subject);
+  RAISE data_corrupted USING MESSAGE = format('rows of %s are missing or damaged; the running cluster will rebuild the ledger', subject);
 END $$;
 
 -- The next three functions compare chunks with the digests that format-3.sql explains.
@@ -112,7 +112,7 @@ RETURN require_intact((
   SELECT bool_and(reseeding OR batch_count = published_batch - coalesce(first_batch - 1, reseeded_batch))
   FROM shards WHERE shard = target_shard), 'the table ' || table_name);
 
--- In the next two functions, the filter on byte_count rules out an index-only scan.
+-- The filter on byte_count rules out an index-only scan.
 CREATE OR REPLACE FUNCTION verify_history_log(target_shard integer) RETURNS boolean
 LANGUAGE sql STABLE STRICT PARALLEL SAFE
 RETURN (
@@ -122,8 +122,9 @@ RETURN (
 CREATE OR REPLACE FUNCTION verify_audit_log(target_shard integer) RETURNS boolean
 LANGUAGE sql STABLE STRICT PARALLEL SAFE
 RETURN (
-  SELECT verify_batch_range(target_shard, min(batch), count(*), 'audit_log') FROM audit_log
-  WHERE shard = target_shard AND batch > (SELECT max(reseeded_batch) FROM shards WHERE shard = target_shard) AND byte_count > 0);
+  SELECT require_intact(
+    coalesce(bit_xor(${audit.rowDigest}), 0) = (SELECT max(audit_digest) FROM shards WHERE shard = target_shard), 'the table audit_log')
+  FROM audit_log WHERE shard = target_shard);
 
 -- Fails unless the totals are complete, and no reader had seen later ones when the transaction started.
 CREATE OR REPLACE FUNCTION get_visible_batch() RETURNS bigint
@@ -216,8 +217,11 @@ HAVING count(*) = ${shardCount};
 CREATE OR REPLACE VIEW manifest_runs AS
 SELECT batch, unnest(site_ids) AS site_id, unnest(stream_ids) AS stream_id,
   unnest(first_sequences) AS first_sequence, unnest(counts) AS count
-FROM audit_log JOIN manifests USING (batch)
-WHERE shard = 0 AND (SELECT verify_manifests());
+FROM (
+  SELECT batch, CASE WHEN ${audit.runCheck} THEN site_ids END AS site_ids, stream_ids, first_sequences, counts
+  FROM audit_log WHERE shard = 0
+) checked JOIN manifests USING (batch)
+WHERE (SELECT verify_manifests());
 
 CREATE OR REPLACE VIEW rejects AS
 SELECT ${reject.decoded}, batch AS _batch, partition AS _partition

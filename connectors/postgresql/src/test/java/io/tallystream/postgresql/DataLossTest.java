@@ -207,13 +207,41 @@ class DataLossTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"audit_log, 2, manifests", "audit_log, 3, manifest_runs", "history_log, 2, changes"})
+  @CsvSource({"audit_log, 1, manifests", "audit_log, 2, manifests", "audit_log, 3, manifest_runs", "history_log, 2, changes"})
   void servesNoLogThatLacksABatch(String table, long batch, String view) throws Exception {
     driver.publishBatches(1);
     runSql(database, "DELETE FROM %s WHERE batch = %d".formatted(table, batch));
     assertQueryFails(database, view, "XX001");
     waitForSinkFailure("are missing");
     assertEmptiedWhenReopened();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"record_count, manifests", "cut_time_millis, manifests", "counts[1], manifest_runs"})
+  void servesNoDamagedManifest(String column, String view) throws Exception {
+    runSql(database, "UPDATE audit_log SET %1$s = %1$s # 1 WHERE batch = 1".formatted(column));
+    assertQueryFails(database, "(SELECT batch FROM " + view + ")", "XX001");
+    waitForSinkFailure("damaged");
+    assertEmptiedWhenReopened();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"history_log, manifest", "commits, details"})
+  void readsNoDamagedBatch(String table, String column) throws Exception {
+    runSql(database, "UPDATE %s SET %2$s = %2$s || 'x' WHERE batch = 1".formatted(table, column));
+    assertThatThrownBy(() -> driver.getSink().readBatch(1)).hasMessageContaining("damaged");
+    assertEmptiedWhenReopened();
+  }
+
+  @Test
+  void servesNoManifestsThatLackARestoredBatch() throws Exception {
+    QueryableSink sink = reseedAtBatch(3);
+    for (long batch = 3; batch > 0; ) {
+      batch = sink.restoreAudit(batch, SinkDriver.createManifest(batch), new TreeMap<>());
+    }
+    assertThat(runSql(database, "SELECT count(*) FROM manifests")).isEqualTo(3);
+    runSql(database, "DELETE FROM audit_log WHERE batch = 2");
+    assertQueryFails(database, "manifests", "XX001");
   }
 
   @Test
