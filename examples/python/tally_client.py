@@ -34,6 +34,7 @@ PROTOCOL_VERSION = 2
 UNSUPPORTED_VERSION_CODE, PROTOCOL_ERROR_CODE = 1, 2
 MAX_MESSAGE_BYTES = 4 << 20
 FRAME_RECORDS = 1000
+WORKER_REFRESH_SECONDS = 10.0
 MIN_TIMEOUT_SECONDS, INITIAL_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS = 1.0, 3.0, 30.0
 CERTIFICATE_TIME_CODES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and _HAS_EXPIRED.
 CERTIFICATE_NAME_CODES = (62, 64)  # X509_V_ERR_HOSTNAME_MISMATCH and _IP_ADDRESS_MISMATCH.
@@ -66,6 +67,12 @@ class Status(NamedTuple):
     acknowledged_record_count: int
     refused_record_count: int
     last_problem: str
+
+
+class InterruptedSend(NamedTuple):
+    records: Sequence[Mapping[str, Any]]
+    values: list[dict[str, Any]]
+    first_sequence: int
 
 
 class Field(NamedTuple):
@@ -206,8 +213,8 @@ class Connection:
             raise ConnectionError(f"answer type={answer_type}, expected {expected_type}")
         return answer
 
-    def read_answer(self) -> tuple[int, io.BytesIO]:
-        """Returns the type and the fields of the next message other than a notice."""
+    def read_answer(self, awaits_workers: bool = False) -> tuple[int, io.BytesIO]:
+        """Returns the type and the fields of the next message other than an unawaited notice."""
         while True:
             (length,) = read_values(self.reader, "I")
             if not 5 <= length <= MAX_MESSAGE_BYTES:
@@ -222,6 +229,8 @@ class Connection:
             elif data[0] == WORKER_LIST:
                 self.is_direct = read_address(answer) == self.receiver
                 self.workers = [read_address(answer) for _ in range(*read_values(answer, "I"))]
+                if awaits_workers:
+                    return WORKER_LIST, answer
             else:
                 return data[0], answer
 
@@ -307,6 +316,9 @@ class TallyClient:
         self.acknowledged_record_count = self.refused_record_count = 0
         self.last_problem = ""
         self.process_id = os.getpid()
+        self.interrupted_send: InterruptedSend | None = None
+        self.last_send_time = time.monotonic()
+        self.refresh_thread: threading.Thread | None = None
 
     def get_status(self) -> Status:
         """Returns the backlog and the refusals. Any thread may call it during a send."""
@@ -320,7 +332,10 @@ class TallyClient:
         )
 
     def send_records(self, records: Sequence[Mapping[str, Any]]) -> None:
-        """Returns once the records are durable, however long the cluster is unavailable."""
+        """Returns once the records are durable, however long the cluster is unavailable.
+
+        If a call raises, as at a signal, the next one keeps the ids of the same unchanged object.
+        """
         if self.process_id != os.getpid():  # A fork from C code runs no Python hook.
             self.start_stream()
         if not records:
@@ -328,14 +343,41 @@ class TallyClient:
         self.pending_sends[threading.get_ident()] = (len(records), time.monotonic())
         try:
             with self.lock:
-                self.send_frame(records)
+                if not self.refresh_thread:
+                    self.refresh_thread = threading.Thread(
+                        target=run_refresh_loop, args=(weakref.ref(self),), daemon=True
+                    )
+                    self.refresh_thread.start()
+                self.number_and_send(records)
         finally:
             del self.pending_sends[threading.get_ident()]
 
-    def send_frame(self, records: Sequence[Mapping[str, Any]]) -> None:
-        # Taken first, so that an interrupted call cannot leave its ids to other records.
-        first_sequence = self.next_sequence
-        self.next_sequence += len(records)
+    def number_and_send(self, records: Sequence[Mapping[str, Any]]) -> None:
+        previous, values = self.interrupted_send, [dict(record) for record in records]
+        if previous and previous.records is records and previous.values == values:
+            first_sequence = previous.first_sequence
+        else:
+            # Taken first, so that an interrupted call cannot leave its ids to other records.
+            first_sequence = self.next_sequence
+            self.next_sequence += len(records)
+        self.interrupted_send = InterruptedSend(records, values, first_sequence)
+        self.send_frame(records, first_sequence)
+        self.last_send_time = time.monotonic()
+        self.interrupted_send = None
+
+    def refresh_workers(self) -> None:
+        """Asks one receiver for the current workers, which may all be replaced between sends."""
+        if self.pending_sends or time.monotonic() - self.last_send_time < WORKER_REFRESH_SECONDS:
+            return
+        with contextlib.suppress(OSError, RefusedError):
+            receiver = random.choice([*self.rotation.regular, *self.rotation.announced])
+            with REFRESH_LOCK, contextlib.closing(self.open_connection(receiver, 0)) as connection:
+                connection.socket.settimeout(MIN_TIMEOUT_SECONDS)
+                connection.read_answer(awaits_workers=True)
+            with self.lock:
+                self.rotation.announced = connection.workers
+
+    def send_frame(self, records: Sequence[Mapping[str, Any]], first_sequence: int) -> None:
         header = struct.pack(
             "<BQQQQI", DATA_FRAME, 1, self.site_id, self.stream_id, first_sequence, len(records)
         )
@@ -415,15 +457,29 @@ class TallyClient:
 
 LIVE_CLIENTS: weakref.WeakSet[TallyClient] = weakref.WeakSet()
 INHERITED_CONNECTIONS: list[Connection] = []
+# Keeps a fork from copying a lock that a refresh holds in the resolver or in OpenSSL.
+REFRESH_LOCK = threading.Lock()
+
+
+def run_refresh_loop(reference: weakref.ref[TallyClient]) -> None:
+    while client := reference():
+        client.refresh_workers()
+        del client
+        time.sleep(WORKER_REFRESH_SECONDS)
 
 
 def start_new_streams() -> None:
+    REFRESH_LOCK.release()
     for client in LIVE_CLIENTS:
         client.start_stream()
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=start_new_streams)
+    os.register_at_fork(
+        before=REFRESH_LOCK.acquire,
+        after_in_parent=REFRESH_LOCK.release,
+        after_in_child=start_new_streams,
+    )
 
 
 def create_tls_context(credential_file: str | os.PathLike[str]) -> ssl.SSLContext:

@@ -68,6 +68,45 @@ class PythonClientIT {
       print(len(frames), len(set(frames)))
       """;
 
+  /** The first worker names its successor only after the client's connection has closed. */
+  private static final String IDLE_PROGRAM =
+      """
+      import signal, socket, struct, sys, threading, time
+      sys.path.insert(0, "../examples/python")
+      import tally_client as tally
+      tally.WORKER_REFRESH_SECONDS = 0.01
+      first, second = (socket.create_server(("127.0.0.1", 0)) for _ in range(2))
+      sequences = []
+      def encode_address(server):
+          return struct.pack("<I9sI", 9, b"127.0.0.1", server.getsockname()[1])
+      def answer(peer, message):
+          peer.sendall(struct.pack("<I", len(message) + 4) + message + tally.compute_crc32c(message))
+      def serve_connection(server, peer):
+          while prefix := peer.recv(4, socket.MSG_WAITALL):
+              request = peer.recv(struct.unpack("<I", prefix)[0], socket.MSG_WAITALL)
+              if request[0] == tally.HELLO:
+                  answer(peer, struct.pack("<B5I", tally.WELCOME, 2, 9, 99, 0, 0))
+                  answer(peer, bytes([tally.WORKER_LIST]) + encode_address(server)
+                         + struct.pack("<I", 1) + encode_address(second if sequences else first))
+                  continue
+              sequences.append(struct.unpack_from("<Q", request, 25)[0])
+              if len(sequences) == 2:
+                  signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+                  continue
+              answer(peer, struct.pack("<BQ", tally.ACKNOWLEDGEMENT, 1))
+              return peer.close()
+      def serve(server):
+          while peer := server.accept()[0]:
+              threading.Thread(target=serve_connection, args=(server, peer), daemon=True).start()
+      for server in first, second:
+          threading.Thread(target=serve, args=(server,), daemon=True).start()
+      signal.signal(signal.SIGUSR1, signal.default_int_handler)
+      signal.alarm(60)
+      client = tally.TallyClient([f"127.0.0.1:{first.getsockname()[1]}"], 7)
+      records = [{}]
+      client.send_records(records)
+      """;
+
   @TempDir Path directory;
 
   @BeforeEach
@@ -103,6 +142,35 @@ class PythonClientIT {
         Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", BUSY_WORKER_PROGRAM));
 
     assertThat(result.requireSuccess()).isEqualTo("3 1\n");
+  }
+
+  @Test
+  void learnsOfNewWorkersWhileIdle() throws Exception {
+    String program =
+        IDLE_PROGRAM
+            + """
+            while client.rotation.announced != [f"127.0.0.1:{second.getsockname()[1]}"]:
+                time.sleep(0.01)
+            print("found")
+            """;
+    assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
+        .isEqualTo("found\n");
+  }
+
+  @Test
+  void keepsTheIdsOfACallThatIsRepeatedAfterAnInterrupt() throws Exception {
+    String program =
+        IDLE_PROGRAM
+            + """
+            try:
+                client.send_records(records)
+            except KeyboardInterrupt:
+                client.send_records(records)
+                client.send_records(records)
+            print(sorted(set(sequences)))
+            """;
+    assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
+        .isEqualTo("[0, 1, 2]\n");
   }
 
   @Test

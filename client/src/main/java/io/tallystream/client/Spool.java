@@ -122,8 +122,8 @@ public final class Spool implements Closeable {
   /**
    * Returns the cursor that was stored last, by this or an earlier process.
    *
-   * @throws SendException if there may have been one that is lost, or the sends before a failed
-   *     one are still pending
+   * @throws SendException if there may have been one that is lost, or the sends before a failed one
+   *     are still pending
    */
   public Optional<String> findCursor() {
     if (cursorFailure != null && !writeListeners.isEmpty()) {

@@ -112,7 +112,7 @@ final class ConfigParser {
         root.hasPath("credentials")
             ? file.resolveSibling(root.getString("credentials")).normalize()
             : null,
-database);
+        database);
   }
 
   private static Database parseLedger(Path file, Config ledger) {

@@ -72,7 +72,8 @@ class ClusterConfigTest {
             + "credentials = credentials\nledger.url = \"jdbc:postgresql://ADDRESS\"\n";
     assertThatThrownBy(() -> readConfig(text.replace("ADDRESS", "db.invalid/db")))
         .hasMessageContaining("has no sslmode");
-    for (String address : List.of("localhost/db", "db.invalid/db?sslmode=prefer", "db.invalid/db?ssl=true")) {
+    for (String address :
+        List.of("localhost/db", "db.invalid/db?sslmode=prefer", "db.invalid/db?ssl=true")) {
       assertThat(readConfig(text.replace("ADDRESS", address)).ledgerDatabase()).isNotNull();
     }
   }

@@ -223,7 +223,9 @@ final class AuditLog {
             .addLong(manifest.excludedCount())
             .addLong(manifest.conflictCount())
             .addLong(manifest.rejectedCount())
-            .addArrays(runs, RUN_FIELD_COUNT).addLong(0).addLong(0));
+            .addArrays(runs, RUN_FIELD_COUNT)
+            .addLong(0)
+            .addLong(0));
     session.executeUpdate(
         "WITH added AS (UPDATE audit_log SET run_checksum = "
             + RUN_HASH

@@ -102,26 +102,32 @@ final class HistoryTrimmer {
         .orElseThrow();
   }
 
-  /** Deletes the oldest batches while the log exceeds {@code maxBytes}, but never the newest.
+  /**
+   * Deletes the oldest batches while the log exceeds {@code maxBytes}, but never the newest.
    *
    * @param furtherQueries continues the statement's WITH list, and may read {@code deleted}
    */
-  private long trimLog(Session session, String table, String furtherQueries, long maxBytes, long lastExpendableBatch)
+  private long trimLog(
+      Session session, String table, String furtherQueries, long maxBytes, long lastExpendableBatch)
       throws SQLException {
-    return session.findLong(
-        """
+    return session
+        .findLong(
+            """
         WITH newest AS (SELECT batch, end_offset FROM %s WHERE shard = ? ORDER BY batch DESC LIMIT 1),
           oldest AS (SELECT batch, end_offset - byte_count AS start_offset FROM %s WHERE shard = ? ORDER BY batch LIMIT ?),
         deleted AS (DELETE FROM %s WHERE shard = ? AND batch <= (
           SELECT max(oldest.batch) FROM oldest, newest
           WHERE oldest.batch < newest.batch AND oldest.batch <= ? AND newest.end_offset - start_offset > ?) RETURNING *)
         """
-            .replace("%s", table) + furtherQueries + "SELECT count(*) FROM deleted",
-        shard,
-        shard,
-        MAX_DELETED_BATCHES,
-        shard,
-        lastExpendableBatch,
-        maxBytes).orElseThrow();
+                    .replace("%s", table)
+                + furtherQueries
+                + "SELECT count(*) FROM deleted",
+            shard,
+            shard,
+            MAX_DELETED_BATCHES,
+            shard,
+            lastExpendableBatch,
+            maxBytes)
+        .orElseThrow();
   }
 }

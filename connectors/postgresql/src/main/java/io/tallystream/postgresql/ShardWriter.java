@@ -262,7 +262,8 @@ final class ShardWriter {
             .addLong(batch)
             .addLong(startOffset + byteCount)
             .addLong(byteCount)
-            .addBytes(manifest.encoded()).addLong(0));
+            .addBytes(manifest.encoded())
+            .addLong(0));
     session.executeUpdate(
         "UPDATE history_log SET checksum = hash_history(shard, batch, manifest) WHERE shard = ? AND batch = ?",
         shard,

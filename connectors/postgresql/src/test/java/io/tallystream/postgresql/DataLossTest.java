@@ -207,7 +207,12 @@ class DataLossTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"audit_log, 1, manifests", "audit_log, 2, manifests", "audit_log, 3, manifest_runs", "history_log, 2, changes"})
+  @CsvSource({
+    "audit_log, 1, manifests",
+    "audit_log, 2, manifests",
+    "audit_log, 3, manifest_runs",
+    "history_log, 2, changes"
+  })
   void servesNoLogThatLacksABatch(String table, long batch, String view) throws Exception {
     driver.publishBatches(1);
     runSql(database, "DELETE FROM %s WHERE batch = %d".formatted(table, batch));
