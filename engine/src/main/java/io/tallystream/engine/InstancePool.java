@@ -22,4 +22,8 @@ final class InstancePool<T> {
     idleInstances.addFirst(instance);
     return result;
   }
+
+  void dropIdleInstances() {
+    idleInstances.clear();
+  }
 }

@@ -11,6 +11,7 @@ import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.engine.operator.OperatorChain;
 import io.tallystream.engine.operator.OperatorContext;
+import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
@@ -97,6 +98,12 @@ final class SampleTask implements OperatorContext {
   @Override
   public BatchContext getBatchContext() {
     return context;
+  }
+
+  /** The deferred records are left out. Workers of earlier releases must get the same digest. */
+  @Override
+  public boolean deferOrigins(int firstOrigin) {
+    return getPlanRules().isAtLeast(PlanRules.VERSION_3);
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each batch with the version of the job that its header names. */
@@ -175,6 +176,7 @@ final class VersionedJob implements CompiledJob {
     ProgramKey key = new ProgramKey(header.getJobVersion(), PlanRules.forHeader(header));
     LoadedProgram loaded = programs.get(key);
     if (loaded == null) {
+      dropTaskBuffers();
       loaded = loadProgram(header.getJobVersion(), key.rules());
       if (programs.size() == MAX_CACHED_VERSION_COUNT) {
         programs.remove(programs.keySet().iterator().next());
@@ -185,6 +187,18 @@ final class VersionedJob implements CompiledJob {
       }
     }
     return loaded;
+  }
+
+  /**
+   * An idle task keeps the buffers of its largest batch, and a replaced version rarely runs again.
+   */
+  private void dropTaskBuffers() {
+    Stream.concat(Stream.of(initial), programs.values().stream().map(LoadedProgram::program))
+        .forEach(
+            program -> {
+              program.mapTasks.dropIdleInstances();
+              program.reduceTasks.dropIdleInstances();
+            });
   }
 
   private LoadedProgram loadProgram(JobVersion version, PlanRules rules) {
