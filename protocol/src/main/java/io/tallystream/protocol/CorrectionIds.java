@@ -61,7 +61,8 @@ public final class CorrectionIds {
     return List.of(deriveId(streamId, sequence, 0), deriveId(streamId, sequence, 2));
   }
 
-  private static CorrectionId deriveId(long streamId, long sequence, int planVersion) {
+  /** Returns the id for the correction of an accepted record. */
+  public static CorrectionId deriveId(long streamId, long sequence, int planVersion) {
     if (planVersion == 0) {
       return new CorrectionId(toStreamId(hashStream(streamId, VERSION_1_KIND)), sequence);
     }

@@ -1,5 +1,8 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.protocol.StreamKey;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import com.google.protobuf.ByteString;
@@ -71,6 +74,7 @@ final class AuditState {
   private final LongSet correctingSites = new LongOpenHashSet();
   private final List<RejectFilter> dismissals = new ArrayList<>();
   private StreamDictionary dictionary;
+  private @Nullable Set<StreamKey> sharedCorrectionStreams;
   private long batch;
   private long processedCount;
   private long unverifiedCount;
@@ -181,6 +185,14 @@ final class AuditState {
 
   boolean hasCorrections(long siteId) {
     return correctingSites.contains(siteId);
+  }
+
+  /** Returns whether two streams of the site have this correction stream in batches of release 0.1. */
+  boolean isSharedCorrectionStream(long siteId, long streamId) {
+    if (sharedCorrectionStreams == null) {
+      sharedCorrectionStreams = CorrectionCollisions.findSharedStreams(streams, dictionary, packed);
+    }
+    return sharedCorrectionStreams.contains(new StreamKey(siteId, streamId));
   }
 
   boolean hasReusedIds(long siteId) {

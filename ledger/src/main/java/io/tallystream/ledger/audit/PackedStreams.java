@@ -28,6 +28,10 @@ final class PackedStreams {
     return ids.getSegmentCount();
   }
 
+  RunList listRuns(int segment) {
+    return ids.listRuns(segment);
+  }
+
   long getByteCount() {
     return ids.getByteCount();
   }

@@ -56,7 +56,9 @@ final class RejectRows {
   Resolution getResolution(int row) {
     if (state.hasCorrections(getSiteId(row))) {
       CorrectionIds.CorrectionId id = deriveCorrectionId(row);
-      if (state.containsRecord(getSiteId(row), id.streamId(), id.sequence())) {
+      // A record under a shared id may correct the other reject, so both stay open until dismissed.
+      if (state.containsRecord(getSiteId(row), id.streamId(), id.sequence())
+          && !(entry.getPlanVersion() == 0 && state.isSharedCorrectionStream(getSiteId(row), id.streamId()))) {
         return Resolution.CORRECTED;
       }
     }

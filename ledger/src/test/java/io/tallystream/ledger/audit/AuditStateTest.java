@@ -1,5 +1,13 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -23,6 +31,39 @@ import org.junit.jupiter.api.Test;
 
 class AuditStateTest {
   private final Columns decoded = new Columns(AuditSchemas.RUNS, 0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 100})
+  void closesNoRejectWhoseCorrectionIdIsShared(int maxRecentCount) {
+    long[] streamIds = {17_081, 5, 826_130};
+    AuditState state = new AuditState(1, maxRecentCount);
+    Schema schema =
+        Schema.of(Field.ofInteger("site_id"), Field.ofInteger("stream_id"), Field.ofInteger("sequence"), Field.ofString("reason"));
+    Columns rejects = new Columns(schema, 0);
+    for (long streamId : streamIds) {
+      int row = rejects.addRows(1);
+      rejects.setLong(0, row, 1);
+      rejects.setLong(1, row, streamId);
+      rejects.setString(3, row, "late");
+      acceptRecord(state, 1, streamId, 0);
+    }
+    acceptRecord(state, 2, 5, 0);
+    acceptRecord(state, 1, CorrectionIds.deriveId(rejects, 0, 0).streamId(), 0);
+    acceptRecord(state, 1, CorrectionIds.deriveId(rejects, 1, 0).streamId(), 0);
+    acceptRecord(state, 1, 5, 1);
+
+    RejectRows rows =
+        new RejectRows(PartitionRows.newBuilder().setRows(RowCodec.encodeRows(rejects)).build(), schema, state);
+    assertThat(rows.deriveCorrectionId(2)).isEqualTo(rows.deriveCorrectionId(0));
+    assertThat(IntStream.range(0, 3).mapToObj(row -> rows.getResolution(row).label))
+        .containsExactly("open", "corrected", "open");
+  }
+
+  private void acceptRecord(AuditState state, long siteId, long streamId, long sequence) {
+    RunList runs = new RunList();
+    runs.addRun(siteId, streamId, sequence, 1, 0);
+    state.applySummary(BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs)).build(), decoded);
+  }
 
   @Property(tries = 200, seed = "1")
   void compactedRunsDecodeFromACheckpoint(@ForAll long seed, @ForAll boolean packing)
