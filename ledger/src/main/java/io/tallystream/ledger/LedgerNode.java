@@ -14,12 +14,14 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.protocol.proto.SiteLookup;
 import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.protocol.proto.StoredMarks;
 import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -97,6 +99,13 @@ public final class LedgerNode {
                 .getRequests()
                 .acceptRequest(sender, envelope)
                 .ifPresent(responder -> handleStateRequest(envelope.getStateRequest(), responder)));
+    messenger.setHandler(
+        Envelope.BodyCase.SITE_LOOKUP,
+        (sender, envelope) ->
+            messenger
+                .getRequests()
+                .acceptRequest(sender, envelope)
+                .ifPresent(responder -> handleSiteLookup(envelope.getSiteLookup(), responder)));
     shards.forEach(HostedShard::openIfStored);
   }
 
@@ -174,6 +183,14 @@ public final class LedgerNode {
     findSession(getShardIndex(request.getPartition()))
         .ifPresentOrElse(
             session -> session.handleStateRequest(request, responder), responder::sendFailure);
+  }
+
+  private void handleSiteLookup(SiteLookup lookup, Requests.Responder responder) {
+    shards.stream()
+        .flatMap(shard -> shard.findSession().stream())
+        .max(Comparator.comparing(ShardSession::isReady))
+        .ifPresentOrElse(
+            session -> session.handleSiteLookup(lookup, responder), responder::sendFailure);
   }
 
   private int getShardIndex(int partition) {

@@ -23,6 +23,7 @@ import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.proto.SiteLookup;
 import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.EventLoop;
@@ -198,6 +199,13 @@ final class ShardSession {
     states.handleRequest(request, responder);
   }
 
+  void handleSiteLookup(SiteLookup lookup, Requests.Responder responder) {
+    auditTasks.submitTask(
+        () -> auditTrail.selectKnownSites(lookup),
+        known -> responder.sendResponse(Envelope.newBuilder().setSiteLookupResult(known)),
+        responder::sendFailure);
+  }
+
   void handleRepair(String sender, AuditRepair repair) {
     auditTasks.submitTask(
         () -> scrubber.handleRepair(sender, repair, repairs::coversOtherHolders),
@@ -227,9 +235,13 @@ final class ShardSession {
     archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
     rejects.addToStatus(status);
     long siteCount = auditTrail.getSiteCount();
-    if (siteCount * HEAP_BYTES_PER_SITE * context.node().getMaxStoredShardCount()
-        > context.node().environment().getMaxHeapBytes() / 4) {
+    long siteBytes = siteCount * HEAP_BYTES_PER_SITE * context.node().getMaxStoredShardCount();
+    long heapBytes = context.node().environment().getMaxHeapBytes();
+    if (siteBytes > heapBytes / 4) {
       status.setExcessiveSiteCount(siteCount);
+    }
+    if (siteBytes > heapBytes / 2 && status.hasRefusedSites()) {
+      status.setRefusedSites(status.getRefusedSites().toBuilder().setRefusesNewSites(true));
     }
     context.node().router().addToStatus(status);
   }

@@ -1,8 +1,5 @@
 package io.tallystream.ledger.audit;
 
-import io.tallystream.protocol.StreamKey;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +15,7 @@ import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.RejectFilter;
@@ -29,6 +27,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every stream's accepted sequences and every site's counters as of one batch. It is also the
@@ -183,11 +183,17 @@ final class AuditState {
     return dismissals;
   }
 
+  boolean containsSite(long siteId) {
+    return siteRows.containsKey(siteId ^ hashSalt);
+  }
+
   boolean hasCorrections(long siteId) {
     return correctingSites.contains(siteId);
   }
 
-  /** Returns whether two streams of the site have this correction stream in batches of release 0.1. */
+  /**
+   * Returns whether two streams of the site have this correction stream in batches of release 0.1.
+   */
   boolean isSharedCorrectionStream(long siteId, long streamId) {
     if (sharedCorrectionStreams == null) {
       sharedCorrectionStreams = CorrectionCollisions.findSharedStreams(streams, dictionary, packed);

@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.protocol.proto.SiteLookup;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
 import java.util.List;
@@ -132,6 +133,13 @@ public final class AuditTrail {
   /** Returns the number of sites that have ever sent a record. Any thread may call this. */
   public int getSiteCount() {
     return siteCount;
+  }
+
+  /** Returns those of the sites in {@code lookup} that have ever sent a record. */
+  public SiteLookup selectKnownSites(SiteLookup lookup) {
+    return SiteLookup.newBuilder()
+        .addAllSiteIds(lookup.getSiteIdsList().stream().filter(writerState::containsSite).toList())
+        .build();
   }
 
   /** Sets the least space that a coordinator has for rejects. Any thread may call this. */

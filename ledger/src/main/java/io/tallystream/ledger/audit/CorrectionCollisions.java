@@ -22,7 +22,9 @@ final class CorrectionCollisions {
 
   private CorrectionCollisions() {}
 
-  /** Visits every stream once. The packed ones are sorted, so only one site's are held at a time. */
+  /**
+   * Visits every stream once. The packed ones are sorted, so only one site's are held at a time.
+   */
   static Set<StreamKey> findSharedStreams(
       List<StreamCoverage> recent, StreamDictionary dictionary, PackedStreams packed) {
     CorrectionCollisions collisions = new CorrectionCollisions();
@@ -35,7 +37,8 @@ final class CorrectionCollisions {
         if (previous != null && previous.siteId() != stream.siteId()) {
           collisions.finishSites(collisions.correctionStreamsBySite.headMap(stream.siteId()));
         }
-        if (!stream.equals(previous) && dictionary.findIndex(stream.siteId(), stream.streamId()) == RowHashTable.ABSENT) {
+        if (!stream.equals(previous)
+            && dictionary.findIndex(stream.siteId(), stream.streamId()) == RowHashTable.ABSENT) {
           collisions.addStream(stream.siteId(), stream.streamId());
         }
         previous = stream;

@@ -58,7 +58,8 @@ final class RejectRows {
       CorrectionIds.CorrectionId id = deriveCorrectionId(row);
       // A record under a shared id may correct the other reject, so both stay open until dismissed.
       if (state.containsRecord(getSiteId(row), id.streamId(), id.sequence())
-          && !(entry.getPlanVersion() == 0 && state.isSharedCorrectionStream(getSiteId(row), id.streamId()))) {
+          && !(entry.getPlanVersion() == 0
+              && state.isSharedCorrectionStream(getSiteId(row), id.streamId()))) {
         return Resolution.CORRECTED;
       }
     }

@@ -1,23 +1,20 @@
 package io.tallystream.ledger.audit;
 
-import io.tallystream.protocol.proto.PartitionRows;
-import io.tallystream.protocol.RowCodec;
-import io.tallystream.protocol.CorrectionIds;
-import io.tallystream.api.data.Field;
-import io.tallystream.api.data.Schema;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.PackedRows;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.PartitionRows;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,9 +22,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditStateTest {
   private final Columns decoded = new Columns(AuditSchemas.RUNS, 0);
@@ -38,7 +38,11 @@ class AuditStateTest {
     long[] streamIds = {17_081, 5, 826_130};
     AuditState state = new AuditState(1, maxRecentCount);
     Schema schema =
-        Schema.of(Field.ofInteger("site_id"), Field.ofInteger("stream_id"), Field.ofInteger("sequence"), Field.ofString("reason"));
+        Schema.of(
+            Field.ofInteger("site_id"),
+            Field.ofInteger("stream_id"),
+            Field.ofInteger("sequence"),
+            Field.ofString("reason"));
     Columns rejects = new Columns(schema, 0);
     for (long streamId : streamIds) {
       int row = rejects.addRows(1);
@@ -53,7 +57,10 @@ class AuditStateTest {
     acceptRecord(state, 1, 5, 1);
 
     RejectRows rows =
-        new RejectRows(PartitionRows.newBuilder().setRows(RowCodec.encodeRows(rejects)).build(), schema, state);
+        new RejectRows(
+            PartitionRows.newBuilder().setRows(RowCodec.encodeRows(rejects)).build(),
+            schema,
+            state);
     assertThat(rows.deriveCorrectionId(2)).isEqualTo(rows.deriveCorrectionId(0));
     assertThat(IntStream.range(0, 3).mapToObj(row -> rows.getResolution(row).label))
         .containsExactly("open", "corrected", "open");
@@ -62,7 +69,8 @@ class AuditStateTest {
   private void acceptRecord(AuditState state, long siteId, long streamId, long sequence) {
     RunList runs = new RunList();
     runs.addRun(siteId, streamId, sequence, 1, 0);
-    state.applySummary(BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs)).build(), decoded);
+    state.applySummary(
+        BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs)).build(), decoded);
   }
 
   @Property(tries = 200, seed = "1")

@@ -24,7 +24,8 @@ final class MessagePolicy {
           SEED_REQUEST ->
           sender == Role.WORKER;
       case COPY_QUERY, COMPARISON_COMMAND -> sender == Role.COORDINATOR;
-      case FORWARDED_COMPARISONS, RESEND_REPORT -> sender == Role.WORKER;
+      case FORWARDED_COMPARISONS, RESEND_REPORT, SITE_LOOKUP -> sender == Role.WORKER;
+      case SITE_LOOKUP_RESULT -> sender == Role.LEDGER;
       case SHARD_STATUS, COMMIT_RESPONSE, STATE_RESPONSE -> sender == Role.LEDGER;
       case LEDGER, LEDGER_VIEW -> sender != Role.WORKER;
       case HISTORY_REPORT -> sender != Role.LEDGER;

@@ -19,6 +19,7 @@ public final class RefusedSiteSet {
   private long resendCredit;
   private long creditBatch;
   private long creditExpiryMillis;
+  private boolean refusesNewSites;
   private long hash;
 
   /** {@code clock} returns monotonic milliseconds. */
@@ -36,7 +37,13 @@ public final class RefusedSiteSet {
       resendCredit = sites.getResendCredit();
       creditExpiryMillis = clock.getAsLong() + creditTimeoutMillis;
     }
+    refusesNewSites = sites.getRefusesNewSites();
     hash = newHash;
+  }
+
+  /** Returns whether only the sites that the ledger already counts may send. */
+  public boolean refusesNewSites() {
+    return refusesNewSites;
   }
 
   /** Returns the hash that came with the sites; 0 before the first. */

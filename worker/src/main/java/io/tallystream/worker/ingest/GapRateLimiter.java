@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * They take tokens only while the cluster is at its limit.
  *
  * <p>While the cluster is at its limit, sites that are new to this receiver also share a bucket, so
- * that a sender cannot escape the limit with new site ids.
+ * that a sender cannot escape the limit with new site ids. While the ledger has no room for more
+ * sites, only those that it confirms are admitted.
  */
 final class GapRateLimiter {
   private record StreamKey(long siteId, long streamId) implements Comparable<StreamKey> {
@@ -59,6 +62,12 @@ final class GapRateLimiter {
 
   private static final int MULTIPLE_SITE_BUCKET = 1;
 
+  /** For sites that are new only to this receiver, which a flood of invented ids does not empty. */
+  private static final int KNOWN_SITE_BUCKET = 2;
+
+  /** The time in which a lookup has usually confirmed a known site. */
+  private static final int LOOKUP_DELAY_MILLIS = 500;
+
   /** A stream's highest interval, which nearly every frame extends. */
   private static final class HighestInterval {
     final long siteId;
@@ -92,6 +101,8 @@ final class GapRateLimiter {
 
   private final long maxOpeningsPerHour;
   private final AdmissionState admission;
+  private final BooleanSupplier refusesNewSites;
+  private final UnaryOperator<List<Long>> selectUnknownSites;
 
   // The maps forget entries when full. A forgotten interval costs its site one opening.
   private final Map<StreamKey, HighestInterval> highestIntervals = new LinkedHashMap<>();
@@ -105,7 +116,9 @@ final class GapRateLimiter {
   /** The time at which each site's bucket is full again. */
   private final Map<Long, Double> refillMillisBySite = new LinkedHashMap<>();
 
-  private final double[] newSiteRefillMillis = {Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY};
+  private final double[] newSiteRefillMillis = {
+    Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY
+  };
 
   /** The sites that have continued a stream, which a flood of other site ids does not evict. */
   private final Map<Long, Boolean> continuingSites = new LinkedHashMap<>();
@@ -113,9 +126,15 @@ final class GapRateLimiter {
   private int lowerAdditionCount;
   private long continuationCount;
 
-  GapRateLimiter(long maxOpeningsPerHour, AdmissionState admission) {
+  GapRateLimiter(
+      long maxOpeningsPerHour,
+      AdmissionState admission,
+      BooleanSupplier refusesNewSites,
+      UnaryOperator<List<Long>> selectUnknownSites) {
     this.maxOpeningsPerHour = maxOpeningsPerHour;
     this.admission = admission;
+    this.refusesNewSites = refusesNewSites;
+    this.selectUnknownSites = selectUnknownSites;
   }
 
   /** Admits {@code frame} and returns null, or says when its site may open a stream or gap. */
@@ -191,7 +210,7 @@ final class GapRateLimiter {
 
   /** The least rate lets all the sites that a receiver can track connect after its restart. */
   private @Nullable Deferral chargeNewSites(Map<Long, Long> openingCountsBySite, long nowMillis) {
-    if (admission.getOpeningsPerHour() == 0) {
+    if (!isClusterAtLimit()) {
       return null;
     }
     List<Long> newSiteIds =
@@ -201,12 +220,22 @@ final class GapRateLimiter {
     if (newSiteIds.isEmpty()) {
       return null;
     }
+    List<Long> unknownSiteIds = selectUnknownSites.apply(newSiteIds);
+    if (!unknownSiteIds.isEmpty() && refusesNewSites.getAsBoolean()) {
+      return Deferral.createSiteLimit(
+          LOOKUP_DELAY_MILLIS,
+          "the ledger has no room for new sites, and has not confirmed that it knows site_id=%d; see the alarm site_table_full"
+              .formatted(unknownSiteIds.get(0)));
+    }
     long openingsPerHour = Math.max(MAX_TRACKED_ENTRIES, admission.getOpeningsPerHour());
     double chargeMillis =
         MILLIS_PER_HOUR
             * newSiteIds.stream().mapToLong(openingCountsBySite::get).sum()
             / openingsPerHour;
     int bucket = newSiteIds.size() == 1 ? SINGLE_SITE_BUCKET : MULTIPLE_SITE_BUCKET;
+    if (unknownSiteIds.isEmpty()) {
+      bucket = KNOWN_SITE_BUCKET;
+    }
     double debtMillis = Math.max(0, newSiteRefillMillis[bucket] - nowMillis);
     double delayMillis = debtMillis + Math.min(MILLIS_PER_HOUR, chargeMillis) - MILLIS_PER_HOUR;
     if (delayMillis > 0) {
@@ -221,8 +250,12 @@ final class GapRateLimiter {
     return null;
   }
 
+  private boolean isClusterAtLimit() {
+    return admission.getOpeningsPerHour() > 0 || refusesNewSites.getAsBoolean();
+  }
+
   private boolean isLimited(StreamKey key) {
-    return admission.getOpeningsPerHour() > 0 || !CorrectionIds.isCorrectionStream(key.streamId());
+    return isClusterAtLimit() || !CorrectionIds.isCorrectionStream(key.streamId());
   }
 
   private @Nullable HighestInterval findHighestInterval(StreamKey key) {

@@ -39,7 +39,10 @@ public final class Receiver {
     builder = new BlockBuilder(context, expandsRecords);
     openingLimiter =
         new GapRateLimiter(
-            context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR), context.admission());
+            context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR),
+            context.admission(),
+            context.refusedSites()::refusesNewSites,
+            new KnownSites(context)::lookUpSites);
     commitTimer = new CommitTimer(context, log.getRingIndex(), this::commitOpenBlock);
     maxPendingBytes = context.getBufferSetting(IngestSettings.MAX_PENDING_BYTES);
     readWindowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);

@@ -15,9 +15,15 @@ import org.junit.jupiter.api.Test;
 
 class GapRateLimiterTest {
   private static final long HOUR_MILLIS = 3_600_000;
+  private static final long KNOWN_SITE_ID = 9;
 
   private final AdmissionState admission = new AdmissionState();
-  private final GapRateLimiter limiter = new GapRateLimiter(1_000, admission);
+  private final GapRateLimiter limiter =
+      new GapRateLimiter(
+          1_000,
+          admission,
+          () -> false,
+          siteIds -> siteIds.stream().filter(id -> id != KNOWN_SITE_ID).toList());
   private final GapRateLimiter.StreamCache cache = new GapRateLimiter.StreamCache();
 
   @Test
@@ -67,6 +73,7 @@ class GapRateLimiterTest {
     assertThat(admittedCount).isEqualTo(100_000);
     assertThat(countAdmitted(7, LongStream.of(2, 3, 100), 0)).isEqualTo(3);
     assertThat(countAdmitted(8, LongStream.of(0), 0)).isZero();
+    assertThat(countAdmitted(KNOWN_SITE_ID, LongStream.of(0), 0)).isOne();
     assertThat(countAdmitted(8, LongStream.of(0), 36)).isOne();
   }
 

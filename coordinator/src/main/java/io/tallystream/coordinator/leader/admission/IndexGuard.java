@@ -49,8 +49,13 @@ public final class IndexGuard {
         context.alarms.raiseAlarm(
             SITE_TABLE_FULL,
             shard.name,
-            "The counters of %d site ids may take over a quarter of the heap of %s. Sites may open only a few streams and gaps."
-                .formatted(siteCount, shard.name));
+            "The counters of %d site ids may take over a quarter of the heap of %s. Sites may open only a few streams and gaps%s."
+                .formatted(
+                    siteCount,
+                    shard.name,
+                    shard.getStatus().getRefusedSites().getRefusesNewSites()
+                        ? ", and new sites are refused"
+                        : ""));
         decision = new IndexPolicy.Decision(1, decision.alarm());
       }
     }

@@ -34,6 +34,8 @@ public final class RefusedSiteUnion {
     if (status.hasRefusedSites() && !sites.equals(sitesByShard.put(shardIndex, sites))) {
       updateUnion(
           union.toBuilder()
+              .setRefusesNewSites(
+                  sitesByShard.values().stream().anyMatch(RefusedSites::getRefusesNewSites))
               .clearSiteIds()
               .addAllSiteIds(
                   sitesByShard.values().stream()
