@@ -6,6 +6,7 @@ import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
+import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.runtime.SimulatedHost;
@@ -109,6 +110,25 @@ class UnreportedInputTest extends ScenarioTestBase {
     long sourceDelayMillis = getLeader().callCoordinator(Coordinator::getPlanningDelayMillis);
     assertThat(sourceDelayMillis).isGreaterThan(15_000);
     outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void awaitsNoUnacknowledgedBlockOfWorkerWithBrokenLinks(long seed) {
+    startSixWorkers(seed);
+    List<SimulatedNode> others = new ArrayList<>(cluster.listNodes(Role.WORKER));
+    others.remove(getWorker(1));
+    ActiveFault sitesReachOneWorker = separateSitesFrom(others);
+    int acknowledgedCount = getAcknowledgedCount();
+    run.waitUntil("input on worker 1", () -> getAcknowledgedCount() > acknowledgedCount + 100);
+    ActiveFault brokenLinks =
+        faults.separateHosts(Faults.listHosts(List.of(getWorker(1))), Faults.listHosts(others));
+    simulator.runFor(2_000);
+    sitesReachOneWorker.endFault();
+    simulator.runFor(30_000);
+
+    assertThat(getStatusPlanningDelayMillis()).isLessThan(20_000);
+    brokenLinks.endFault();
     run.finishRun();
   }
 

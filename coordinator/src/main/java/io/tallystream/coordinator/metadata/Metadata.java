@@ -410,6 +410,8 @@ public final class Metadata {
     if (allocation.hasTimes()) {
       streamTimes.addBatch(
           allocation.getCutTimeMillis(), allocation.getTimes(), builder.getAcceptedRuns());
+      streamTimes.addResends(
+          allocation.getCutTimeMillis(), allocation.getTimes(), builder.getExcludedRuns());
     }
   }
 

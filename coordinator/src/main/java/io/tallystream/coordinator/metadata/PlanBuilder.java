@@ -53,6 +53,10 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     return acceptedRuns;
   }
 
+  RunList getExcludedRuns() {
+    return excludedRuns;
+  }
+
   void planRanges(BatchAllocation allocation) {
     for (AllocatedRange allocatedRange : allocation.getRangesList()) {
       plan.addRanges(planRange(allocatedRange).setRangeIndex(plan.getRangesCount()));

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the time before which every acknowledged record is planned, and lets the watermark and
@@ -35,10 +36,17 @@ public final class InputProgress {
   /** A watermark from records that were all received before {@code allocationMillis}. */
   private record PendingWatermark(long allocationMillis, long watermarkMillis) {}
 
+  /**
+   * No unplanned record that was acknowledged before {@code reportedUntilMillis} has an earlier
+   * event time.
+   */
+  private record BacklogMinimum(long reportedUntilMillis, long eventTimeMillis) {}
+
   private final long batchIntervalMillis;
   private final Deque<Backlog> backlogs = new ArrayDeque<>();
   private final Deque<PendingWatermark> pendingWatermarks = new ArrayDeque<>();
   private OptionalLong watermarkMillis = OptionalLong.empty();
+  private @Nullable BacklogMinimum backlogMinimum;
   private long plannedUntilMillis = UNKNOWN_MILLIS;
   private long previousAllocationMillis;
   private long runningMillis;
@@ -70,6 +78,7 @@ public final class InputProgress {
    */
   public void startAllocation(
       long nowMillis, Map<SegmentId, Unplanned> unplanned, OptionalLong reportedUntilMillis) {
+    backlogMinimum = null;
     reportedUntilMillis.ifPresent(time -> addBounded(backlogs, new Backlog(time, unplanned)));
     // A block of a later backlog may be absent only because its holders have become unreachable.
     while (!backlogs.isEmpty()
@@ -85,6 +94,14 @@ public final class InputProgress {
   }
 
   /**
+   * Lets this allocation's watermark reach {@code eventTimeMillis}, the earliest of its unplanned
+   * blocks, so that the windows of a long backlog need not all be open at once.
+   */
+  public void recordBacklogMinimum(long reportedUntilMillis, long eventTimeMillis) {
+    backlogMinimum = new BacklogMinimum(reportedUntilMillis, eventTimeMillis);
+  }
+
+  /**
    * Queues the watermark that the earlier allocations allow, until their concurrent input is
    * planned. That input may have added a slower stream, so {@code proposedMillis} caps earlier
    * ones.
@@ -95,6 +112,16 @@ public final class InputProgress {
         && pendingWatermarks.getFirst().allocationMillis - CONCURRENCY_MILLIS
             <= plannedUntilMillis) {
       watermarkMillis = OptionalLong.of(pendingWatermarks.removeFirst().watermarkMillis);
+    }
+    for (PendingWatermark pending : pendingWatermarks) {
+      if (backlogMinimum != null
+          && pending.allocationMillis - CONCURRENCY_MILLIS <= backlogMinimum.reportedUntilMillis) {
+        watermarkMillis =
+            OptionalLong.of(
+                Math.max(
+                    watermarkMillis.orElse(Long.MIN_VALUE),
+                    Math.min(pending.watermarkMillis, backlogMinimum.eventTimeMillis)));
+      }
     }
     if (watermarkMillis.orElse(Long.MIN_VALUE) > proposedMillis) {
       watermarkMillis = OptionalLong.of(proposedMillis);

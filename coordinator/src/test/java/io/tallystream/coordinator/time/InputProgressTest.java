@@ -23,6 +23,20 @@ class InputProgressTest {
     assertThat(progress.findWatermarkMillis()).hasValue(200);
   }
 
+  @Test
+  void releasesWatermarkUpToEarliestRecordOfTheBacklog() {
+    Map<SegmentId, InputProgress.Unplanned> backlog =
+        Map.of(new SegmentId(1, 1), new InputProgress.Unplanned(0, 10));
+    allocateBatch(1_000, backlog, 100);
+    assertThat(progress.findWatermarkMillis()).isEmpty();
+
+    progress.startAllocation(2_000, backlog, OptionalLong.of(2_000));
+    progress.recordBacklogMinimum(2_000, 500);
+    progress.proposeWatermark(900);
+
+    assertThat(progress.findWatermarkMillis()).hasValue(500);
+  }
+
   private void allocateBatch(
       long nowMillis, Map<SegmentId, InputProgress.Unplanned> unplanned, long proposedMillis) {
     progress.startAllocation(nowMillis, unplanned, OptionalLong.of(nowMillis));

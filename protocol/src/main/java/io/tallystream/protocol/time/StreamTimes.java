@@ -114,11 +114,38 @@ public final class StreamTimes {
     } else if (futureRunCount > 0) {
       addFutureBatch(cutTimeMillis, times);
     }
-    if (streams.getRowCount() + updates.getRowCount() > MAX_STREAM_COUNT) {
-      redirectUntrackedUpdates();
-    }
+    redirectUntrackedUpdates();
     applyUpdates();
     samples.addSample(times, latestEventTimeMillis);
+  }
+
+  /**
+   * Keeps the streams of a batch's excluded runs active, because new records may wait behind a
+   * rewind. A resend advances no stream.
+   */
+  public void addResends(long cutTimeMillis, BatchTimes times, RunList excludedRuns) {
+    updates.clear();
+    for (int runIndex = 0; runIndex < excludedRuns.getRunCount(); runIndex++) {
+      long timeMillis = excludedRuns.getMaxEventTime(runIndex);
+      if (timeMillis != 0 && EventTimeLimits.isValid(timeMillis, times)) {
+        addUpdate(
+            excludedRuns.getSiteId(runIndex),
+            excludedRuns.getStreamId(runIndex),
+            Math.min(timeMillis, cutTimeMillis),
+            times.getExpiryTimeMillis(),
+            NO_DEADLINE);
+      }
+    }
+    redirectUntrackedUpdates();
+    reserveRowIndexes();
+    streams.findOrAddRows(updates, rowIndexes);
+    RowStore rows = streams.getRows();
+    for (int index = 0; index < updates.getRowCount(); index++) {
+      if (rows.getLong(EVENT_TIME, rowIndexes[index]) == 0) {
+        rows.setLong(EVENT_TIME, rowIndexes[index], updates.getLong(EVENT_TIME, index));
+      }
+      rows.setLong(LAST_ACTIVE, rowIndexes[index], times.getExpiryTimeMillis());
+    }
   }
 
   /**
@@ -245,6 +272,9 @@ public final class StreamTimes {
 
   /** Gives the updates of the new streams that do not fit the key of their batch's shared row. */
   private void redirectUntrackedUpdates() {
+    if (streams.getRowCount() + updates.getRowCount() <= MAX_STREAM_COUNT) {
+      return;
+    }
     reserveRowIndexes();
     streams.findRows(updates, rowIndexes);
     int freeRowCount = MAX_STREAM_COUNT - streams.getRowCount();

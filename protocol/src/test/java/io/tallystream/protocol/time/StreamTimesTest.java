@@ -187,6 +187,16 @@ class StreamTimesTest {
     assertThat(computeWatermark(restored, MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS - 1);
   }
 
+  @Test
+  void resendsKeepAStreamActiveWithoutAdvancingIt() {
+    addBatch(NOW_MILLIS, NOW_MILLIS - 9, NOW_MILLIS);
+    streams.addResends(
+        NOW_MILLIS, createTimes(MINUTE_MILLIS - 1, NOW_MILLIS), createRuns(NOW_MILLIS - 1));
+
+    assertThat(computeWatermark(streams, MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS - 9);
+    assertThat(computeWatermark(streams, 2 * MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS);
+  }
+
   /** Adds one run for each of {@code eventTimes}, whose index is its site, at expiry time 0. */
   private void addBatch(long planTimeMillis, long... eventTimes) {
     addBatchAt(0, planTimeMillis, eventTimes);

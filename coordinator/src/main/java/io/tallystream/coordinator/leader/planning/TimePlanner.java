@@ -4,8 +4,6 @@ import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.leader.context.LeaderContext;
-import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
-import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
@@ -32,7 +30,6 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.time.EventTimeLimits;
 import io.tallystream.protocol.time.StreamTimes;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -264,33 +261,25 @@ public final class TimePlanner {
             > nowMillis - lastHeldMillis.getAsLong() - InputProgress.CONCURRENCY_MILLIS;
   }
 
-  /** A block that only one unreachable domain holds was never acknowledged, and is not awaited. */
   private void observeBacklog(long nowMillis) {
-    int durableDomainCount = context.cluster.getDurableDomainCount();
-    Map<SegmentId, InputProgress.Unplanned> unplanned = new HashMap<>();
-    for (SegmentView segment : state.blocks.getSegments()) {
-      List<Span> spans =
-          segment.listSpans(context.metadata.getPlannedBlocks().getBlocks(segment.id)).stream()
-              .filter(
-                  span ->
-                      !span.listLiveReplicas().isEmpty()
-                          || WorkerRegistry.countDomains(span.replicas()) >= durableDomainCount)
-              .toList();
-      if (!spans.isEmpty()) {
-        unplanned.put(
-            segment.id,
-            new InputProgress.Unplanned(spans.get(0).start(), spans.get(spans.size() - 1).end()));
-      }
-    }
+    AwaitedBlocks awaited = new AwaitedBlocks(state, context.metadata);
+    int domainCount = awaited.getWitnessDomainCount();
+    Map<SegmentId, InputProgress.Unplanned> unplanned = awaited.listBounds();
     senderProgress.startAllocation(
         nowMillis,
         unplanned,
         reportTimes.findReportedUntilMillis(
-            state.workers.getWorkers(), durableDomainCount, worker -> true));
-    progress.startAllocation(
-        nowMillis,
-        unplanned,
-        reportTimes.findReportedUntilMillis(state.workers.getWorkers(), durableDomainCount));
+            state.workers.getWorkers(), domainCount, worker -> true));
+    OptionalLong reportedUntilMillis =
+        reportTimes.findReportedUntilMillis(state.workers.getWorkers(), domainCount);
+    progress.startAllocation(nowMillis, unplanned, reportedUntilMillis);
+    if (reportedUntilMillis.isPresent() && !progress.isCaughtUp(nowMillis)) {
+      awaited
+          .findMinEventTimeMillis()
+          .ifPresent(
+              minMillis ->
+                  progress.recordBacklogMinimum(reportedUntilMillis.getAsLong(), minMillis));
+    }
   }
 
   private String describeWatermarkDelay() {

@@ -1,10 +1,12 @@
 package io.tallystream.coordinator.leader.state;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteReader;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
@@ -24,9 +26,17 @@ import java.util.TreeMap;
  * Fetches the runs of unplanned blocks from their replicas, and keeps them until they are planned.
  */
 public final class RunCollector {
-  /** The runs of one unplanned block. */
+  /**
+   * The runs of one unplanned block. Without any event time, {@code minEventTimeMillis} is {@link
+   * Long#MAX_VALUE}.
+   */
   public record PendingBlock(
-      long index, ByteString encodedRuns, int runCount, long recordCount, int byteCount) {}
+      long index,
+      ByteString encodedRuns,
+      int runCount,
+      long recordCount,
+      int byteCount,
+      long minEventTimeMillis) {}
 
   /** Blocks whose runs {@code replica} is to report. */
   public record RunRequest(WorkerView replica, BlockInterval blocks) {}
@@ -71,15 +81,28 @@ public final class RunCollector {
     long index = page.getBlocks().getStart();
     for (ByteString encodedRuns : page.getBlockRunsList()) {
       if (!planned.containsInterval(index, index + 1) && !pending.containsKey(index)) {
-        RunList runs = RunList.decodeRuns(encodedRuns);
+        ByteReader input = new ByteReader(ByteStrings.toSlice(encodedRuns));
+        RunList runs = new RunList();
+        runs.readRuns(input);
+        runs.readTimeSpans(input);
         long recordCount = 0;
+        long minEventTimeMillis = Long.MAX_VALUE;
         for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
           recordCount += runs.getCount(runIndex);
+          if (runs.getMaxEventTime(runIndex) != 0) {
+            minEventTimeMillis = Math.min(minEventTimeMillis, runs.getMinEventTime(runIndex));
+          }
         }
         int byteCount = page.getBlockBytes((int) (index - page.getBlocks().getStart()));
         pending.put(
             index,
-            new PendingBlock(index, encodedRuns, runs.getRunCount(), recordCount, byteCount));
+            new PendingBlock(
+                index,
+                encodedRuns,
+                runs.getRunCount(),
+                recordCount,
+                byteCount,
+                minEventTimeMillis));
         pendingRecordCount += recordCount;
       }
       index++;
