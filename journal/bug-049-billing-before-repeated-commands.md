@@ -34,8 +34,12 @@ A job with windows and no abandoned command gets only the second part; its open 
 
 ## Gaps
 
-The id of a corrected reject was never sent again, so `audit gaps` listed it, and a sender that filled the gap was billed twice. The export now lists such ids, and `send` declares them empty.
-`ForkIT.leavesNoGapForCorrectedReject` shows it.
+The id of a corrected reject was never sent again, so `audit gaps` listed it, and a sender that filled the gap was billed twice. The export now lists such ids, and `send` sends each as a source error, which its correction closes.
+A Kafka source rewinds before that, so the hold lists the ids too, and delays each block that resends one. The leader sees only ids and event times, so it takes a frame with nothing but
+corrected ids and no event time for such an error. In a job without event time, a resend in such a frame can still be billed. `ForkIT.billsCorrectedRejectOnceAndLeavesNoGap` shows both.
+
+An independent, model-run test of the operator's tools noted that, with restored workers, a correction could be in no export, so that its record was neither billed nor an open reject.
+The ids had been declared empty at first; a source error stays open in that case. See `ForkIT.reopensRejectWhoseCorrectionIsLost`.
 
 ## Expiry
 

@@ -7,6 +7,6 @@ The export wrote blocks, not outcomes. `BlockExporter` now writes one row per un
 rejected as a conflict. Unequal copies, and records whose correction is known, go to `excluded-records.csv`. Corrected ids leave `abandoned-ids.csv`.
 
 The export reads the block logs two or three times instead of once, and keeps a hash in memory for each id that occurs more than once.
-A sender that resends a corrected record although its id is not listed is billed for both, unless `records.csv`, which declares that id empty, was sent first.
+A sender that resent a corrected record unasked was still billed for both; [a source error now takes its id first](bug-049-billing-before-repeated-commands.md#gaps).
 
 `BlockExporterTest` covers each case.

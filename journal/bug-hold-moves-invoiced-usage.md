@@ -10,6 +10,6 @@ that preceded the last close, and otherwise says to close after the send. The ab
 
 A block with a rejected conflict is superseded, so that the conflict cannot take its original's id, and its reject was gone. Such records now also go to
 `conflicts.csv`, which `send` sends after `records.csv` once the leader has all of their ids. A conflict whose unpublished original was corrected was left out at first.
-It is sent now that the original's id is declared empty (`BlockExporterTest.exportsConflictWhoseOriginalWasCorrected`).
+It is sent now that a source error takes the original's id (`BlockExporterTest.exportsConflictWhoseOriginalWasCorrected`).
 
 `ForkIT.keepsUsageOnItsSideOfAnAbandonedClose` and `rejectsConflictsAgainAndPostponesCloseAfterUnbilledUsage` cover the two fixes.

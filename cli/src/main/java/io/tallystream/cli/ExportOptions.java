@@ -7,6 +7,7 @@ import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.IntervalSet;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -63,6 +64,12 @@ final class ExportOptions {
       progress.printf(
           "%s: %d rejects of abandoned batches.%n",
           outputDirectory.resolve(RecordExporter.REJECTS_FILE), summary.rejectCount());
+    }
+    Path correctedFile = outputDirectory.resolve(RecordExporter.CORRECTED_IDS_FILE);
+    if (Files.exists(correctedFile)) {
+      progress.printf(
+          "%s: corrected rejects; if one is open after the export is sent, send its correction again.%n",
+          correctedFile);
     }
     for (IntervalSet.Interval batches : summary.unlistedBatches()) {
       progress.printf(

@@ -311,7 +311,7 @@ class ForkIT {
   }
 
   @Test
-  void leavesNoGapForCorrectedReject() throws Exception {
+  void billsCorrectedRejectOnceAndLeavesNoGap() throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       startAfterBackup(cluster);
       cluster.postCsvRows(
@@ -321,14 +321,12 @@ class ForkIT {
           1,1,1,201,1970-03-20T00:00:00Z,20,0
           1,1,2,202,2024-03-20T00:00:00Z,300,0
           """);
-      waitForRows(cluster, "/v1/rejects", 1);
-      Path rejects = directory.resolve("rejects.csv");
-      runTally("ledger", "rejects", "--output", rejects, "-d", cluster.directory).requireSuccess();
-      Files.writeString(rejects, Files.readString(rejects).replace("1970-", "2024-"));
-      cluster.sendFile(rejects).requireSuccess();
+      correctReject(cluster);
       waitForRows(cluster, "/v1/totals", 3);
 
       restoreAndResolveFork(cluster);
+      // Stands for a source that rewinds after the cause of the reject has gone.
+      cluster.postCsvRows("worker-0", "1,1,1,201,2024-03-20T00:00:00Z,20,0\n");
       cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
 
       assertThat(waitForRows(cluster, "/v1/totals", 3))
@@ -338,6 +336,38 @@ class ForkIT {
           .untilAsserted(
               () -> assertThat(cluster.getPath("ledger-0", "/v1/audit/gaps").body()).isEmpty());
     }
+  }
+
+  @Test
+  void reopensRejectWhoseCorrectionIsLost() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      cluster.postCsvRows("worker-0", "1,1,0,201,1970-03-20T00:00:00Z,20,0\n");
+      Path corrections = correctReject(cluster);
+      waitForRows(cluster, "/v1/totals", 1);
+      cluster.runClusterCommand("stop").requireSuccess();
+      runShell(cluster, "rm -r data/worker-* && cp -a night/worker-* data");
+
+      restoreAndResolveFork(cluster);
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/rejects", 1).toString())
+          .contains("corrected before a fork");
+      cluster.sendFile(corrections).requireSuccess();
+      assertThat(waitForRows(cluster, "/v1/totals", 1).get(0).path("uplink_bytes").asLong())
+          .isEqualTo(20);
+      waitForRows(cluster, "/v1/rejects", 0);
+    }
+  }
+
+  /** Moves the only reject from 1970 to 2024, and returns the file that was sent. */
+  private Path correctReject(ClusterFixture cluster) throws Exception {
+    waitForRows(cluster, "/v1/rejects", 1);
+    Path file = directory.resolve("rejects.csv");
+    runTally("ledger", "rejects", "--output", file, "-d", cluster.directory).requireSuccess();
+    Files.writeString(file, Files.readString(file).replace("1970-", "2024-"));
+    cluster.sendFile(file).requireSuccess();
+    return file;
   }
 
   private static void startAfterBackup(ClusterFixture cluster) throws Exception {

@@ -167,6 +167,13 @@ public final class RecordExporter {
     ForkResolution.Builder resolution =
         ForkResolution.newBuilder().addAllSupersededBlocks(blocks.listSupersededBlocks());
     findHold().ifPresent(resolution::setHold);
+    if (!correctedIds.isEmpty()) {
+      resolution.setHold(
+          resolution.getHold().toBuilder()
+              .setPlansAllInput(!resolution.hasHold() || resolution.getHold().getPlansAllInput())
+              .setHoldsEventTime(true)
+              .setCorrectedRuns(correctedIds.encodeRuns()));
+    }
     return new Summary(
         publishedBatch,
         Optional.of(publishedBatch)

@@ -1,8 +1,10 @@
 package io.tallystream.cluster;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.ledger.audit.AuditSchemas;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RunList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
@@ -53,6 +55,21 @@ final class RecordIdSet {
           }
         });
     return runs;
+  }
+
+  /** Returns the ids as an encoded {@link RunList}. */
+  ByteString encodeRuns() {
+    Columns rows = listRuns();
+    RunList runs = new RunList();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      runs.addRun(
+          rows.getLong(0, row),
+          rows.getLong(1, row),
+          rows.getLong(2, row),
+          rows.getLong(3, row),
+          0);
+    }
+    return runs.encodeRuns();
   }
 
   /** Adds rows of {@link AuditSchemas#RUNS}. */

@@ -14,11 +14,10 @@ import java.util.List;
 
 /** An export's list of the ids whose records a correction has replaced. */
 final class CorrectedIdsFile {
-  private static final int MAX_FRAME_ID_COUNT = 1 << 16;
 
   private CorrectedIdsFile() {}
 
-  /** Returns ranges that each fit one frame, or none if {@code file} does not exist. */
+  /** Returns no ids if {@code file} does not exist. */
   static List<IdRange> readIds(Path file) throws IOException {
     List<IdRange> ranges = new ArrayList<>();
     if (!Files.exists(file)) {
@@ -32,15 +31,12 @@ final class CorrectedIdsFile {
           "%s: %s (nothing was sent)".formatted(file, invalid.getMessage()), invalid);
     }
     for (int row = 0; row < runs.getRowCount(); row++) {
-      long idCount = runs.getLong(3, row);
-      for (long offset = 0; offset < idCount; offset += MAX_FRAME_ID_COUNT) {
-        ranges.add(
-            new IdRange(
-                runs.getLong(0, row),
-                runs.getLong(1, row),
-                runs.getLong(2, row) + offset,
-                Math.min(MAX_FRAME_ID_COUNT, idCount - offset)));
-      }
+      ranges.add(
+          new IdRange(
+              runs.getLong(0, row),
+              runs.getLong(1, row),
+              runs.getLong(2, row),
+              runs.getLong(3, row)));
     }
     return ranges;
   }

@@ -7,11 +7,13 @@ import io.tallystream.cli.DirectoryOption;
 import io.tallystream.cli.ExitCode;
 import io.tallystream.cli.SenderOptions;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
+import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.ClusterRecovery;
 import io.tallystream.cluster.EarlierInput;
 import io.tallystream.cluster.Json;
+import io.tallystream.cluster.Polling;
 import io.tallystream.cluster.RecordExporter;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
@@ -234,8 +236,8 @@ public final class SendCommand implements Callable<Integer> {
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
       if (RecordExporter.isRecordsFile(path)) {
-        sender.sendEmptyIds(
-            CorrectedIdsFile.readIds(path.resolveSibling(RecordExporter.CORRECTED_IDS_FILE)));
+        sendCorrectedIds(
+            sender, acceptedIds, timeout.plusMillis(3 * config.spec().batchIntervalMillis()));
       }
       AssignedIds ids =
           hash == null
@@ -248,6 +250,28 @@ public final class SendCommand implements Callable<Integer> {
       acceptedIds.waitUntilAccepted(
           sender.sendRecords(pipeline.window().isPresent()), MAX_PLANNING_WAIT);
       return duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny();
+    }
+  }
+
+  /**
+   * The hold keeps a resend of a corrected record out only until it ends, so this waits for the
+   * plan.
+   */
+  private void sendCorrectedIds(
+      SpoolSender sender, AcceptedIds acceptedIds, Duration planningTimeout)
+      throws IOException, InterruptedException {
+    List<IdRange> ranges =
+        CorrectedIdsFile.readIds(file.resolveSibling(RecordExporter.CORRECTED_IDS_FILE));
+    sender.sendRejectedIds(
+        ranges, "corrected before a fork; " + RecordExporter.REJECTS_FILE + " has the original");
+    long idCount = ranges.stream().mapToLong(IdRange::count).sum();
+    if (!keepHold
+        && !Polling.waitUntil(
+            planningTimeout,
+            () -> acceptedIds.countIds(ranges, Duration.ZERO).orElse(0) == idCount)) {
+      throw new ClusterException(
+          "no leader planned the ids of the corrected rejects within %d s; repeat the command (no record was sent)"
+              .formatted(planningTimeout.toSeconds()));
     }
   }
 

@@ -74,6 +74,20 @@ final class SpoolSender implements AutoCloseable {
     return lastRuns;
   }
 
+  /** Sends each id as a source error with {@code reason}, and waits for the acknowledgements. */
+  void sendRejectedIds(List<IdRange> ranges, String reason) throws InterruptedException {
+    for (IdRange range : ranges) {
+      for (long offset = 0; offset < range.count(); offset++) {
+        Frame frame =
+            Frame.createReject(
+                range.siteId(), range.streamId(), range.firstSequence() + offset, reason);
+        pendingRuns.addLast(new PendingRun(client.sendFrames(List.of(frame)), 0));
+        awaitAcknowledgements(MAX_PENDING_RUNS);
+      }
+    }
+    awaitAcknowledgements(0);
+  }
+
   /** Sends ids without records, and waits for their acknowledgement. */
   void sendEmptyIds(List<IdRange> ranges) throws InterruptedException {
     for (IdRange range : ranges) {

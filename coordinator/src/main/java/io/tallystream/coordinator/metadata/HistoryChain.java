@@ -102,7 +102,11 @@ public final class HistoryChain {
 
   void resumeBilling(int historyNumber) {
     if (historyNumber == resolution.getHistoryNumber() && resolution.hasHold()) {
-      replaceHold(BillingHold.newBuilder().setPlansAllInput(true).setHoldsEventTime(true));
+      replaceHold(
+          BillingHold.newBuilder()
+              .setPlansAllInput(true)
+              .setHoldsEventTime(true)
+              .setCorrectedRuns(resolution.getHold().getCorrectedRuns()));
     }
   }
 

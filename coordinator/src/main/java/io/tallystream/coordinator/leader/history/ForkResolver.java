@@ -8,7 +8,6 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.proto.AuditCopy;
-import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkResolution;
@@ -94,9 +93,7 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
     HoldView earlierHold = new HoldView(context.metadata);
     if (earlierHold.isEventTimeHeld()) {
       resolution.setHold(
-          BillingHold.newBuilder()
-              .addAllStages(request.getHold().getStagesList())
-              .setAwaitsCloses(request.getHold().getAwaitsCloses()));
+          request.getHold().toBuilder().clearUntilJobVersionNumber().clearPlansAllInput());
     }
     // Applying the entry ends this epoch.
     context.appendEntryAtFork(
