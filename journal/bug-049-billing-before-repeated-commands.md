@@ -43,4 +43,5 @@ The ids had been declared empty at first; a source error stays open in that case
 
 ## Expiry
 
-A job with `restartAfter` and no abandoned command had no hold, so a key could expire before the export brought its next record. Such a job now gets the hold on the expiry time too.
+A job with `restartAfter` and no abandoned command had no hold, so a key could expire before the export brought its next record: on real processes, a count of 2 became 1. Such a job now gets the hold on the expiry time too
+(`RecordExporterTest`).
