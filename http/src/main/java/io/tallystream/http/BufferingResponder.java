@@ -63,4 +63,9 @@ final class BufferingResponder implements HttpResponder {
   public void setCloseListener(Runnable listener) {
     target.setCloseListener(listener);
   }
+
+  @Override
+  public boolean isInputClosed() {
+    return target.isInputClosed();
+  }
 }

@@ -64,7 +64,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean requestComplete;
   private boolean refused;
   private boolean responseComplete;
-  private boolean inputClosed;
+  private volatile boolean inputClosed;
 
   private HttpConnection(HttpServer server, Channel channel, @Nullable TlsSession tlsSession) {
     this.tlsSession = tlsSession;
@@ -131,6 +131,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   void closeConnection() {
     channel.close();
+  }
+
+  /** Any thread may call. */
+  boolean isInputClosed() {
+    return inputClosed || !channel.isActive();
   }
 
   int getReservedBytes() {

@@ -112,6 +112,11 @@ final class HttpExchange implements HttpResponder {
         });
   }
 
+  @Override
+  public boolean isInputClosed() {
+    return connection.isInputClosed();
+  }
+
   void endExchange() {
     state = State.ENDED;
     Runnable listener = closeListener;
@@ -197,4 +202,6 @@ final class HttpExchange implements HttpResponder {
   private static ByteBuf wrapSlice(ByteSlice slice) {
     return Unpooled.wrappedBuffer(slice.array(), slice.offset(), slice.length());
   }
+
+
 }

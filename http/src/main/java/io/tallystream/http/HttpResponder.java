@@ -25,4 +25,12 @@ public interface HttpResponder {
 
   /** Runs {@code listener} once on the HTTP thread when the exchange has ended, in any way. */
   void setCloseListener(Runnable listener);
+
+  /**
+   * Returns whether the client has closed its side of the connection. Until a write fails, a client
+   * that has disconnected cannot be told from one that still awaits the response.
+   */
+  default boolean isInputClosed() {
+    return false;
+  }
 }

@@ -350,6 +350,20 @@ class HttpServerTest {
   }
 
   @Test
+  void reportsDisconnectOfClientThatAwaitsResponse() throws IOException {
+    AtomicReference<HttpResponder> pendingResponder = new AtomicReference<>();
+    routes.addRoute("GET", "/poll", Access.READ, (request, responder) -> pendingResponder.set(responder));
+    Socket socket = sendText("GET /poll HTTP/1.1\r\n\r\n");
+    await().until(() -> pendingResponder.get() != null);
+    HttpResponder responder = Objects.requireNonNull(pendingResponder.get());
+    assertThat(responder.isInputClosed()).isFalse();
+
+    socket.close();
+
+    await().until(responder::isInputClosed);
+  }
+
+  @Test
   void discardsIncompleteRequestAfterHalfClose() throws IOException {
     try (Socket socket =
         sendText(

@@ -114,7 +114,7 @@ class ReadTest {
     LedgerFixture.Answer<LedgerStatus> timedOut =
         ledger.runRead(
             0,
-            reader -> (onSuccess, onFailure) -> reader.waitForBatch(1, 3000, onSuccess, onFailure));
+            reader -> (onSuccess, onFailure) -> reader.waitForBatch(1, 3000, () -> false, onSuccess, onFailure));
     assertThat(timedOut.value().orElseThrow().visibleBatch()).isZero();
     assertThat(ledger.simulator.getNowMillis() - startMillis).isBetween(2990L, 3500L);
 
@@ -123,7 +123,7 @@ class ReadTest {
         0,
         reader ->
             (onSuccess, onFailure) -> {
-              reader.waitForBatch(2, 60_000, answers::add, onFailure);
+              reader.waitForBatch(2, 60_000, () -> false, answers::add, onFailure);
               onSuccess.accept(true);
             });
     ledger.publishThrough(1);
@@ -169,12 +169,27 @@ class ReadTest {
         reader ->
             (onSuccess, onFailure) -> {
               for (int index = 0; index < 1024; index++) {
-                reader.waitForBatch(1, 60_000, status -> {}, failures::add);
+                reader.waitForBatch(1, 60_000, () -> false, status -> {}, failures::add);
               }
               reader.readStatus(onSuccess, onFailure);
             });
 
     assertThat(failures).hasSize(1024 - 256);
+  }
+
+  @Test
+  void longPollsOfDisconnectedClientsYieldTheirSlots() {
+    LedgerFixture ledger = new LedgerFixture(5, 1, Map.of());
+    List<ReadFailure> failures = new ArrayList<>();
+    LedgerFixture.Answer<LedgerStatus> answer = ledger.runRead(0, reader -> (onSuccess, onFailure) -> {
+              for (int index = 0; index < 256; index++) {
+                reader.waitForBatch(1, 60_000, () -> true, status -> {}, failures::add);
+              }
+              reader.waitForBatch(1, 100, () -> false, onSuccess, onFailure);
+            });
+
+    assertThat(answer.value()).isPresent();
+    assertThat(failures).hasSize(1);
   }
 
   @Test

@@ -159,7 +159,7 @@ public final class LedgerHttpApi {
     }
     return () ->
         reader.waitForBatch(
-            batch, timeoutMillis, createStatusSender(responder), createFailureSender(responder));
+            batch, timeoutMillis, responder::isInputClosed, createStatusSender(responder), createFailureSender(responder));
   }
 
   private Runnable prepareBatch(QueryParameters parameters, HttpResponder responder) {

@@ -1,5 +1,7 @@
 package io.tallystream.ledger.read;
 
+import java.util.Iterator;
+import java.util.function.BooleanSupplier;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.runtime.EventLoop;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ final class BatchWaiters {
 
   record Waiter(
       long batch,
-      long deadlineMillis,
+      long deadlineMillis, BooleanSupplier isEvictable,
       Consumer<LedgerStatus> onSuccess,
       Consumer<ReadFailure> onFailure) {}
 
@@ -36,17 +38,29 @@ final class BatchWaiters {
   }
 
   void addWaiter(Waiter waiter) {
-    if (waitersByNumber.size() >= MAX_WAITER_COUNT) {
-      waiter
-          .onFailure()
-          .accept(
-              new ReadFailure(
-                  ReadFailure.Kind.UNAVAILABLE, MAX_WAITER_COUNT + " long polls are waiting"));
+    if (waitersByNumber.size() >= MAX_WAITER_COUNT && !evictWaiter()) { refuseWaiter(waiter);
       return;
     }
     waitersByNumber.put(nextNumber, waiter);
     checkWaiters(List.of(nextNumber++));
     startTimer();
+  }
+
+  /** Refuses the oldest evictable waiter, and returns whether there was one. */
+  private boolean evictWaiter() {
+    for (Iterator<Waiter> waiters = waitersByNumber.values().iterator(); waiters.hasNext(); ) {
+      Waiter waiter = waiters.next();
+      if (waiter.isEvictable().getAsBoolean()) {
+        waiters.remove();
+        refuseWaiter(waiter);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void refuseWaiter(Waiter waiter) {
+    waiter.onFailure().accept(new ReadFailure(ReadFailure.Kind.UNAVAILABLE, MAX_WAITER_COUNT + " long polls are waiting"));
   }
 
   void checkAllWaiters() {

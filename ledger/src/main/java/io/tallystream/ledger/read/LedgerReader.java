@@ -1,5 +1,6 @@
 package io.tallystream.ledger.read;
 
+import java.util.function.BooleanSupplier;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.SinkSpec;
@@ -148,14 +149,12 @@ public final class LedgerReader {
             nodes.stream().mapToLong(ShardProgress::getChecksumConflictWrites).sum()));
   }
 
-  /** Delivers the status once {@code batch} is visible or {@code timeoutMillis} has passed. */
-  public void waitForBatch(
-      long batch,
-      long timeoutMillis,
+  /** Delivers the status once {@code batch} is visible or {@code timeoutMillis} has passed. While {@code isEvictable} is true, the wait fails if another one needs its slot. */
+public void waitForBatch(long batch, long timeoutMillis, BooleanSupplier isEvictable,
       Consumer<LedgerStatus> onSuccess,
       Consumer<ReadFailure> onFailure) {
     long deadlineMillis = environment.getEventLoop().getMonotonicMillis() + timeoutMillis;
-    waiters.addWaiter(new BatchWaiters.Waiter(batch, deadlineMillis, onSuccess, onFailure));
+    waiters.addWaiter(new BatchWaiters.Waiter(batch, deadlineMillis, isEvictable, onSuccess, onFailure));
   }
 
   /** Wakes the long polls after any shard has published a batch. */
