@@ -1,5 +1,6 @@
 package io.tallystream.ledger;
 
+import io.tallystream.ledger.contract.ConflictFile;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.AuditStore;
@@ -54,7 +55,7 @@ record ShardStorage(
                   spec,
                   sink,
                   store,
-                  ContractMetrics.registerMetrics(context.metrics()),
+                  new ConflictFile(context.disk(), spec.shardIndex()), ContractMetrics.registerMetrics(context.metrics()),
                   startNonce);
           return new ShardStorage(sink, store, trail, enforcer, enforcer.getView(), resources);
         });

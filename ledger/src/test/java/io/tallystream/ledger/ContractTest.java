@@ -163,4 +163,12 @@ class ContractTest {
         upgrade.getHeader().toBuilder().setJobVersion(JobVersion.newBuilder().setNumber(2)));
     assertThat(ledger.sendPublish(0, upgrade.build()).getConflict()).isEmpty();
   }
+
+  @Test
+  void rejectMetricIncludesReusedIds() {
+    job.addUnverifiedDuplicates(1, 5);
+    ledger.publishThrough(1);
+
+    assertThat(ledger.getMetric("ledger-0", "ledger_rejected_records_total")).isEqualTo(job.getRejects(1).size());
+  }
 }

@@ -1,5 +1,7 @@
 package io.tallystream.simulation;
 
+import java.util.List;
+import io.tallystream.protocol.config.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.proto.CommitRequest;
@@ -22,6 +24,25 @@ class AlteredOutputTest extends ScenarioTestBase {
     run.waitForBatches(10);
     run.finishRun();
     assertThat(getCount("ledger_checksum_conflicts_total")).isPositive();
+  }
+
+  @SeededTest
+  void conflictAlarmOutlastsRestartOfEveryNode(long seed) {
+    startCluster(seed);
+    alterNextCommit(output -> output.toBuilder().setPreviousHash(1).build());
+    waitForAlarm("Two attempts produced different output");
+    run.waitForBatches(10);
+
+    faults.cutPower(cluster.listNodes()).endFault();
+    run.waitForBatches(10);
+    waitForAlarm("Two attempts produced different output");
+
+    wipeNodes(List.of(cluster.listNodes(Role.LEDGER).get(0)));
+    run.waitForBatches(10);
+    faults.cutPower(cluster.listNodes()).endFault();
+    run.waitForBatches(10);
+    waitForAlarm("Two attempts produced different output");
+    run.finishRun();
   }
 
   @SeededTest

@@ -1,5 +1,6 @@
 package io.tallystream.ledger.contract;
 
+import io.tallystream.protocol.proto.PublishedConflict;
 import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_CHECKSUM_CONFLICT;
 import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_COMMITTED;
 import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_DUPLICATE;
@@ -64,7 +65,8 @@ public final class ContractEnforcer {
   private final SinkSpec spec;
   private final Sink sink;
   private final AuditStore audit;
-  private final ContractMetrics metrics;
+  private final ConflictFile conflictFile;
+private final ContractMetrics metrics;
   private final long startNonce;
   private final RowValidator validator;
   private final SeedAssembler seeds = new SeedAssembler();
@@ -97,11 +99,11 @@ public final class ContractEnforcer {
   private long requiredBatch;
 
   public ContractEnforcer(
-      SinkSpec spec, Sink sink, AuditStore audit, ContractMetrics metrics, long startNonce)
+      SinkSpec spec, Sink sink, AuditStore audit, ConflictFile conflictFile, ContractMetrics metrics, long startNonce)
       throws IOException {
     this.spec = spec;
     this.sink = sink;
-    this.audit = audit;
+    this.audit = audit; this.conflictFile = conflictFile;
     this.metrics = metrics;
     this.startNonce = startNonce;
     validator = new RowValidator(spec.schemas());
@@ -130,7 +132,7 @@ public final class ContractEnforcer {
       enterView(fence);
     }
     leader = fence.getAuditTruncationsCount() == 0 ? sender : "";
-    renewalDue = true;
+    renewalDue = true; conflictFile.storeIfLater(fence.getPublishedConflict());
   }
 
   /** Handles the first fence of a start or of a view, after the sink has stored its epoch. */
@@ -215,14 +217,15 @@ public final class ContractEnforcer {
         return; // The leader repeats the publish.
       }
     }
-    sink.publishBatch(token, batch, header.getPlanHash(), describeManifest(publish.getManifest()));
+    SinkManifest manifest = describeManifest(publish.getManifest());
+sink.publishBatch(token, batch, header.getPlanHash(), manifest);
     if (reseeding) {
       LOGGER.info("Reseeded at batch {}", batch);
       metrics.reseeds().increment();
       seeds.clear();
       reseeding = false;
     } else {
-      metrics.rejectedRecords().add(sumNextTotals().getRejected());
+      metrics.rejectedRecords().add(manifest.rejectedCount() + manifest.conflictCount());
     }
     if (header.getJobVersion().getNumber() > jobVersionNumber && differingBatch < batch) {
       conflict = "";
@@ -232,6 +235,13 @@ public final class ContractEnforcer {
     publishedBatch = batch;
     publishedPlanHash = header.getPlanHash();
     metrics.publishedBatch().set(batch);
+    storePublishedConflict();
+  }
+
+  private void storePublishedConflict() {
+    if (!conflict.isEmpty() && differingBatch <= publishedBatch) {
+      conflictFile.storeIfLater(PublishedConflict.newBuilder().setBatch(differingBatch).setDescription(conflict).build());
+    }
   }
 
   public void handleDiscard(Discard discard) throws IOException {
@@ -292,7 +302,8 @@ public final class ContractEnforcer {
             .setReseeding(reseeding)
             .setConflict(conflict)
             .setConflictBatch(conflict.isEmpty() ? 0 : conflictBatch);
-    chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
+    conflictFile.findConflict().ifPresent(status::setPublishedConflict);
+chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
     chains.stream()
         .filter(chain -> chain.getLastBatch() > chain.getBaseBatch())
         .map(
@@ -520,7 +531,7 @@ public final class ContractEnforcer {
     if (conflict.isEmpty()) {
       LOGGER.error("Rejected a write: {}", description);
       conflict = description;
-    }
+    } storePublishedConflict();
     return COMMIT_STATUS_CHECKSUM_CONFLICT;
   }
 

@@ -190,6 +190,20 @@ public final class RecordLog implements Closeable {
   }
 
   /**
+   * Makes the end marker of the last {@link #sync} durable. Without it or a later record, recovery
+   * takes damage in the last synced records for a torn write, and does not report it.
+   */
+  public synchronized void syncEndMarker() throws IOException {
+    checkWritable();
+    try {
+      getActiveFile().handle().sync();
+    } catch (IOException failure) {
+      writeFailure = failure;
+      throw failure;
+    }
+  }
+
+  /**
    * Returns the verified payload at {@code location}.
    *
    * @throws DeletedRecordException if its file has been deleted, even during this call
@@ -256,8 +270,7 @@ public final class RecordLog implements Closeable {
   public synchronized void startNewFile() throws IOException {
     sync();
     if (appendOffset > 0) {
-      try {
-        getActiveFile().handle().sync(); // The end marker.
+      syncEndMarker(); try {
         createFile();
       } catch (IOException failure) {
         writeFailure = failure;

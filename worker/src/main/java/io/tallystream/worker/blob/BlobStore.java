@@ -73,7 +73,9 @@ public final class BlobStore {
   /** The pause between file deletions, which hold up appends while they run. */
   private static final long DELETION_INTERVAL_MILLIS = 10;
 
-  /** A read takes at least a page of the disk. */
+  private static final long END_MARKER_DELAY_MILLIS = 400;
+
+/** A read takes at least a page of the disk. */
   private static final int MIN_READ_BYTES = 4096;
 
   private final WorkerContext context;
@@ -100,6 +102,9 @@ public final class BlobStore {
 
   /** Present while the open group waits for more appends. */
   private EventLoop.@Nullable Timer syncTimer;
+
+  /** When the last group's end marker is to be synced, unless another group follows. */
+  private long endMarkerDueMillis = Long.MAX_VALUE;
 
   private boolean deletingFile;
   private long liveBytes;
@@ -336,6 +341,14 @@ public final class BlobStore {
         });
   }
 
+  /** Starts {@link RecordLog#syncEndMarker} if the log has become idle. */
+  public void syncEndMarkerIfIdle() {
+    if (getUnsyncedBytes() == 0 && context.getMonotonicMillis() >= endMarkerDueMillis) {
+      endMarkerDueMillis = Long.MAX_VALUE;
+      writeExecutor.submitTask(() -> { log.syncEndMarker(); return log; }, synced -> {});
+    }
+  }
+
   /** Starts to write a {@link FileSummary} for each finished file that has none. */
   public void writeSummaries() {
     for (Map.Entry<Long, FileSummary> summary : files.takeNewSummaries().entrySet()) {
@@ -425,7 +438,7 @@ public final class BlobStore {
       clearReadError(record);
       writtenBytes.add(record.getStoredBytes());
     }
-    syncCount.increment();
+    syncCount.increment(); endMarkerDueMillis = context.getMonotonicMillis() + END_MARKER_DELAY_MILLIS;
     syncingGroup = new WriteGroup();
     startSync();
     group.callbacks.forEach(Runnable::run);

@@ -233,6 +233,21 @@ class BlockStorageTest {
     assertThat(replica.readAllRows()).hasSize(18_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void countsDamageInLastGroupOfIdleLog(long seed) {
+    TestWorkers cluster = new TestWorkers(seed, "ab", Map.of());
+    cluster.connectSite(0).sendAcknowledgedFrames(1, 2_000);
+    cluster.simulator.runFor(2_000);
+    TestWorker replica = cluster.getWorker(1);
+
+    replica.host.cutPower();
+    assertThat(replica.host.getDisk().flipRandomBit(name -> name.startsWith("block-"), 1, 3)).isTrue();
+    replica.restartProcess();
+
+    assertThat(replica.getMetric("block_log_damage_total")).isEqualTo(1);
+  }
+
   @Test
   void retainsReleasedBlocksWithinBudgetAndAcrossRestartWithoutRefusingInput() {
     TestWorkers cluster =

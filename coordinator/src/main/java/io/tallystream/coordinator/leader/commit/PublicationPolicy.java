@@ -91,8 +91,7 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
           new RaiseAlarm(
               JobAlarms.CHECKSUM_CONFLICT,
               shard.name,
-              "Two attempts produced different output, so the job is not deterministic or a worker's memory is faulty: "
-                  + status.getConflict()));
+              JobAlarms.describeConflict(status.getConflict())));
       if (!status.hasNextTotals()) {
         discardIfDue(shard, commands);
       }
