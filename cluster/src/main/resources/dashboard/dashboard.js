@@ -23,11 +23,10 @@ const COUNTERS = [
   ["Duplicate records excluded", "metrics", "duplicate_records_total"],
   ["Reused ids with other values", "metrics", "sequence_conflicts_total"],
   ["Unverified duplicates", "metrics", "unverified_duplicates_total"],
-  ["Rejected records", "ledger_metrics", "ledger_rejected_records_total"],
-  ["Rejected writes: duplicate", "ledger_metrics", "ledger_duplicate_writes_total"],
-  ["Rejected writes: stale epoch", "ledger_metrics", "ledger_stale_epoch_writes_total"],
-  ["Rejected writes: checksum conflict", "ledger_metrics", "ledger_checksum_conflicts_total"],
-  ["Partitions recovered", "metrics", "partition_recoveries_total"],
+  ["Rejected writes: duplicate *", "ledger_metrics", "ledger_duplicate_writes_total"],
+  ["Rejected writes: stale epoch *", "ledger_metrics", "ledger_stale_epoch_writes_total"],
+  ["Rejected writes: checksum conflict *", "ledger_metrics", "ledger_checksum_conflicts_total"],
+  ["Partitions recovered *", "metrics", "partition_recoveries_total"],
 ];
 
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
@@ -86,7 +85,7 @@ function createChart(id, field, formatValue) {
         stroke: readColor("--accent"),
         fill: "#2563c922",
         width: 1.5,
-        spanGaps: true,
+        points: { show: true, size: 3 },
       },
     ],
   };
@@ -102,24 +101,28 @@ function renderBanner(state, title, sentence) {
   getElement("waiting-for").textContent = sentence;
 }
 
-function renderHealth(leader) {
+function renderHealth(report, leader) {
+  const unreachableNodes = report.unreachable_ledger_nodes;
+  const fullyReplicated = leader.fully_replicated && unreachableNodes.length === 0;
+  const replication = fullyReplicated ? "Fully replicated" : "Not fully replicated";
+  const text = [leader.waiting_for, ...leader.notes, ...unreachableNodes.map((name) => `${name} does not answer.`)].join(" ");
   if (leader.alarms.length > 0) {
-    renderBanner("failed", "Alarm", leader.waiting_for);
-  } else if (leader.fully_replicated) {
-    renderBanner("healthy", "Fully replicated", leader.waiting_for);
+    renderBanner("failed", `Alarm · ${replication}`, text);
   } else {
-    renderBanner("degraded", "Not fully replicated", leader.waiting_for);
+    renderBanner(fullyReplicated ? "healthy" : "degraded", replication, text);
   }
   getElement("alarms").replaceChildren(...leader.alarms.map((alarm) => createElement("li", {}, alarm)));
 }
 
 function renderSummary(report, leader) {
+  const rate = report.samples.at(-1)?.records_per_second ?? null;
+  const publishedBatchKnown = leader.flow.published_batch_known;
   const tiles = [
     ["Leader", report.name],
     ["Epoch", formatCount(leader.epoch)],
-    ["Visible batch", formatCount(leader.published_batch)],
-    ["Input rate", `${formatCompact(report.samples.at(-1)?.records_per_second ?? 0)}/s`],
-    ["Backlog", formatCompact(leader.pending_record_count)],
+    ["Visible batch", publishedBatchKnown ? formatCount(leader.published_batch) : "unknown"],
+    ["Input rate", rate === null ? "unknown" : `${formatCompact(rate)}/s`],
+    ["Backlog", publishedBatchKnown ? formatCompact(leader.pending_record_count) : "unknown"],
     ["Checkpoint age", formatDuration(leader.checkpoint_age_millis)],
     ["Lineage length", `${formatCount(leader.lineage_batch_count)} ${leader.lineage_batch_count === 1 ? "batch" : "batches"}`],
   ];
@@ -168,6 +171,7 @@ function renderBatches(report, leader) {
 
 function getWorkerState(worker) {
   if (!worker.live) return { className: "failed", label: "unreachable", severity: 2 };
+  if (worker.draining) return { className: "degraded", label: "draining", severity: 1 };
   if (worker.log_usage_percent >= HIGH_LOG_USAGE_PERCENT) return { className: "degraded", label: "log nearly full", severity: 1 };
   return { className: "healthy", label: "live", severity: 0 };
 }
@@ -194,7 +198,7 @@ function renderWorkers(workers) {
     return createRow(
       createElement("td", { title: describeWorker(worker) }, worker.name),
       createElement("td", { className }, label),
-      formatCount(worker.attempt_count),
+      formatCount(worker.partition_count),
       `${worker.log_usage_percent}%`,
     );
   });
@@ -203,11 +207,12 @@ function renderWorkers(workers) {
   getElement("omitted-workers").textContent = omittedCount > 0 ? `and ${formatCount(omittedCount)} more` : "";
 }
 
-function renderCounters(report) {
+function renderCounters(report, leader) {
   // A node creates some counters at their first event.
   const formatCounter = (values, name) => (Object.keys(values).length > 0 ? formatCount(values[name] ?? 0) : "unknown");
   const rows = COUNTERS.map(([label, source, name]) => createRow(label, formatCounter(report[source], name)));
-  getElement("counters").replaceChildren(...rows);
+  const rejectCount = leader.flow.open_reject_count;
+  getElement("counters").replaceChildren(createRow("Open rejects", rejectCount === null ? "unknown" : formatCount(rejectCount)), ...rows);
 }
 
 const charts = [
@@ -217,36 +222,54 @@ const charts = [
 ];
 let latestWorkers = [];
 
+/** Replaces the banner, and marks what an earlier report left on the page as outdated. */
+function renderOutage(title, sentence) {
+  document.body.classList.add("stale");
+  renderBanner("failed", title, `${sentence} Alarms and figures below are not current.`);
+}
+
 function renderReport(report) {
   getElement("cluster").textContent =
     `${report.job} · ${formatCount(report.partition_count)} partitions · ` +
     `${formatDuration(report.batch_interval_millis)} batches · cluster ${report.cluster_id}`;
   const leader = report.leader_status;
-  document.querySelector("main").classList.toggle("stale", leader === null);
   if (leader === null) {
     const awaited = report.log.awaited_members;
     const cause = awaited.length > 0 ? `an answer from ${awaited.join(", ")}` : "a leader";
-    renderBanner("failed", "No leader", `${report.name} is waiting for ${cause}. Workers keep accepting records.`);
+    renderOutage("No leader", `${report.name} is waiting for ${cause}.`);
     return;
   }
-  renderHealth(leader);
+  document.body.classList.remove("stale");
+  renderHealth(report, leader);
   renderSummary(report, leader);
   charts.forEach((drawChart) => drawChart(report.samples));
   renderBatches(report, leader);
   latestWorkers = leader.workers;
   renderWorkers(latestWorkers);
-  renderCounters(report);
+  renderCounters(report, leader);
+}
+
+class HttpStatusError extends Error {
+  constructor(status) {
+    super(`HTTP ${status}`);
+    this.status = status;
+  }
 }
 
 async function fetchReport() {
   const response = await fetch("v1/leader/status", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-  if (!response.ok) throw new Error(`HTTP ${response.status}`);
+  if (!response.ok) throw new HttpStatusError(response.status);
   return response.json();
 }
 
 function renderFailure(error) {
-  document.querySelector("main").classList.add("stale");
-  renderBanner("failed", "Disconnected", `This coordinator does not answer (${error.message}); try another one.`);
+  if (!(error instanceof HttpStatusError)) {
+    renderOutage("Disconnected", `This coordinator does not answer (${error.message}); try another one.`);
+  } else if (error.status === 401 || error.status === 403) {
+    renderOutage("Not authorized", `This coordinator needs a credential that may read its status (${error.message}).`);
+  } else {
+    renderOutage("Unavailable", `This coordinator answers with ${error.message}.`);
+  }
 }
 
 function pollReport() {

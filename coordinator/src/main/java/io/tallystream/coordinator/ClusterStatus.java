@@ -25,6 +25,7 @@ public record ClusterStatus(
    * @param waitingFor one sentence that says what the next batch needs
    * @param alarms the cause and next step of each of {@code alarmDetails}, as text
    * @param batches the latest batches of this epoch, oldest first
+   * @param notes sentences about refused input and missing coordinators
    */
   public record LeaderStatus(
       long epoch,
@@ -37,7 +38,23 @@ public record ClusterStatus(
       List<String> alarms,
       List<AlarmStatus> alarmDetails,
       List<WorkerStatus> workers,
-      List<BatchTimeline> batches) {}
+      List<BatchTimeline> batches, List<String> notes, RecordFlow flow) {}
+
+  /**
+   * The records that enter and leave the cluster.
+   *
+   * @param admittedRecordCount a running total of this epoch, resends included
+   * @param publishedBatchKnown false if an unreachable ledger may have published one more batch
+   * @param oldestUnpublishedCutTimeMillis of the first batch that is known to be unpublished
+   * @param openRejectCount empty until every shard has reported it
+   */
+  public record RecordFlow(long admittedRecordCount, boolean publishedBatchKnown, Optional<Long> oldestUnpublishedCutTimeMillis, Optional<Long> openRejectCount) {
+    public static final RecordFlow UNKNOWN = new RecordFlow(0, false, Optional.empty(), Optional.empty());
+
+    public Optional<Long> findUnpublishedAgeMillis(long timeMillis) {
+      return oldestUnpublishedCutTimeMillis.map(cutMillis -> Math.max(0, timeMillis - cutMillis));
+    }
+  }
 
   /**
    * A condition that needs an operator.
@@ -46,14 +63,17 @@ public record ClusterStatus(
    */
   public record AlarmStatus(String code, String subject, String cause, String nextStep) {}
 
-  /** A worker as the leader sees it. */
+  /**
+   * A worker as the leader sees it.
+   *
+   * @param partitionCount the partitions whose preferred live attempt runs on it
+   */
   public record WorkerStatus(
       String name,
       String domain,
       boolean live,
       boolean draining,
-      int attemptCount,
-      int logUsagePercent) {}
+      int attemptCount, int partitionCount, int logUsagePercent) {}
 
   /**
    * When a batch passed each stage, in milliseconds after its allocation; -1 if it has not. The map

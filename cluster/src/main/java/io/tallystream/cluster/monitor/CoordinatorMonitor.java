@@ -42,7 +42,7 @@ public final class CoordinatorMonitor {
   private final TaskExecutor serializer;
   private final SampleHistory history;
   private final LeaderGauges gauges;
-  private final Map<String, Map<String, Long>> metricsByShard = new TreeMap<>();
+  private final LedgerNodeMetrics ledgerMetrics = new LedgerNodeMetrics();
   private final Map<Long, Consumer<String>> forwardedRequests = new HashMap<>();
   private long requestNumber;
   private int pendingRequestCount;
@@ -53,7 +53,7 @@ public final class CoordinatorMonitor {
     loop = context.environment().getEventLoop();
     messenger = context.messenger();
     serializer = context.environment().createSerialExecutor("monitor");
-    history = new SampleHistory(context.config().spec().batchIntervalMillis());
+    history = new SampleHistory();
     gauges = new LeaderGauges(context.environment().getMetrics());
   }
 
@@ -67,7 +67,7 @@ public final class CoordinatorMonitor {
     messenger.setHandler(
         Envelope.BodyCase.METRICS_RESPONSE,
         (sender, envelope) ->
-            metricsByShard.put(sender, envelope.getMetricsResponse().getValuesMap()));
+            ledgerMetrics.recordResponse(sender, envelope.getMetricsResponse().getValuesMap()));
     messenger.setHandler(
         Envelope.BodyCase.REPORT_REQUEST,
         (sender, envelope) -> answerFollower(sender, envelope.getReportRequest()));
@@ -113,10 +113,10 @@ public final class CoordinatorMonitor {
   private void sampleStatus() {
     ClusterStatus status = coordinator.getStatus();
     long timeMillis = context.environment().getWallClockMillis();
-    gauges.updateGauges(status, timeMillis);
+    gauges.updateGauges(status, ledgerMetrics.listUnreachableNodes().isEmpty(), timeMillis);
     if (status.leaderStatus().isPresent()) {
       history.addSample(timeMillis, status.leaderStatus().get());
-      for (NodeSpec shard : context.config().spec().getNodes(Role.LEDGER)) {
+      for (NodeSpec shard : context.config().spec().getNodes(Role.LEDGER)) { ledgerMetrics.recordRequest(shard.name());
         messenger.sendMessage(
             shard.name(), Envelope.newBuilder().setMetricsRequest(MetricsRequest.newBuilder()));
       }
@@ -159,14 +159,7 @@ public final class CoordinatorMonitor {
     ClusterStatus status = coordinator.getStatus();
     ClusterSpec spec = context.config().spec();
     boolean leading = status.leaderStatus().isPresent();
-    Map<String, Long> ledgerMetrics = new TreeMap<>();
-    if (leading) {
-      metricsByShard
-          .values()
-          .forEach(
-              values ->
-                  values.forEach((name, value) -> ledgerMetrics.merge(name, value, Long::sum)));
-    }
+    
     CoordinatorReport report =
         new CoordinatorReport(
             spec.clusterId(),
@@ -181,8 +174,7 @@ public final class CoordinatorMonitor {
             status.leaderStatus(),
             leading ? history.listSamples() : List.of(),
             MetricsExporter.readValues(context.environment().getMetrics()),
-            ledgerMetrics,
-            coordinator.findTimeStatus());
+            leading ? ledgerMetrics.sumValues() : Map.of(), leading ? ledgerMetrics.listUnreachableNodes() : List.of(), coordinator.findTimeStatus());
     serializer.submitTask(() -> Json.formatJson(report), onReport);
   }
 }

@@ -1,5 +1,6 @@
 package io.tallystream.cluster.monitor;
 
+import io.tallystream.coordinator.ClusterStatus.RecordFlow;
 import io.tallystream.coordinator.ClusterStatus;
 import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
@@ -10,7 +11,7 @@ import java.util.List;
 /** Copies a coordinator's status into gauges. The leader's gauges are 0 on a follower. */
 final class LeaderGauges {
   private static final LeaderStatus NOT_LEADING =
-      new LeaderStatus(0, 0, false, 0, 0, 0, "", List.of(), List.of(), List.of(), List.of());
+      new LeaderStatus(0, 0, false, 0, 0, 0, "", List.of(), List.of(), List.of(), List.of(), List.of(), RecordFlow.UNKNOWN);
 
   private final Metrics metrics;
 
@@ -18,7 +19,7 @@ final class LeaderGauges {
     this.metrics = metrics;
   }
 
-  void updateGauges(ClusterStatus status, long timeMillis) {
+  void updateGauges(ClusterStatus status, boolean hasAllLedgerNodes, long timeMillis) {
     LeaderStatus leader = status.leaderStatus().orElse(NOT_LEADING);
     setGauge("leader", "1 if this coordinator leads.", status.leaderStatus().isPresent() ? 1 : 0);
     setGauge("epoch", "The metadata log's term.", status.log().term());
@@ -30,7 +31,7 @@ final class LeaderGauges {
     setGauge(
         "fully_replicated",
         "1 if no node or data awaits repair.",
-        leader.fullyReplicated() ? 1 : 0);
+        leader.fullyReplicated() && hasAllLedgerNodes ? 1 : 0);
     setGauge(
         "backlog_records", "Stored records that are not published.", leader.pendingRecordCount());
     setGauge(
@@ -58,11 +59,7 @@ final class LeaderGauges {
     setGauge(
         "unpublished_batch_age_millis",
         "Time since the cut of the oldest unpublished batch.",
-        leader.batches().stream()
-            .filter(batch -> batch.batch() > leader.publishedBatch())
-            .mapToLong(batch -> Math.max(0, timeMillis - batch.cutTimeMillis()))
-            .max()
-            .orElse(0));
+        leader.flow().findUnpublishedAgeMillis(timeMillis).orElse(0L));
   }
 
   private void setGauge(String name, String help, long value) {

@@ -3,49 +3,46 @@ package io.tallystream.cluster.monitor;
 import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
 import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.ClusterStatus.RecordFlow;
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
-import java.util.Optional;
 
 /** The recent samples of one leader's status. */
 final class SampleHistory {
   private static final int MAX_SAMPLE_COUNT = 300;
-  private static final long MIN_RATE_WINDOW_MILLIS = 3000;
+  private static final int RATE_SAMPLE_COUNT = 5;
+
+  private record InputCount(long timeMillis, long admittedRecordCount) {}
 
   private final Deque<Sample> samples = new ArrayDeque<>();
-  private final long rateWindowMillis;
+  private final Deque<InputCount> inputCounts = new ArrayDeque<>();
   private long sampledEpoch;
   private long sampledBatch;
-
-  SampleHistory(long batchIntervalMillis) {
-    rateWindowMillis = Math.max(MIN_RATE_WINDOW_MILLIS, 3 * batchIntervalMillis);
-  }
 
   void addSample(long timeMillis, LeaderStatus status) {
     if (status.epoch() != sampledEpoch) {
       samples.clear();
+      inputCounts.clear();
       sampledEpoch = status.epoch();
     }
     if (samples.size() == MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }
+    RecordFlow flow = status.flow();
     Optional<Long> latencyMillis =
-        status.batches().stream()
-            .filter(batch -> batch.batch() > sampledBatch)
-            .map(
-                batch ->
-                    batch.publishedMillis() >= 0
-                        ? batch.publishedMillis()
-                        : Math.max(0, timeMillis - batch.cutTimeMillis()))
+        Stream.concat(
+            status.batches().stream().filter(batch -> batch.batch() > sampledBatch && batch.publishedMillis() >= 0).map(BatchTimeline::publishedMillis),
+            flow.findUnpublishedAgeMillis(timeMillis).stream())
             .max(Long::compare);
-    Sample sample =
+    samples.addLast(
         new Sample(
             timeMillis,
-            computeRate(timeMillis, status.batches()),
-            status.pendingRecordCount(),
-            latencyMillis);
-    samples.addLast(sample);
+            updateRate(new InputCount(timeMillis, flow.admittedRecordCount())),
+            flow.publishedBatchKnown() ? Optional.of(status.pendingRecordCount()) : Optional.empty(),
+            latencyMillis));
     sampledBatch = status.publishedBatch();
   }
 
@@ -53,23 +50,14 @@ final class SampleHistory {
     return List.copyOf(samples);
   }
 
-  /**
-   * Measures from cut to cut where it can, because a window that is not aligned with the cuts holds
-   * a varying number of batches.
-   */
-  private long computeRate(long timeMillis, List<BatchTimeline> batches) {
-    long windowStartMillis = timeMillis - rateWindowMillis;
-    long recordCount = 0;
-    long startMillis = windowStartMillis - rateWindowMillis;
-    long endMillis = timeMillis;
-    for (BatchTimeline batch : batches) {
-      if (batch.cutTimeMillis() <= windowStartMillis || batch.equals(batches.get(0))) {
-        startMillis = Math.max(startMillis, batch.cutTimeMillis());
-      } else {
-        recordCount += batch.recordCount();
-        endMillis = batch.cutTimeMillis();
-      }
+  private Optional<Long> updateRate(InputCount latest) {
+    if (inputCounts.size() > RATE_SAMPLE_COUNT) {
+      inputCounts.removeFirst();
     }
-    return recordCount * 1000 / Math.max(1, endMillis - startMillis);
+    inputCounts.addLast(latest);
+    InputCount oldest = inputCounts.getFirst();
+    long elapsedMillis = latest.timeMillis() - oldest.timeMillis();
+    long recordCount = latest.admittedRecordCount() - oldest.admittedRecordCount();
+    return elapsedMillis > 0 ? Optional.of(recordCount * 1000 / elapsedMillis) : Optional.empty();
   }
 }

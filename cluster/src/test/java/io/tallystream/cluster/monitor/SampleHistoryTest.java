@@ -1,49 +1,40 @@
 package io.tallystream.cluster.monitor;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
 import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.ClusterStatus.RecordFlow;
+import java.util.Optional;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
 
 class SampleHistoryTest {
-  private final SampleHistory history = new SampleHistory(1000);
+  private final SampleHistory history = new SampleHistory();
 
-  /** Ten batches of 500 records, cut at 1 s to 10 s and published 80 ms later. */
+  /** Ten batches, cut at 1 s to 10 s and published 80 ms later. Input continues until 20 s. */
   private Sample sampleAt(long timeMillis, long publishedBatch) {
-    List<BatchTimeline> batches =
-        LongStream.rangeClosed(1, 10)
-            .mapToObj(
-                batch ->
-                    new BatchTimeline(
-                        batch,
-                        batch * 1000,
-                        500,
-                        0,
-                        1,
-                        2,
-                        3,
-                        4,
-                        batch <= publishedBatch ? 80 : -1,
-                        0,
-                        0))
-            .toList();
-    history.addSample(
-        timeMillis,
-        new LeaderStatus(
-            1, publishedBatch, true, 0, 0, 0, "", List.of(), List.of(), List.of(), batches));
+    List<BatchTimeline> batches = LongStream.rangeClosed(1, 10)
+            .mapToObj(batch -> new BatchTimeline(batch, batch * 1000, 500, 0, 1, 2, 3, 4, batch <= publishedBatch ? 80 : -1, 0, 0)).toList();
+    return addSample(timeMillis, publishedBatch, batches);
+  }
+
+  private Sample addSample(long timeMillis, long publishedBatch, List<BatchTimeline> batches) {
+    RecordFlow flow = new RecordFlow(Math.min(timeMillis, 20_000) / 2, true, publishedBatch < 10 ? Optional.of((publishedBatch + 1) * 1000) : Optional.empty(), Optional.empty());
+    history.addSample(timeMillis, new LeaderStatus(1, publishedBatch, true, 0, 0, 0, "", List.of(), List.of(), List.of(), batches, List.of(), flow));
     List<Sample> samples = history.listSamples();
     return samples.get(samples.size() - 1);
   }
 
   @Test
-  void rateDoesNotDependOnSamplingPhaseAndFallsToZero() {
-    assertThat(sampleAt(10_010, 10).recordsPerSecond()).isEqualTo(500);
-    assertThat(sampleAt(10_990, 10).recordsPerSecond()).isEqualTo(500);
-    assertThat(sampleAt(14_000, 10).recordsPerSecond()).isZero();
+  void rateFollowsInputWithoutCutsAndFallsToZero() {
+    assertThat(sampleAt(9_000, 10).recordsPerSecond()).isEmpty();
+    for (long timeMillis : List.of(10_010L, 10_990L, 14_000L, 19_000L)) {
+      assertThat(sampleAt(timeMillis, 10).recordsPerSecond()).contains(500L);
+    }
+    LongStream.range(20, 25).forEach(second -> sampleAt(second * 1000, 10));
+    assertThat(sampleAt(25_000, 10).recordsPerSecond()).contains(0L);
   }
 
   @Test
@@ -51,5 +42,10 @@ class SampleHistoryTest {
     assertThat(sampleAt(12_500, 9).latencyMillis()).contains(2500L);
     assertThat(sampleAt(13_500, 10).latencyMillis()).contains(80L);
     assertThat(sampleAt(14_500, 10).latencyMillis()).isEmpty();
+  }
+
+  @Test
+  void latencyCoversBatchesOfEarlierEpoch() {
+    assertThat(addSample(40_000, 9, List.of()).latencyMillis()).contains(30_000L);
   }
 }

@@ -1,5 +1,12 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.ClusterStatus.RecordFlow;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.protocol.proto.ShardStatus;
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
@@ -54,6 +61,10 @@ record StatusReporter(
             && state.workers.getWorkers().stream().allMatch(WorkerView::isReconciled)
             && hasAllPartitions()
             && !forks.isForked();
+    Map<String, Integer> partitionCounts = new HashMap<>();
+    for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {
+      findLiveAttempt(partition).ifPresent(attempt -> partitionCounts.merge(attempt.worker.name, 1, Integer::sum));
+    }
     List<WorkerStatus> workerStatuses =
         state.workers.getWorkers().stream()
             .map(
@@ -63,23 +74,64 @@ record StatusReporter(
                         worker.domain,
                         worker.isLive(),
                         worker.isDraining(),
-                        worker.attempts.size(),
+                        worker.attempts.size(), partitionCounts.getOrDefault(worker.name, 0),
                         worker.getReport().getStorage().getLogUsagePercent()))
             .toList();
     return new LeaderStatus(
         context.epoch,
         publishedBatch,
         fullyReplicated,
-        state.runs.getPendingRecordCount()
-            + metadata.getExcludedRecords().getPending().getRecordCount()
-            + metadata.countRecords(publishedBatch, metadata.getPlannedBatch()),
+        countUnplannedRecords() + metadata.getExcludedRecords().getPending().getRecordCount()
+             + metadata.countRecords(publishedBatch, metadata.getPlannedBatch()),
         Math.max(0, metadata.getPlannedBatch() - checkpointBatch),
         checkpointAgeMillis,
         describeWait(publishedBatch + 1),
         alarms.stream().map(alarm -> alarm.cause() + " " + alarm.nextStep()).toList(),
         alarms,
         workerStatuses,
-        state.timelines.listTimelines());
+        state.timelines.listTimelines(), listNotes(), getRecordFlow()); }
+
+  private RecordFlow getRecordFlow() {
+    boolean known = isPublishedBatchKnown();
+    long nextBatch = (known ? state.publication.getPublishedBatch() : context.metadata.getIntentBatch()) + 1;
+    List<ShardStatus> statuses = state.shards.getShards().stream().map(ShardView::getStatus).toList();
+    return new RecordFlow(
+        state.workers.getAdmittedRecordCount(),
+        known,
+        context.metadata.hasPlan(nextBatch) ? Optional.of(context.metadata.getHeader(nextBatch).getCutTimeMillis()) : Optional.empty(),
+        statuses.stream().allMatch(ShardStatus::hasRefusedSites) ? Optional.of(statuses.stream().mapToLong(ShardStatus::getOpenRejectCount).sum()) : Optional.empty());
+  }
+
+  private boolean isPublishedBatchKnown() {
+    return state.publication.getPublishedBatch() >= context.metadata.getIntentBatch()
+        || state.shards.getShards().stream().allMatch(shard -> shard.isReachable(context.getMonotonicMillis()));
+  }
+
+  private List<String> listNotes() {
+    List<String> notes = new ArrayList<>();
+    int domainCount = WorkerRegistry.countDomains(streamLiveWorkers().toList());
+    if (domainCount < state.cluster.getDurableDomainCount()) {
+      notes.add("Input is refused unless workers of %d failure domains run, and the leader reaches those of %d."
+              .formatted(state.cluster.getDurableDomainCount(), domainCount));
+    } else if (streamLiveWorkers().allMatch(worker -> worker.getReport().getRefusesInput())) {
+      notes.add("Every live worker refuses or limits input.");
+    }
+    for (String name : context.getLogStatus().laggingMembers()) {
+      notes.add("%s is unreachable or has not caught up.".formatted(name));
+    }
+    return notes;
+  }
+
+  private long countUnplannedRecords() {
+    return state.runs.getPendingRecordCount() + streamLiveWorkers().mapToLong(WorkerView::getUnreportedRecordCount).sum();
+  }
+
+  private Stream<WorkerView> streamLiveWorkers() {
+    return state.workers.getWorkers().stream().filter(WorkerView::isLive);
+  }
+
+  private Optional<Attempt> findLiveAttempt(int partition) {
+    return state.attempts.getAttempts(partition).stream().filter(attempt -> attempt.worker.isLive()).findFirst();
   }
 
   PendingRecords getPendingRecords() {
@@ -125,8 +177,7 @@ record StatusReporter(
     }
     for (ShardView shard : state.shards.getShards()) {
       if (!shard.isReachable(context.getMonotonicMillis())) {
-        return "Batch %d is waiting for %s, which is unreachable or not fenced."
-            .formatted(batch, shard.name);
+        return "%s is waiting for %s, which is unreachable or not fenced.".formatted(isPublishedBatchKnown() ? "Batch " + batch : "The next batch", shard.name);
       }
       if (shard.getStatus().getReseeding() || shard.getStatus().getPublishedBatch() < batch - 1) {
         return "Batch %d is waiting for %s, which lost data and is being rebuilt."
@@ -139,10 +190,10 @@ record StatusReporter(
         return "Batch %d is waiting for the comparison of %d resent records with their originals."
             .formatted(batch, resendCount);
       }
-      return state.runs.getPendingRecordCount() == 0
+      return countUnplannedRecords() == 0
           ? "Batch %d is waiting for input.".formatted(batch)
           : "Batch %d is waiting for its cut, with %d records received."
-              .formatted(batch, state.runs.getPendingRecordCount());
+              .formatted(batch, countUnplannedRecords());
     }
     List<Integer> uncommitted =
         IntStream.range(0, state.cluster.partitionCount())
@@ -162,9 +213,7 @@ record StatusReporter(
 
   private String describePartition(int partition, long batch) {
     Attempt attempt =
-        state.attempts.getAttempts(partition).stream()
-            .filter(candidate -> candidate.worker.isLive())
-            .findFirst()
+        findLiveAttempt(partition)
             .orElse(null);
     if (attempt == null) {
       return "has no live worker with its checkpoint";

@@ -338,7 +338,7 @@ public final class Executor {
             .addAllStageTimes(stageTimer.listTimes())
             .setMembershipVersion(roster.getVersion())
             .setReceivedRecordCount(steering.getReceivedRecordCount())
-            .setAdmittedRecordCount(worker.inputLimiter().getAdmittedRecordCount())
+            
             .setInputLimited(worker.inputLimiter().isLimited())
             .setMaxHeapBytes(context.environment().getMaxHeapBytes());
     mapRunner.addToReport(report);
@@ -373,7 +373,7 @@ public final class Executor {
 
   private void sendToLeader(WorkerReport.Builder report) {
     report.setEpoch(epoch).setPollNumber(pollNumber).setIncarnation(incarnation);
-    report.setHealth(health.createReport());
+    report.setHealth(health.createReport()); report.setAdmittedRecordCount(worker.inputLimiter().getAdmittedRecordCount());
     context.messenger().sendMessage(leader, Envelope.newBuilder().setWorkerReport(report));
   }
 }

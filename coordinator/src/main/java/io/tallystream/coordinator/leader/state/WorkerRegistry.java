@@ -44,7 +44,8 @@ public final class WorkerRegistry {
   private final Map<String, WorkerView> workersByName = new LinkedHashMap<>();
   private long membershipVersion = -1;
   private FailureDetector detector;
-  private long timeoutMillis;
+  private long admittedRecordCount;
+private long timeoutMillis;
   private long typicalDelayMillis;
   private double utilization;
   private long lastFailureMillis = Long.MIN_VALUE;
@@ -193,7 +194,7 @@ public final class WorkerRegistry {
       return false;
     }
     recordAnswer(worker, report.getPollNumber(), nowMillis);
-    WorkerReport previous = worker.report;
+    recordAdmissions(worker, report); WorkerReport previous = worker.report;
     worker.report = report;
     worker.reportMillis = nowMillis;
     worker.peakUtilization =
@@ -208,8 +209,21 @@ public final class WorkerRegistry {
     if (worker.live
         && report.getEpoch() == epoch
         && report.getIncarnation() == worker.report.getIncarnation()
-        && report.getPollNumber() > worker.answeredPollNumber) {
-      recordAnswer(worker, report.getPollNumber(), nowMillis);
+        && report.getPollNumber() > worker.answeredPollNumber) { recordAnswer(worker, report.getPollNumber(), nowMillis); recordAdmissions(worker, report); } }
+
+  /** Returns the records that workers have admitted while they answered this leader. */
+  public long getAdmittedRecordCount() {
+    return admittedRecordCount;
+  }
+
+  private void recordAdmissions(WorkerView worker, WorkerReport report) {
+    long reportedCount = report.getAdmittedRecordCount();
+    // The input of a whole silence would appear as a burst.
+    if (!worker.live || ClusterState.isFirstReport(worker.report, report)) {
+      worker.admittedRecordCount = reportedCount;
+    } else if (reportedCount > worker.admittedRecordCount) {
+      admittedRecordCount += reportedCount - worker.admittedRecordCount;
+      worker.admittedRecordCount = reportedCount;
     }
   }
 

@@ -56,6 +56,9 @@ public final class WorkerView implements Comparable<WorkerView> {
   long healthChangeMillis = Long.MIN_VALUE;
 
   long diskWaitMillis;
+  /** The worker's count in its latest report or heartbeat. */
+  long admittedRecordCount;
+
   long sentPollNumber;
 
   /** The latest poll that a heartbeat or full report has answered. */
@@ -72,6 +75,11 @@ public final class WorkerView implements Comparable<WorkerView> {
 
   public boolean isLive() {
     return live;
+  }
+
+  /** Returns the records that the worker has admitted since its latest full report. */
+  public long getUnreportedRecordCount() {
+    return admittedRecordCount - report.getAdmittedRecordCount();
   }
 
   public long getDiskWaitMillis() {
