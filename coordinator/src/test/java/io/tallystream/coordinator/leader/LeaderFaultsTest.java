@@ -176,15 +176,27 @@ class LeaderFaultsTest {
   @Test
   void evacuatesWorkerWithSlowLinks() {
     cluster.getWorker(2).reportChange =
-        report ->
-            report.setHealth(
-                report.getHealth().toBuilder()
-                    .addLinks(LinkWait.newBuilder().setPeer("w0").setWaitMillis(5_000))
-                    .addLinks(LinkWait.newBuilder().setPeer("w1").setWaitMillis(5_000)));
+        LeaderFaultsTest::addSlowLinks;
     assertThat(cluster.waitForAlarm("slow_link").cause())
         .startsWith("The link between w2 and w0, w1 is slow");
     assertThat(cluster.getMetric("attempts_evacuated_total")).isEqualTo(1);
     assertThat(cluster.getWorker(2).getPartitions()).isEmpty();
+  }
+
+  @Test
+  void crashDuringLoadTestRaisesNoSlowLinkAlarm() {
+    FakeWorker worker = cluster.getWorker(2);
+    worker.reportChange = LeaderFaultsTest::addSlowLinks;
+    cluster.waitUntil("its degradation", () -> worker.lastPoll.getHealth().hasDegradation());
+    worker.reportChange = report -> {};
+    cluster.waitUntil("a load test", () -> worker.lastPoll.getHealth().hasLoadTest());
+
+    worker.host.killProcess();
+    cluster.simulator.runFor(15_000);
+
+    assertThat(cluster.listAlarmCodes()).doesNotContain("slow_link");
+    worker.host.restartProcess();
+    cluster.waitUntilFullyReplicated();
   }
 
   @Test
@@ -264,4 +276,7 @@ class LeaderFaultsTest {
       report.setAttempts(index, report.getAttempts(index).toBuilder().setStateBytes(byteCount));
     }
   }
+
+  private static void addSlowLinks(WorkerReport.Builder report) {
+report.setHealth( report.getHealth().toBuilder() .addLinks(LinkWait.newBuilder().setPeer("w0").setWaitMillis(5_000)) .addLinks(LinkWait.newBuilder().setPeer("w1").setWaitMillis(5_000))); }
 }

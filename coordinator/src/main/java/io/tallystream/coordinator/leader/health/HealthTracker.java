@@ -258,8 +258,8 @@ public final class HealthTracker {
   private void advanceWorker(WorkerView worker, @Nullable Degradation finding, long nowMillis) {
     Node node = getNode(worker.name);
     LoadTest test = node.loadTest;
-    // A test that fills a slow link also delays the polls.
-    boolean silenced = test != null && !worker.isLive();
+    // A test that fills a slow link also delays the polls, but a crash closes the connection.
+    boolean silenced = test != null && !worker.isLive() && !worker.isDisconnected();
     node.suspicion.advanceState(
         silenced ? node.suspicion.getDegradation() : finding,
         test != null && test.getId() == node.report.getLoadTestId() && node.isPresent(nowMillis),
