@@ -69,6 +69,21 @@ class LeaderFaultsTest {
   }
 
   @Test
+  void raisesAlarmWhenDurableUnplannedBlockLosesEveryCopy() {
+    cluster.ledger.hosts.forEach(SimulatedHost::killProcess);
+    cluster.restartCoordinator();
+    cluster.writeFrame(500, 10, cluster.workers.subList(0, 3));
+    cluster.simulator.runFor(3_000);
+    assertThat(cluster.getMetadata().getPlannedBatch()).isEqualTo(3);
+
+    cluster.workers.forEach(worker -> worker.blocks.removeInterval(0, Long.MAX_VALUE));
+
+    assertThat(cluster.waitForAlarm("input_lost").cause()).contains("10 from site_id=7, stream_id=1, sequence=500");
+    cluster.getWorker(1).blocks.addInterval(3, 4);
+    cluster.waitUntil("the alarm's end", () -> !cluster.listAlarmCodes().contains("input_lost"));
+  }
+
+  @Test
   void suspectsPausedWorkerAfterTimeoutOnly() {
     SimulatedHost host = cluster.getWorker(2).host;
     for (long pauseMillis : List.of(150L, 600L)) {

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.state;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.coordinator.CoordinatorSettings;
@@ -47,7 +48,7 @@ public final class RunCollector {
   private final Metadata metadata;
   private final BlockDirectory blocks;
   private final Map<SegmentId, TreeMap<Long, PendingBlock>> pendingBySegment = new TreeMap<>();
-  private long pendingRecordCount;
+  private final LostBlocks lostBlocks = new LostBlocks(); private long pendingRecordCount;
 
   RunCollector(ClusterSpec cluster, Metadata metadata, BlockDirectory blocks) {
     this.cluster = cluster;
@@ -55,7 +56,9 @@ public final class RunCollector {
     this.blocks = blocks;
   }
 
-  public long getPendingRecordCount() {
+  public LostBlocks getLostBlocks() { return lostBlocks; }
+
+public long getPendingRecordCount() {
     return pendingRecordCount;
   }
 
@@ -104,6 +107,7 @@ public final class RunCollector {
                 byteCount,
                 minEventTimeMillis));
         pendingRecordCount += recordCount;
+        lostBlocks.recordListedBlock(segment, index);
       }
       index++;
     }
@@ -115,7 +119,7 @@ public final class RunCollector {
           for (Interval planned : metadata.getPlannedBlocks().getBlocks(segment).listIntervals()) {
             Map<Long, PendingBlock> removed = pending.subMap(planned.start(), planned.end());
             removed.values().forEach(block -> pendingRecordCount -= block.recordCount());
-            removed.clear();
+            removed.keySet().forEach(index -> lostBlocks.recordPlannedBlock(segment, index)); removed.clear();
           }
         });
     pendingBySegment.values().removeIf(Map::isEmpty);
@@ -129,7 +133,12 @@ public final class RunCollector {
         continue;
       }
       for (PendingBlock block : listPending(segment.id, interval.getStart(), interval.getEnd())) {
-        if (segment.listReplicas(block.index(), block.index() + 1).isEmpty()) {
+        List<WorkerView> replicas = segment.listReplicas(block.index(), block.index() + 1);
+        List<WorkerView> previousReplicas = Stream.concat(replicas.stream(), Stream.of(worker)).toList();
+        if (WorkerRegistry.countDomains(previousReplicas) >= cluster.getDurableDomainCount()) {
+          lostBlocks.recordDurableBlock(segment.id, block.index());
+        }
+        if (replicas.isEmpty()) { lostBlocks.recordUnlistedBlock(segment.id, block);
           Objects.requireNonNull(pendingBySegment.get(segment.id)).remove(block.index());
           pendingRecordCount -= block.recordCount();
         }

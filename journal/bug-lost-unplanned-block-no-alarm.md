@@ -1,0 +1,11 @@
+# The loss of an unplanned block raised no alarm
+
+Suspected by an independent, model-run review of the documents. It takes damage in two failure domains, which bit rot can bring about unnoticed.
+
+The leader forgot a block that left its last inventory, since a single copy may never have been acknowledged. It now remembers which blocks were durable when they lost a copy,
+and raises `input_lost` with the count and the first ids. A leader that never saw the block cannot know of it.
+`LeaderFaultsTest.raisesAlarmWhenDurableUnplannedBlockLosesEveryCopy` shows it.
+
+## Bit rot before the scrub
+
+`fully_replicated` stays true while a running worker's logs are damaged and unread. No check can close that window, because damage can also happen between the check and the operator's next step.
