@@ -179,4 +179,22 @@ class AuditReportTest {
   private static List<Long> parseValues(String text) {
     return Stream.of(text.split(",", -1)).map(Long::valueOf).toList();
   }
+
+  @Test
+  void reportsExpiryThatTheHeapCauses() {
+    LedgerFixture small = new LedgerFixture(1, 1, Map.of(LedgerSettings.AUDIT_CHECKPOINT_BATCHES.name(), 5L));
+    small.getHost("ledger-0").killProcess();
+    small.getHost("ledger-0").setMaxHeapBytes(4 * 330 * 20);
+    small.getHost("ledger-0").restartProcess();
+    small.fenceShards();
+    small.publishThrough(15);
+    assertThat(small.getMetric("ledger-0", "audit_heap_limit_batches")).isZero();
+
+    small.publishThrough(60);
+    small.awaitStatus(0, status -> status.getFullyArchivedBatch() == 60);
+    small.publishThrough(61);
+    small.awaitStatus(0, status -> status.getFullyArchivedBatch() == 61);
+
+    assertThat(small.getMetric("ledger-0", "audit_heap_limit_batches")).isEqualTo(20);
+  }
 }

@@ -182,6 +182,11 @@ final class AuditIndex {
     maxBatchCount = Math.min(MAX_BATCH_COUNT, maxBytes / HEAP_BYTES_PER_BATCH);
   }
 
+  /** Returns the heap's limit on batches if no other limit is exceeded, and otherwise 0. */
+  long findHeapBatchLimit(long retentionBytes) {
+    return expirableBytes <= retentionBytes && maxBatchCount < MAX_BATCH_COUNT ? maxBatchCount : 0;
+  }
+
   /** Returns the next checkpoint if the trail is over its limits, and otherwise the first batch. */
   long findRetainedBatch(long retentionBytes, long maxBatch) {
     Long next = checkpointBatches.higher(firstBatch);

@@ -1,5 +1,6 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.runtime.Metrics;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.ledger.store.DataLog;
@@ -341,6 +342,11 @@ public final class AuditStore implements Closeable {
     return sumRejectBytes(Long.MAX_VALUE) + context.disk().getUsableBytes() / storeCount;
   }
 
+  /** Returns the gauge that each expiry of a node's stores sets. */
+  public static Metrics.Metric getHeapBatchLimit(Metrics metrics) {
+    return metrics.getMetric("audit_heap_limit_batches", "The batches that the heap can index if that limit caused the last expiry; otherwise 0.");
+  }
+
   /** Expires batches before the indexes of {@code storeCount} stores take a quarter of the heap. */
   public synchronized void limitIndexToHeap(long heapBytes, int storeCount) {
     index.limitHeapBytes(heapBytes / 4 / storeCount);
@@ -419,11 +425,16 @@ public final class AuditStore implements Closeable {
     }
     long previousFirstBatch = index.getFirstBatch();
     boolean deletesRejects = carriedBatch > index.getCarriedBatch();
+    long retentionBytes = computeRetentionBytes();
+    long retainedBatch = index.findRetainedBatch(retentionBytes, maxFirstBatch);
+    if (retainedBatch > previousFirstBatch) {
+      getHeapBatchLimit(context.metrics()).set(index.findHeapBatchLimit(retentionBytes));
+    }
     AuditIndexUpdate update =
         AuditIndexUpdate.newBuilder()
             .setFirstBatch(
                 Math.max(
-                    minFirstBatch, index.findRetainedBatch(computeRetentionBytes(), maxFirstBatch)))
+                    minFirstBatch, retainedBatch))
             .setFormatVersion(AuditIndex.FORMAT_VERSION)
             .setLastBatch(lastBatch)
             .setCarriedBatch(Math.max(carriedBatch, index.getCarriedBatch()))
