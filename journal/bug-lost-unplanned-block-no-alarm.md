@@ -9,3 +9,6 @@ and raises `input_lost` with the count and the first ids. A leader that never sa
 ## Bit rot before the scrub
 
 `fully_replicated` stays true while a running worker's logs are damaged and unread. No check can close that window, because damage can also happen between the check and the operator's next step.
+On real processes, every log of one running worker was damaged, and another worker's directory discarded. With three workers nothing was lost, even with the only ledger node emptied too,
+and with two nothing while the ledger kept its disk. With two workers and an emptied ledger, the cluster stopped with `checkpoint_missing`; the old directories restored every total.
+The runbook now keeps them, and the case stays a known issue.
