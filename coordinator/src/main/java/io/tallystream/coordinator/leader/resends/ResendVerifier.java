@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.resends;
 
+import io.tallystream.coordinator.leader.state.UnreportedInput;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.replication.RepairPolicy;
 import io.tallystream.coordinator.leader.resends.OriginalMatcher.Match;
@@ -245,14 +246,16 @@ public final class ResendVerifier {
     boolean awaitsUnreachable =
         excluded.getFreeRangeCount() > excluded.getPending().getRangeCount();
     long nowMillis = context.getMonotonicMillis();
+    // After damage on another worker, an unreachable one may hold a recent original's only copy.
+    boolean mayHoldOnlyCopy = !new UnreportedInput(state).listPossibleHolders().isEmpty();
     return current.exhaustive
         && state.workers.getWorkers().stream()
             .filter(
                 worker ->
                     worker.isLive()
                         || (awaitsUnreachable
-                            && nowMillis - worker.getLivenessChangeMillis()
-                                < REPLICA_TIMEOUT_MILLIS))
+                            && (mayHoldOnlyCopy || nowMillis - worker.getLivenessChangeMillis()
+                                < REPLICA_TIMEOUT_MILLIS)))
             .allMatch(worker -> current.searchedWorkers.contains(worker.name));
   }
 
