@@ -4,7 +4,7 @@ Found by an independent, model-run test of the documented limits.
 
 **`checksum_conflict` ended 30 s after its ledger node restarted**, although the batch was published and the job unchanged. The conflict was only in the shard's memory.
 A shard now stores the latest conflict of a published batch in a file and reports it. The leader raises the alarm until a later job version starts, and its fences pass the conflict
-to the copies and to an emptied node. A restart no longer ends the alarm, so it takes a `job upgrade` even if the cause was a faulty worker.
+to the copies and to an emptied node. A restart no longer ends the alarm, so it takes a `job upgrade`, if only to the same code, even if the cause was a faulty worker.
 A conflict is still forgotten if the holder restarts or discards its commits before the batch is published. `AlteredOutputTest.conflictAlarmOutlastsRestartOfEveryNode` shows it.
 
 **`ledger_rejected_records_total` omitted reused ids**, and the records that a `flatMap` had split. It now takes both counts from the published manifest.

@@ -44,7 +44,8 @@ final class StatusText {
             status.leader() == null ? "none" : status.leader() + ", epoch " + status.epoch()));
     lines.add(formatLine("Visible batch", Objects.toString(status.visibleBatch(), "unknown")));
     lines.add(formatLine("Fully replicated", status.fullyReplicated() ? "yes" : "no"));
-    status.notes().forEach(note -> lines.add(formatLine("Note", note))); leader.path("notes").forEach(note -> lines.add(formatLine("Note", note.asText())));
+    status.notes().forEach(note -> lines.add(formatLine("Note", note)));
+    leader.path("notes").forEach(note -> lines.add(formatLine("Note", note.asText())));
     status.nodes().stream()
         .filter(node -> node.problem() != null)
         .limit(MAX_PROBLEM_LINES)
@@ -57,8 +58,10 @@ final class StatusText {
       lines.add(
           formatLine(
               "Backlog",
-              leader.at("/flow/published_batch_known").asBoolean(true) ? String.format(
-                  Locale.ROOT, "%,d records", leader.path("pending_record_count").asLong()) : "unknown"));
+              leader.at("/flow/published_batch_known").asBoolean(true)
+                  ? String.format(
+                      Locale.ROOT, "%,d records", leader.path("pending_record_count").asLong())
+                  : "unknown"));
       lines.add(formatLine("Next", leader.path("waiting_for").asText()));
     }
     if (status.time() != null && status.time().watermarkMillis() != null) {

@@ -1,6 +1,5 @@
 package io.tallystream.cli;
 
-import io.tallystream.coordinator.ClusterStatus.RecordFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.cluster.Json;
@@ -9,6 +8,7 @@ import io.tallystream.cluster.monitor.CoordinatorReport;
 import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.ClusterStatus.RecordFlow;
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.http.Access;
@@ -50,7 +50,9 @@ class DashboardIT {
             List.of("<b>alarm</b>"),
             List.of(),
             workers,
-            List.of(running), List.of(), RecordFlow.UNKNOWN);
+            List.of(running),
+            List.of(),
+            RecordFlow.UNKNOWN);
 
     assertThat(renderReport(Optional.of(leader)))
         .contains("999 of 1,000 live", "worker-987</td>", "and 992 more", "reduce: 960 ms so far")
@@ -61,36 +63,61 @@ class DashboardIT {
   @Test
   void namesTheAwaitedMemberWithoutLeader() {
     assertThat(renderReport(Optional.empty()))
-        .contains("No leader", "an answer from coordinator-2", "are not current").doesNotContain("accepting"); }
+        .contains("No leader", "an answer from coordinator-2", "are not current")
+        .doesNotContain("accepting");
+  }
 
   @Test
   void isNotFullyReplicatedWithUnreachableLedgerNode() {
-    assertThat(renderReport(createLeader(List.of()), List.of("ledger-2"), 200)).contains(">Not fully replicated<", "ledger-2 does not answer");
+    assertThat(renderReport(createLeader(List.of()), List.of("ledger-2"), 200))
+        .contains(">Not fully replicated<", "ledger-2 does not answer");
   }
 
   @Test
   void showsReplicationAndNotesBesideAlarmAndOmitsUnknownValues() {
     assertThat(renderReport(createLeader(List.of("alarm"))))
         .contains("Alarm", "Fully replicated", "The note.")
-        .contains("Visible batch</dt><dd>unknown", "Backlog</dt><dd>unknown", "Input rate</dt><dd>unknown")
+        .contains(
+            "Visible batch</dt><dd>unknown",
+            "Backlog</dt><dd>unknown",
+            "Input rate</dt><dd>unknown")
         .contains("draining</td><td>333</td>", "Open rejects</td><td>60</td>");
   }
 
   @Test
   void distinguishesRefusedCredentialFromDisconnect() {
-    assertThat(renderReport(Optional.empty(), List.of(), 401)).contains("Not authorized").doesNotContain("does not answer");
+    assertThat(renderReport(Optional.empty(), List.of(), 401))
+        .contains("Not authorized")
+        .doesNotContain("does not answer");
   }
 
   private static Optional<LeaderStatus> createLeader(List<String> alarms) {
     WorkerStatus worker = new WorkerStatus("worker-0", "rack", true, true, 500, 333, 5);
     RecordFlow flow = new RecordFlow(0, false, Optional.empty(), Optional.of(60L));
-    return Optional.of(new LeaderStatus(3, 7, true, 50, 4, 4000, "", alarms, List.of(), List.of(worker), List.of(), List.of("The note."), flow));
+    return Optional.of(
+        new LeaderStatus(
+            3,
+            7,
+            true,
+            50,
+            4,
+            4000,
+            "",
+            alarms,
+            List.of(),
+            List.of(worker),
+            List.of(),
+            List.of("The note."),
+            flow));
   }
 
   private String renderReport(Optional<LeaderStatus> leader) {
-    return renderReport(leader, List.of(), 200); }
+    return renderReport(leader, List.of(), 200);
+  }
 
-  private String renderReport(Optional<LeaderStatus> leader, List<String> unreachableLedgerNodes, int httpStatus) { Chromium.assumeInstalled();
+  private String renderReport(
+      Optional<LeaderStatus> leader, List<String> unreachableLedgerNodes, int httpStatus) {
+    Chromium.assumeInstalled();
     MetadataLog.Status log =
         new MetadataLog.Status(Optional.empty(), 3, true, List.of("coordinator-2"), List.of());
     String report =
@@ -108,7 +135,8 @@ class DashboardIT {
                 leader,
                 List.of(),
                 Map.of(),
-                Map.of(), unreachableLedgerNodes,
+                Map.of(),
+                unreachableLedgerNodes,
                 Optional.empty()));
     HttpRoutes routes = new HttpRoutes();
     DashboardAssets.addRoutes(routes);
@@ -116,7 +144,8 @@ class DashboardIT {
         "GET",
         "/v1/leader/status",
         Access.MONITOR,
-        (request, responder) -> responder.sendResponse(HttpResponse.createJson(httpStatus, report)));
+        (request, responder) ->
+            responder.sendResponse(HttpResponse.createJson(httpStatus, report)));
     Endpoint endpoint = new Endpoint("127.0.0.1", Ports.findFreeRange(1));
     try (ProcessEnvironment environment = ProcessEnvironment.createForClient("dashboard")) {
       HttpServer.startServer(environment, endpoint, routes);

@@ -38,7 +38,9 @@ public record ClusterStatus(
       List<String> alarms,
       List<AlarmStatus> alarmDetails,
       List<WorkerStatus> workers,
-      List<BatchTimeline> batches, List<String> notes, RecordFlow flow) {}
+      List<BatchTimeline> batches,
+      List<String> notes,
+      RecordFlow flow) {}
 
   /**
    * The records that enter and leave the cluster.
@@ -48,8 +50,13 @@ public record ClusterStatus(
    * @param oldestUnpublishedCutTimeMillis of the first batch that is known to be unpublished
    * @param openRejectCount empty until every shard has reported it
    */
-  public record RecordFlow(long admittedRecordCount, boolean publishedBatchKnown, Optional<Long> oldestUnpublishedCutTimeMillis, Optional<Long> openRejectCount) {
-    public static final RecordFlow UNKNOWN = new RecordFlow(0, false, Optional.empty(), Optional.empty());
+  public record RecordFlow(
+      long admittedRecordCount,
+      boolean publishedBatchKnown,
+      Optional<Long> oldestUnpublishedCutTimeMillis,
+      Optional<Long> openRejectCount) {
+    public static final RecordFlow UNKNOWN =
+        new RecordFlow(0, false, Optional.empty(), Optional.empty());
 
     public Optional<Long> findUnpublishedAgeMillis(long timeMillis) {
       return oldestUnpublishedCutTimeMillis.map(cutMillis -> Math.max(0, timeMillis - cutMillis));
@@ -73,7 +80,9 @@ public record ClusterStatus(
       String domain,
       boolean live,
       boolean draining,
-      int attemptCount, int partitionCount, int logUsagePercent) {}
+      int attemptCount,
+      int partitionCount,
+      int logUsagePercent) {}
 
   /**
    * When a batch passed each stage, in milliseconds after its allocation; -1 if it has not. The map

@@ -202,6 +202,4 @@ final class HttpExchange implements HttpResponder {
   private static ByteBuf wrapSlice(ByteSlice slice) {
     return Unpooled.wrappedBuffer(slice.array(), slice.offset(), slice.length());
   }
-
-
 }

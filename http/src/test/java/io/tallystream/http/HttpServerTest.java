@@ -352,7 +352,8 @@ class HttpServerTest {
   @Test
   void reportsDisconnectOfClientThatAwaitsResponse() throws IOException {
     AtomicReference<HttpResponder> pendingResponder = new AtomicReference<>();
-    routes.addRoute("GET", "/poll", Access.READ, (request, responder) -> pendingResponder.set(responder));
+    routes.addRoute(
+        "GET", "/poll", Access.READ, (request, responder) -> pendingResponder.set(responder));
     Socket socket = sendText("GET /poll HTTP/1.1\r\n\r\n");
     await().until(() -> pendingResponder.get() != null);
     HttpResponder responder = Objects.requireNonNull(pendingResponder.get());

@@ -45,7 +45,10 @@ final class RejectMonitor {
 
   void addToStatus(ShardStatus.Builder status) {
     if (report != null) {
-      status.setRefusedSites(report.refusedSites()).setOpenRejectCount(report.openCount()).addAllAlarms(report.alarms());
+      status
+          .setRefusedSites(report.refusedSites())
+          .setOpenRejectCount(report.openCount())
+          .addAllAlarms(report.alarms());
     }
   }
 

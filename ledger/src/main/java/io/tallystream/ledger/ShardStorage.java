@@ -1,10 +1,10 @@
 package io.tallystream.ledger;
 
-import io.tallystream.ledger.contract.ConflictFile;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.AuditTrail;
+import io.tallystream.ledger.contract.ConflictFile;
 import io.tallystream.ledger.contract.ContractEnforcer;
 import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
@@ -55,7 +55,8 @@ record ShardStorage(
                   spec,
                   sink,
                   store,
-                  new ConflictFile(context.disk(), spec.shardIndex()), ContractMetrics.registerMetrics(context.metrics()),
+                  new ConflictFile(context.disk(), spec.shardIndex()),
+                  ContractMetrics.registerMetrics(context.metrics()),
                   startNonce);
           return new ShardStorage(sink, store, trail, enforcer, enforcer.getView(), resources);
         });

@@ -182,7 +182,8 @@ class AuditReportTest {
 
   @Test
   void reportsExpiryThatTheHeapCauses() {
-    LedgerFixture small = new LedgerFixture(1, 1, Map.of(LedgerSettings.AUDIT_CHECKPOINT_BATCHES.name(), 5L));
+    LedgerFixture small =
+        new LedgerFixture(1, 1, Map.of(LedgerSettings.AUDIT_CHECKPOINT_BATCHES.name(), 5L));
     small.getHost("ledger-0").killProcess();
     small.getHost("ledger-0").setMaxHeapBytes(4 * 330 * 20);
     small.getHost("ledger-0").restartProcess();

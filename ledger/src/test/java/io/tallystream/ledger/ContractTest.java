@@ -169,6 +169,7 @@ class ContractTest {
     job.addUnverifiedDuplicates(1, 5);
     ledger.publishThrough(1);
 
-    assertThat(ledger.getMetric("ledger-0", "ledger_rejected_records_total")).isEqualTo(job.getRejects(1).size());
+    assertThat(ledger.getMetric("ledger-0", "ledger_rejected_records_total"))
+        .isEqualTo(job.getRejects(1).size());
   }
 }

@@ -114,7 +114,9 @@ class ReadTest {
     LedgerFixture.Answer<LedgerStatus> timedOut =
         ledger.runRead(
             0,
-            reader -> (onSuccess, onFailure) -> reader.waitForBatch(1, 3000, () -> false, onSuccess, onFailure));
+            reader ->
+                (onSuccess, onFailure) ->
+                    reader.waitForBatch(1, 3000, () -> false, onSuccess, onFailure));
     assertThat(timedOut.value().orElseThrow().visibleBatch()).isZero();
     assertThat(ledger.simulator.getNowMillis() - startMillis).isBetween(2990L, 3500L);
 
@@ -181,12 +183,16 @@ class ReadTest {
   void longPollsOfDisconnectedClientsYieldTheirSlots() {
     LedgerFixture ledger = new LedgerFixture(5, 1, Map.of());
     List<ReadFailure> failures = new ArrayList<>();
-    LedgerFixture.Answer<LedgerStatus> answer = ledger.runRead(0, reader -> (onSuccess, onFailure) -> {
-              for (int index = 0; index < 256; index++) {
-                reader.waitForBatch(1, 60_000, () -> true, status -> {}, failures::add);
-              }
-              reader.waitForBatch(1, 100, () -> false, onSuccess, onFailure);
-            });
+    LedgerFixture.Answer<LedgerStatus> answer =
+        ledger.runRead(
+            0,
+            reader ->
+                (onSuccess, onFailure) -> {
+                  for (int index = 0; index < 256; index++) {
+                    reader.waitForBatch(1, 60_000, () -> true, status -> {}, failures::add);
+                  }
+                  reader.waitForBatch(1, 100, () -> false, onSuccess, onFailure);
+                });
 
     assertThat(answer.value()).isPresent();
     assertThat(failures).hasSize(1);

@@ -1,14 +1,14 @@
 package io.tallystream.simulation;
 
-import java.util.List;
-import io.tallystream.protocol.config.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**

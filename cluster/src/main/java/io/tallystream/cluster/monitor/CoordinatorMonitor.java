@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -116,7 +115,8 @@ public final class CoordinatorMonitor {
     gauges.updateGauges(status, ledgerMetrics.listUnreachableNodes().isEmpty(), timeMillis);
     if (status.leaderStatus().isPresent()) {
       history.addSample(timeMillis, status.leaderStatus().get());
-      for (NodeSpec shard : context.config().spec().getNodes(Role.LEDGER)) { ledgerMetrics.recordRequest(shard.name());
+      for (NodeSpec shard : context.config().spec().getNodes(Role.LEDGER)) {
+        ledgerMetrics.recordRequest(shard.name());
         messenger.sendMessage(
             shard.name(), Envelope.newBuilder().setMetricsRequest(MetricsRequest.newBuilder()));
       }
@@ -159,7 +159,7 @@ public final class CoordinatorMonitor {
     ClusterStatus status = coordinator.getStatus();
     ClusterSpec spec = context.config().spec();
     boolean leading = status.leaderStatus().isPresent();
-    
+
     CoordinatorReport report =
         new CoordinatorReport(
             spec.clusterId(),
@@ -174,7 +174,9 @@ public final class CoordinatorMonitor {
             status.leaderStatus(),
             leading ? history.listSamples() : List.of(),
             MetricsExporter.readValues(context.environment().getMetrics()),
-            leading ? ledgerMetrics.sumValues() : Map.of(), leading ? ledgerMetrics.listUnreachableNodes() : List.of(), coordinator.findTimeStatus());
+            leading ? ledgerMetrics.sumValues() : Map.of(),
+            leading ? ledgerMetrics.listUnreachableNodes() : List.of(),
+            coordinator.findTimeStatus());
     serializer.submitTask(() -> Json.formatJson(report), onReport);
   }
 }

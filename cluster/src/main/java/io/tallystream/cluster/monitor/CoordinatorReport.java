@@ -29,18 +29,21 @@ public record CoordinatorReport(
     Optional<ClusterStatus.LeaderStatus> leaderStatus,
     List<Sample> samples,
     Map<String, Long> metrics,
-    Map<String, Long> ledgerMetrics, List<String> unreachableLedgerNodes,
+    Map<String, Long> ledgerMetrics,
+    List<String> unreachableLedgerNodes,
     Optional<TimeStatus> time) {
   /**
    * One point of the charts.
    *
-   * @param recordsPerSecond the records that live workers admitted, resends included, averaged over a few seconds; empty in an epoch's first sample
+   * @param recordsPerSecond the records that live workers admitted, resends included, averaged over
+   *     a few seconds; empty in an epoch's first sample
    * @param pendingRecordCount empty while the published batch is unknown
    * @param latencyMillis the longest time from cut to publication among the batches that were
    *     published since the previous sample or are still unpublished; empty if there is none
    */
   public record Sample(
       long timeMillis,
-      Optional<Long> recordsPerSecond, Optional<Long> pendingRecordCount,
+      Optional<Long> recordsPerSecond,
+      Optional<Long> pendingRecordCount,
       Optional<Long> latencyMillis) {}
 }

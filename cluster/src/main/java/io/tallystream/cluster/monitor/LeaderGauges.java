@@ -1,9 +1,9 @@
 package io.tallystream.cluster.monitor;
 
-import io.tallystream.coordinator.ClusterStatus.RecordFlow;
 import io.tallystream.coordinator.ClusterStatus;
 import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.ClusterStatus.RecordFlow;
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
 import io.tallystream.runtime.Metrics;
 import java.util.List;
@@ -11,7 +11,20 @@ import java.util.List;
 /** Copies a coordinator's status into gauges. The leader's gauges are 0 on a follower. */
 final class LeaderGauges {
   private static final LeaderStatus NOT_LEADING =
-      new LeaderStatus(0, 0, false, 0, 0, 0, "", List.of(), List.of(), List.of(), List.of(), List.of(), RecordFlow.UNKNOWN);
+      new LeaderStatus(
+          0,
+          0,
+          false,
+          0,
+          0,
+          0,
+          "",
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          RecordFlow.UNKNOWN);
 
   private final Metrics metrics;
 

@@ -1,8 +1,8 @@
 package io.tallystream.cluster.monitor;
 
 import java.util.List;
-import java.util.TreeMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The ledger nodes' answers to the leader's requests for metrics. */
 final class LedgerNodeMetrics {
@@ -23,12 +23,17 @@ final class LedgerNodeMetrics {
 
   /** Includes nodes without a shard or a copy, which the leader does not fence. */
   List<String> listUnreachableNodes() {
-    return unansweredCounts.entrySet().stream().filter(entry -> entry.getValue() > MAX_UNANSWERED_COUNT).map(Map.Entry::getKey).toList();
+    return unansweredCounts.entrySet().stream()
+        .filter(entry -> entry.getValue() > MAX_UNANSWERED_COUNT)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   Map<String, Long> sumValues() {
     Map<String, Long> sums = new TreeMap<>();
-    valuesByNode.values().forEach(values -> values.forEach((name, value) -> sums.merge(name, value, Long::sum)));
+    valuesByNode
+        .values()
+        .forEach(values -> values.forEach((name, value) -> sums.merge(name, value, Long::sum)));
     return sums;
   }
 }

@@ -4,11 +4,11 @@ import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
 import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.ClusterStatus.RecordFlow;
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The recent samples of one leader's status. */
 final class SampleHistory {
@@ -34,14 +34,18 @@ final class SampleHistory {
     RecordFlow flow = status.flow();
     Optional<Long> latencyMillis =
         Stream.concat(
-            status.batches().stream().filter(batch -> batch.batch() > sampledBatch && batch.publishedMillis() >= 0).map(BatchTimeline::publishedMillis),
-            flow.findUnpublishedAgeMillis(timeMillis).stream())
+                status.batches().stream()
+                    .filter(batch -> batch.batch() > sampledBatch && batch.publishedMillis() >= 0)
+                    .map(BatchTimeline::publishedMillis),
+                flow.findUnpublishedAgeMillis(timeMillis).stream())
             .max(Long::compare);
     samples.addLast(
         new Sample(
             timeMillis,
             updateRate(new InputCount(timeMillis, flow.admittedRecordCount())),
-            flow.publishedBatchKnown() ? Optional.of(status.pendingRecordCount()) : Optional.empty(),
+            flow.publishedBatchKnown()
+                ? Optional.of(status.pendingRecordCount())
+                : Optional.empty(),
             latencyMillis));
     sampledBatch = status.publishedBatch();
   }

@@ -1,12 +1,12 @@
 package io.tallystream.cluster.node;
 
 import io.tallystream.ledger.audit.AuditStore;
-import io.tallystream.runtime.Metrics;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -18,7 +18,9 @@ final class NodeAlarmReporter {
           "disk_space_low",
           "Free or add disk space. The node deletes its oldest row history and manifests, but no totals or open rejects.");
   private static final AlarmType AUDIT_HEAP_LOW =
-      new AlarmType("audit_heap_low", "Raise -Xmx in the node's jvm_options, or lower ledger_audit_bytes, and restart it.");
+      new AlarmType(
+          "audit_heap_low",
+          "Raise -Xmx in the node's jvm_options, or lower ledger_audit_bytes, and restart it.");
   private static final long LOW_DISK_BYTES = 1L << 30;
   private static final long INTERVAL_MILLIS = 5_000;
 
@@ -53,8 +55,13 @@ final class NodeAlarmReporter {
 
   static List<Alarm> listAuditAlarms(String nodeName, Metrics metrics) {
     long batchLimit = AuditStore.getHeapBatchLimit(metrics).value().get();
-    return batchLimit == 0 ? List.of() : List.of(AUDIT_HEAP_LOW.createAlarm(nodeName,
-        "%s deletes manifests before ledger_audit_bytes is reached, because its heap can index only %d batches.".formatted(nodeName, batchLimit)));
+    return batchLimit == 0
+        ? List.of()
+        : List.of(
+            AUDIT_HEAP_LOW.createAlarm(
+                nodeName,
+                "%s deletes manifests before ledger_audit_bytes is reached, because its heap can index only %d batches."
+                    .formatted(nodeName, batchLimit)));
   }
 
   private static void sendAlarm(NodeContext context, Alarm alarm) {

@@ -175,7 +175,9 @@ public final class NodeMain {
           context,
           () ->
               NodeAlarmReporter.listDiskAlarms(
-                  node.name(), environment.getDisk().getUsableBytes())); NodeAlarmReporter.startChecks(context, () -> NodeAlarmReporter.listAuditAlarms(node.name(), environment.getMetrics()));
+                  node.name(), environment.getDisk().getUsableBytes()));
+      NodeAlarmReporter.startChecks(
+          context, () -> NodeAlarmReporter.listAuditAlarms(node.name(), environment.getMetrics()));
     }
 
     HealthRoutes.addRoutes(context, RoleAssembly.startRole(context));

@@ -58,7 +58,8 @@ public final class ShutdownHook implements Runnable {
                     status ->
                         reader.waitForBatch(
                             status.visibleBatch() + 1,
-                            Math.max(0, BATCH_TIMEOUT_MILLIS - reader.getMillisSincePublish()), () -> false,
+                            Math.max(0, BATCH_TIMEOUT_MILLIS - reader.getMillisSincePublish()),
+                            () -> false,
                             laterStatus ->
                                 environment
                                     .getEventLoop()

@@ -1,28 +1,64 @@
 package io.tallystream.cluster.monitor;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
 import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.ClusterStatus.RecordFlow;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SampleHistoryTest {
   private final SampleHistory history = new SampleHistory();
 
   /** Ten batches, cut at 1 s to 10 s and published 80 ms later. Input continues until 20 s. */
   private Sample sampleAt(long timeMillis, long publishedBatch) {
-    List<BatchTimeline> batches = LongStream.rangeClosed(1, 10)
-            .mapToObj(batch -> new BatchTimeline(batch, batch * 1000, 500, 0, 1, 2, 3, 4, batch <= publishedBatch ? 80 : -1, 0, 0)).toList();
+    List<BatchTimeline> batches =
+        LongStream.rangeClosed(1, 10)
+            .mapToObj(
+                batch ->
+                    new BatchTimeline(
+                        batch,
+                        batch * 1000,
+                        500,
+                        0,
+                        1,
+                        2,
+                        3,
+                        4,
+                        batch <= publishedBatch ? 80 : -1,
+                        0,
+                        0))
+            .toList();
     return addSample(timeMillis, publishedBatch, batches);
   }
 
   private Sample addSample(long timeMillis, long publishedBatch, List<BatchTimeline> batches) {
-    RecordFlow flow = new RecordFlow(Math.min(timeMillis, 20_000) / 2, true, publishedBatch < 10 ? Optional.of((publishedBatch + 1) * 1000) : Optional.empty(), Optional.empty());
-    history.addSample(timeMillis, new LeaderStatus(1, publishedBatch, true, 0, 0, 0, "", List.of(), List.of(), List.of(), batches, List.of(), flow));
+    RecordFlow flow =
+        new RecordFlow(
+            Math.min(timeMillis, 20_000) / 2,
+            true,
+            publishedBatch < 10 ? Optional.of((publishedBatch + 1) * 1000) : Optional.empty(),
+            Optional.empty());
+    history.addSample(
+        timeMillis,
+        new LeaderStatus(
+            1,
+            publishedBatch,
+            true,
+            0,
+            0,
+            0,
+            "",
+            List.of(),
+            List.of(),
+            List.of(),
+            batches,
+            List.of(),
+            flow));
     List<Sample> samples = history.listSamples();
     return samples.get(samples.size() - 1);
   }

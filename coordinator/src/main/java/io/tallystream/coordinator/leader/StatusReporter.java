@@ -1,15 +1,9 @@
 package io.tallystream.coordinator.leader;
 
-import io.tallystream.coordinator.ClusterStatus.RecordFlow;
-import io.tallystream.coordinator.leader.state.WorkerRegistry;
-import io.tallystream.protocol.proto.ShardStatus;
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.ClusterStatus.RecordFlow;
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
 import io.tallystream.coordinator.PendingRecords;
 import io.tallystream.coordinator.leader.context.LeaderContext;
@@ -20,13 +14,19 @@ import io.tallystream.coordinator.leader.replication.ReleasePolicy;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.protocol.proto.ShardStatus;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Describes the leader's view for operators. */
 record StatusReporter(
@@ -63,7 +63,8 @@ record StatusReporter(
             && !forks.isForked();
     Map<String, Integer> partitionCounts = new HashMap<>();
     for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {
-      findLiveAttempt(partition).ifPresent(attempt -> partitionCounts.merge(attempt.worker.name, 1, Integer::sum));
+      findLiveAttempt(partition)
+          .ifPresent(attempt -> partitionCounts.merge(attempt.worker.name, 1, Integer::sum));
     }
     List<WorkerStatus> workerStatuses =
         state.workers.getWorkers().stream()
@@ -74,44 +75,57 @@ record StatusReporter(
                         worker.domain,
                         worker.isLive(),
                         worker.isDraining(),
-                        worker.attempts.size(), partitionCounts.getOrDefault(worker.name, 0),
+                        worker.attempts.size(),
+                        partitionCounts.getOrDefault(worker.name, 0),
                         worker.getReport().getStorage().getLogUsagePercent()))
             .toList();
     return new LeaderStatus(
         context.epoch,
         publishedBatch,
         fullyReplicated,
-        countUnplannedRecords() + metadata.getExcludedRecords().getPending().getRecordCount()
-             + metadata.countRecords(publishedBatch, metadata.getPlannedBatch()),
+        countUnplannedRecords()
+            + metadata.getExcludedRecords().getPending().getRecordCount()
+            + metadata.countRecords(publishedBatch, metadata.getPlannedBatch()),
         Math.max(0, metadata.getPlannedBatch() - checkpointBatch),
         checkpointAgeMillis,
         describeWait(publishedBatch + 1),
         alarms.stream().map(alarm -> alarm.cause() + " " + alarm.nextStep()).toList(),
         alarms,
         workerStatuses,
-        state.timelines.listTimelines(), listNotes(), getRecordFlow()); }
+        state.timelines.listTimelines(),
+        listNotes(),
+        getRecordFlow());
+  }
 
   private RecordFlow getRecordFlow() {
     boolean known = isPublishedBatchKnown();
-    long nextBatch = (known ? state.publication.getPublishedBatch() : context.metadata.getIntentBatch()) + 1;
-    List<ShardStatus> statuses = state.shards.getShards().stream().map(ShardView::getStatus).toList();
+    long nextBatch =
+        (known ? state.publication.getPublishedBatch() : context.metadata.getIntentBatch()) + 1;
+    List<ShardStatus> statuses =
+        state.shards.getShards().stream().map(ShardView::getStatus).toList();
     return new RecordFlow(
         state.workers.getAdmittedRecordCount(),
         known,
-        context.metadata.hasPlan(nextBatch) ? Optional.of(context.metadata.getHeader(nextBatch).getCutTimeMillis()) : Optional.empty(),
-        statuses.stream().allMatch(ShardStatus::hasRefusedSites) ? Optional.of(statuses.stream().mapToLong(ShardStatus::getOpenRejectCount).sum()) : Optional.empty());
+        context.metadata.hasPlan(nextBatch)
+            ? Optional.of(context.metadata.getHeader(nextBatch).getCutTimeMillis())
+            : Optional.empty(),
+        statuses.stream().allMatch(ShardStatus::hasRefusedSites)
+            ? Optional.of(statuses.stream().mapToLong(ShardStatus::getOpenRejectCount).sum())
+            : Optional.empty());
   }
 
   private boolean isPublishedBatchKnown() {
     return state.publication.getPublishedBatch() >= context.metadata.getIntentBatch()
-        || state.shards.getShards().stream().allMatch(shard -> shard.isReachable(context.getMonotonicMillis()));
+        || state.shards.getShards().stream()
+            .allMatch(shard -> shard.isReachable(context.getMonotonicMillis()));
   }
 
   private List<String> listNotes() {
     List<String> notes = new ArrayList<>();
     int domainCount = WorkerRegistry.countDomains(streamLiveWorkers().toList());
     if (domainCount < state.cluster.getDurableDomainCount()) {
-      notes.add("Input is refused unless workers of %d failure domains run, and the leader reaches those of %d."
+      notes.add(
+          "Input is refused unless workers of %d failure domains run, and the leader reaches those of %d."
               .formatted(state.cluster.getDurableDomainCount(), domainCount));
     } else if (streamLiveWorkers().allMatch(worker -> worker.getReport().getRefusesInput())) {
       notes.add("Every live worker refuses or limits input.");
@@ -123,7 +137,8 @@ record StatusReporter(
   }
 
   private long countUnplannedRecords() {
-    return state.runs.getPendingRecordCount() + streamLiveWorkers().mapToLong(WorkerView::getUnreportedRecordCount).sum();
+    return state.runs.getPendingRecordCount()
+        + streamLiveWorkers().mapToLong(WorkerView::getUnreportedRecordCount).sum();
   }
 
   private Stream<WorkerView> streamLiveWorkers() {
@@ -131,7 +146,9 @@ record StatusReporter(
   }
 
   private Optional<Attempt> findLiveAttempt(int partition) {
-    return state.attempts.getAttempts(partition).stream().filter(attempt -> attempt.worker.isLive()).findFirst();
+    return state.attempts.getAttempts(partition).stream()
+        .filter(attempt -> attempt.worker.isLive())
+        .findFirst();
   }
 
   PendingRecords getPendingRecords() {
@@ -177,7 +194,8 @@ record StatusReporter(
     }
     for (ShardView shard : state.shards.getShards()) {
       if (!shard.isReachable(context.getMonotonicMillis())) {
-        return "%s is waiting for %s, which is unreachable or not fenced.".formatted(isPublishedBatchKnown() ? "Batch " + batch : "The next batch", shard.name);
+        return "%s is waiting for %s, which is unreachable or not fenced."
+            .formatted(isPublishedBatchKnown() ? "Batch " + batch : "The next batch", shard.name);
       }
       if (shard.getStatus().getReseeding() || shard.getStatus().getPublishedBatch() < batch - 1) {
         return "Batch %d is waiting for %s, which lost data and is being rebuilt."
@@ -212,9 +230,7 @@ record StatusReporter(
   }
 
   private String describePartition(int partition, long batch) {
-    Attempt attempt =
-        findLiveAttempt(partition)
-            .orElse(null);
+    Attempt attempt = findLiveAttempt(partition).orElse(null);
     if (attempt == null) {
       return "has no live worker with its checkpoint";
     }

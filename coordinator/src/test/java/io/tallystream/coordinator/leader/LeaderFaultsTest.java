@@ -78,7 +78,8 @@ class LeaderFaultsTest {
 
     cluster.workers.forEach(worker -> worker.blocks.removeInterval(0, Long.MAX_VALUE));
 
-    assertThat(cluster.waitForAlarm("input_lost").cause()).contains("10 from site_id=7, stream_id=1, sequence=500");
+    assertThat(cluster.waitForAlarm("input_lost").cause())
+        .contains("10 from site_id=7, stream_id=1, sequence=500");
     cluster.getWorker(1).blocks.addInterval(3, 4);
     cluster.waitUntil("the alarm's end", () -> !cluster.listAlarmCodes().contains("input_lost"));
   }
@@ -190,8 +191,7 @@ class LeaderFaultsTest {
 
   @Test
   void evacuatesWorkerWithSlowLinks() {
-    cluster.getWorker(2).reportChange =
-        LeaderFaultsTest::addSlowLinks;
+    cluster.getWorker(2).reportChange = LeaderFaultsTest::addSlowLinks;
     assertThat(cluster.waitForAlarm("slow_link").cause())
         .startsWith("The link between w2 and w0, w1 is slow");
     assertThat(cluster.getMetric("attempts_evacuated_total")).isEqualTo(1);
@@ -293,5 +293,9 @@ class LeaderFaultsTest {
   }
 
   private static void addSlowLinks(WorkerReport.Builder report) {
-report.setHealth( report.getHealth().toBuilder() .addLinks(LinkWait.newBuilder().setPeer("w0").setWaitMillis(5_000)) .addLinks(LinkWait.newBuilder().setPeer("w1").setWaitMillis(5_000))); }
+    report.setHealth(
+        report.getHealth().toBuilder()
+            .addLinks(LinkWait.newBuilder().setPeer("w0").setWaitMillis(5_000))
+            .addLinks(LinkWait.newBuilder().setPeer("w1").setWaitMillis(5_000)));
+  }
 }

@@ -1,10 +1,11 @@
 package io.tallystream.coordinator.leader;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
 import io.tallystream.protocol.proto.Alarm;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class StatusReporterTest {
   private final FakeCluster cluster = new FakeCluster(3, 1, 6, Map.of());
@@ -24,7 +25,9 @@ class StatusReporterTest {
     cluster.getWorker(2).host.setPaused(true);
     cluster.publishBatches(1);
 
-    assertThat(cluster.getStatus().workers()).extracting(WorkerStatus::partitionCount).containsExactly(3, 3, 0);
+    assertThat(cluster.getStatus().workers())
+        .extracting(WorkerStatus::partitionCount)
+        .containsExactly(3, 3, 0);
   }
 
   @Test
@@ -38,12 +41,14 @@ class StatusReporterTest {
 
     assertThat(cluster.getStatus().flow().publishedBatchKnown()).isFalse();
     assertThat(cluster.getStatus().waitingFor()).startsWith("The next batch");
-    assertThat(cluster.getStatus().flow().oldestUnpublishedCutTimeMillis()).contains(cluster.getMetadata().getHeader(4).getCutTimeMillis());
+    assertThat(cluster.getStatus().flow().oldestUnpublishedCutTimeMillis())
+        .contains(cluster.getMetadata().getHeader(4).getCutTimeMillis());
   }
 
   @Test
   void backlogIncludesInputSinceLastFullReport() {
-    cluster.getWorker(0).reportChange = report -> report.setAdmittedRecordCount(report.getHeartbeat() ? 70 : 0);
+    cluster.getWorker(0).reportChange =
+        report -> report.setAdmittedRecordCount(report.getHeartbeat() ? 70 : 0);
 
     cluster.waitUntil("a heartbeat", () -> cluster.getStatus().flow().admittedRecordCount() == 70);
 
@@ -53,7 +58,12 @@ class StatusReporterTest {
 
   @Test
   void keepsAlarmsAndOpenRejectsOfUnreachableShard() {
-    cluster.ledger.statuses.get(0).setOpenRejectCount(60).addAlarms(Alarm.newBuilder().setCode("sequence_conflict"));
+    cluster
+        .ledger
+        .statuses
+        .get(0)
+        .setOpenRejectCount(60)
+        .addAlarms(Alarm.newBuilder().setCode("sequence_conflict"));
     cluster.waitForAlarm("sequence_conflict");
 
     cluster.ledger.hosts.get(0).killProcess();

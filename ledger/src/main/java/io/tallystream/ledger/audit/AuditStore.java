@@ -1,6 +1,5 @@
 package io.tallystream.ledger.audit;
 
-import io.tallystream.runtime.Metrics;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.ledger.store.DataLog;
@@ -21,6 +20,7 @@ import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.PartitionRowsPage;
 import io.tallystream.protocol.proto.StoredAuditItem;
 import io.tallystream.runtime.Checksums;
+import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -344,7 +344,9 @@ public final class AuditStore implements Closeable {
 
   /** Returns the gauge that each expiry of a node's stores sets. */
   public static Metrics.Metric getHeapBatchLimit(Metrics metrics) {
-    return metrics.getMetric("audit_heap_limit_batches", "The batches that the heap can index if that limit caused the last expiry; otherwise 0.");
+    return metrics.getMetric(
+        "audit_heap_limit_batches",
+        "The batches that the heap can index if that limit caused the last expiry; otherwise 0.");
   }
 
   /** Expires batches before the indexes of {@code storeCount} stores take a quarter of the heap. */
@@ -432,9 +434,7 @@ public final class AuditStore implements Closeable {
     }
     AuditIndexUpdate update =
         AuditIndexUpdate.newBuilder()
-            .setFirstBatch(
-                Math.max(
-                    minFirstBatch, retainedBatch))
+            .setFirstBatch(Math.max(minFirstBatch, retainedBatch))
             .setFormatVersion(AuditIndex.FORMAT_VERSION)
             .setLastBatch(lastBatch)
             .setCarriedBatch(Math.max(carriedBatch, index.getCarriedBatch()))

@@ -1,13 +1,13 @@
 package io.tallystream.ledger.contract;
 
-import java.io.IOException;
-import io.tallystream.runtime.log.AtomicFiles;
 import io.tallystream.api.data.ByteSlice;
-import java.util.Optional;
-import io.tallystream.runtime.Disk;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.tallystream.protocol.proto.PublishedConflict;
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.log.AtomicFiles;
+import java.io.IOException;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The latest checksum conflict of a shard's published batches. It only sustains an alarm, and the

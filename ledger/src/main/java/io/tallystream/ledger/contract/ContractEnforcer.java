@@ -1,6 +1,5 @@
 package io.tallystream.ledger.contract;
 
-import io.tallystream.protocol.proto.PublishedConflict;
 import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_CHECKSUM_CONFLICT;
 import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_COMMITTED;
 import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_DUPLICATE;
@@ -40,6 +39,7 @@ import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
+import io.tallystream.protocol.proto.PublishedConflict;
 import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -66,7 +66,7 @@ public final class ContractEnforcer {
   private final Sink sink;
   private final AuditStore audit;
   private final ConflictFile conflictFile;
-private final ContractMetrics metrics;
+  private final ContractMetrics metrics;
   private final long startNonce;
   private final RowValidator validator;
   private final SeedAssembler seeds = new SeedAssembler();
@@ -99,11 +99,17 @@ private final ContractMetrics metrics;
   private long requiredBatch;
 
   public ContractEnforcer(
-      SinkSpec spec, Sink sink, AuditStore audit, ConflictFile conflictFile, ContractMetrics metrics, long startNonce)
+      SinkSpec spec,
+      Sink sink,
+      AuditStore audit,
+      ConflictFile conflictFile,
+      ContractMetrics metrics,
+      long startNonce)
       throws IOException {
     this.spec = spec;
     this.sink = sink;
-    this.audit = audit; this.conflictFile = conflictFile;
+    this.audit = audit;
+    this.conflictFile = conflictFile;
     this.metrics = metrics;
     this.startNonce = startNonce;
     validator = new RowValidator(spec.schemas());
@@ -132,7 +138,8 @@ private final ContractMetrics metrics;
       enterView(fence);
     }
     leader = fence.getAuditTruncationsCount() == 0 ? sender : "";
-    renewalDue = true; conflictFile.storeIfLater(fence.getPublishedConflict());
+    renewalDue = true;
+    conflictFile.storeIfLater(fence.getPublishedConflict());
   }
 
   /** Handles the first fence of a start or of a view, after the sink has stored its epoch. */
@@ -218,7 +225,7 @@ private final ContractMetrics metrics;
       }
     }
     SinkManifest manifest = describeManifest(publish.getManifest());
-sink.publishBatch(token, batch, header.getPlanHash(), manifest);
+    sink.publishBatch(token, batch, header.getPlanHash(), manifest);
     if (reseeding) {
       LOGGER.info("Reseeded at batch {}", batch);
       metrics.reseeds().increment();
@@ -240,7 +247,8 @@ sink.publishBatch(token, batch, header.getPlanHash(), manifest);
 
   private void storePublishedConflict() {
     if (!conflict.isEmpty() && differingBatch <= publishedBatch) {
-      conflictFile.storeIfLater(PublishedConflict.newBuilder().setBatch(differingBatch).setDescription(conflict).build());
+      conflictFile.storeIfLater(
+          PublishedConflict.newBuilder().setBatch(differingBatch).setDescription(conflict).build());
     }
   }
 
@@ -303,7 +311,7 @@ sink.publishBatch(token, batch, header.getPlanHash(), manifest);
             .setConflict(conflict)
             .setConflictBatch(conflict.isEmpty() ? 0 : conflictBatch);
     conflictFile.findConflict().ifPresent(status::setPublishedConflict);
-chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
+    chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
     chains.stream()
         .filter(chain -> chain.getLastBatch() > chain.getBaseBatch())
         .map(
@@ -531,7 +539,8 @@ chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
     if (conflict.isEmpty()) {
       LOGGER.error("Rejected a write: {}", description);
       conflict = description;
-    } storePublishedConflict();
+    }
+    storePublishedConflict();
     return COMMIT_STATUS_CHECKSUM_CONFLICT;
   }
 

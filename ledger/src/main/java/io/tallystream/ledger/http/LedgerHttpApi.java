@@ -159,7 +159,11 @@ public final class LedgerHttpApi {
     }
     return () ->
         reader.waitForBatch(
-            batch, timeoutMillis, responder::isInputClosed, createStatusSender(responder), createFailureSender(responder));
+            batch,
+            timeoutMillis,
+            responder::isInputClosed,
+            createStatusSender(responder),
+            createFailureSender(responder));
   }
 
   private Runnable prepareBatch(QueryParameters parameters, HttpResponder responder) {

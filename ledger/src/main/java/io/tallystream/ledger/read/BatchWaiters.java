@@ -1,14 +1,14 @@
 package io.tallystream.ledger.read;
 
-import java.util.Iterator;
-import java.util.function.BooleanSupplier;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The long polls for a batch. All of them share one status read after each publish. */
@@ -21,7 +21,8 @@ final class BatchWaiters {
 
   record Waiter(
       long batch,
-      long deadlineMillis, BooleanSupplier isEvictable,
+      long deadlineMillis,
+      BooleanSupplier isEvictable,
       Consumer<LedgerStatus> onSuccess,
       Consumer<ReadFailure> onFailure) {}
 
@@ -38,7 +39,8 @@ final class BatchWaiters {
   }
 
   void addWaiter(Waiter waiter) {
-    if (waitersByNumber.size() >= MAX_WAITER_COUNT && !evictWaiter()) { refuseWaiter(waiter);
+    if (waitersByNumber.size() >= MAX_WAITER_COUNT && !evictWaiter()) {
+      refuseWaiter(waiter);
       return;
     }
     waitersByNumber.put(nextNumber, waiter);
@@ -60,7 +62,11 @@ final class BatchWaiters {
   }
 
   private static void refuseWaiter(Waiter waiter) {
-    waiter.onFailure().accept(new ReadFailure(ReadFailure.Kind.UNAVAILABLE, MAX_WAITER_COUNT + " long polls are waiting"));
+    waiter
+        .onFailure()
+        .accept(
+            new ReadFailure(
+                ReadFailure.Kind.UNAVAILABLE, MAX_WAITER_COUNT + " long polls are waiting"));
   }
 
   void checkAllWaiters() {

@@ -1,6 +1,5 @@
 package io.tallystream.ledger.read;
 
-import java.util.function.BooleanSupplier;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.SinkSpec;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -149,12 +149,19 @@ public final class LedgerReader {
             nodes.stream().mapToLong(ShardProgress::getChecksumConflictWrites).sum()));
   }
 
-  /** Delivers the status once {@code batch} is visible or {@code timeoutMillis} has passed. While {@code isEvictable} is true, the wait fails if another one needs its slot. */
-public void waitForBatch(long batch, long timeoutMillis, BooleanSupplier isEvictable,
+  /**
+   * Delivers the status once {@code batch} is visible or {@code timeoutMillis} has passed. While
+   * {@code isEvictable} is true, the wait fails if another one needs its slot.
+   */
+  public void waitForBatch(
+      long batch,
+      long timeoutMillis,
+      BooleanSupplier isEvictable,
       Consumer<LedgerStatus> onSuccess,
       Consumer<ReadFailure> onFailure) {
     long deadlineMillis = environment.getEventLoop().getMonotonicMillis() + timeoutMillis;
-    waiters.addWaiter(new BatchWaiters.Waiter(batch, deadlineMillis, isEvictable, onSuccess, onFailure));
+    waiters.addWaiter(
+        new BatchWaiters.Waiter(batch, deadlineMillis, isEvictable, onSuccess, onFailure));
   }
 
   /** Wakes the long polls after any shard has published a batch. */

@@ -270,7 +270,8 @@ public final class RecordLog implements Closeable {
   public synchronized void startNewFile() throws IOException {
     sync();
     if (appendOffset > 0) {
-      syncEndMarker(); try {
+      syncEndMarker();
+      try {
         createFile();
       } catch (IOException failure) {
         writeFailure = failure;

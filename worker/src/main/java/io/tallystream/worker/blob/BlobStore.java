@@ -75,7 +75,7 @@ public final class BlobStore {
 
   private static final long END_MARKER_DELAY_MILLIS = 400;
 
-/** A read takes at least a page of the disk. */
+  /** A read takes at least a page of the disk. */
   private static final int MIN_READ_BYTES = 4096;
 
   private final WorkerContext context;
@@ -345,7 +345,12 @@ public final class BlobStore {
   public void syncEndMarkerIfIdle() {
     if (getUnsyncedBytes() == 0 && context.getMonotonicMillis() >= endMarkerDueMillis) {
       endMarkerDueMillis = Long.MAX_VALUE;
-      writeExecutor.submitTask(() -> { log.syncEndMarker(); return log; }, synced -> {});
+      writeExecutor.submitTask(
+          () -> {
+            log.syncEndMarker();
+            return log;
+          },
+          synced -> {});
     }
   }
 
@@ -438,7 +443,8 @@ public final class BlobStore {
       clearReadError(record);
       writtenBytes.add(record.getStoredBytes());
     }
-    syncCount.increment(); endMarkerDueMillis = context.getMonotonicMillis() + END_MARKER_DELAY_MILLIS;
+    syncCount.increment();
+    endMarkerDueMillis = context.getMonotonicMillis() + END_MARKER_DELAY_MILLIS;
     syncingGroup = new WriteGroup();
     startSync();
     group.callbacks.forEach(Runnable::run);

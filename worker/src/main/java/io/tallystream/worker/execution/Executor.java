@@ -338,7 +338,6 @@ public final class Executor {
             .addAllStageTimes(stageTimer.listTimes())
             .setMembershipVersion(roster.getVersion())
             .setReceivedRecordCount(steering.getReceivedRecordCount())
-            
             .setInputLimited(worker.inputLimiter().isLimited())
             .setMaxHeapBytes(context.environment().getMaxHeapBytes());
     mapRunner.addToReport(report);
@@ -373,7 +372,8 @@ public final class Executor {
 
   private void sendToLeader(WorkerReport.Builder report) {
     report.setEpoch(epoch).setPollNumber(pollNumber).setIncarnation(incarnation);
-    report.setHealth(health.createReport()); report.setAdmittedRecordCount(worker.inputLimiter().getAdmittedRecordCount());
+    report.setHealth(health.createReport());
+    report.setAdmittedRecordCount(worker.inputLimiter().getAdmittedRecordCount());
     context.messenger().sendMessage(leader, Envelope.newBuilder().setWorkerReport(report));
   }
 }

@@ -87,7 +87,8 @@ public final class LogMaintainer {
   void runStep(DiskSpace diskSpace) {
     store.deleteEmptyFiles();
     if (diskSpace.canWriteCheckpoint(0)) {
-      store.writeSummaries(); store.syncEndMarkerIfIdle();
+      store.writeSummaries();
+      store.syncEndMarkerIfIdle();
     }
     if (diskSpace.isNearReserve() && !deletingRecycledFiles) {
       deletingRecycledFiles = true;

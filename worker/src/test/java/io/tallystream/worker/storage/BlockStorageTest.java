@@ -242,7 +242,8 @@ class BlockStorageTest {
     TestWorker replica = cluster.getWorker(1);
 
     replica.host.cutPower();
-    assertThat(replica.host.getDisk().flipRandomBit(name -> name.startsWith("block-"), 1, 3)).isTrue();
+    assertThat(replica.host.getDisk().flipRandomBit(name -> name.startsWith("block-"), 1, 3))
+        .isTrue();
     replica.restartProcess();
 
     assertThat(replica.getMetric("block_log_damage_total")).isEqualTo(1);

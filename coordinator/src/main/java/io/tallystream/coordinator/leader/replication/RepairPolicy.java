@@ -38,7 +38,9 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
           "blocks_missing", "Start the nodes that held the data, on their original disks.");
 
   private static final AlarmType INPUT_LOST =
-      new AlarmType("input_lost", "Start the nodes that held the data, on their original disks, or make the sites resend it and restart the leader.");
+      new AlarmType(
+          "input_lost",
+          "Start the nodes that held the data, on their original disks, or make the sites resend it and restart the leader.");
 
   /** The rounds after which the source of a copy changes, in case its target cannot reach one. */
   private static final int ROUNDS_PER_SOURCE = 8;
@@ -89,7 +91,11 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
     }
     repairOriginals(round);
     if (state.hasAllInventories(nowMillis)) {
-      state.runs.getLostBlocks().describeLoss(metadata).ifPresent(cause -> round.commands.add(new RaiseAlarm(INPUT_LOST, "", cause)));
+      state
+          .runs
+          .getLostBlocks()
+          .describeLoss(metadata)
+          .ifPresent(cause -> round.commands.add(new RaiseAlarm(INPUT_LOST, "", cause)));
     }
     round.commands.add(new FinishRepairRound(round.complete, round.drained, ends));
     return round.commands;

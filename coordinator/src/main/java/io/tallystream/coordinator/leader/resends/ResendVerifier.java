@@ -1,12 +1,12 @@
 package io.tallystream.coordinator.leader.resends;
 
-import io.tallystream.coordinator.leader.state.UnreportedInput;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.replication.RepairPolicy;
 import io.tallystream.coordinator.leader.resends.OriginalMatcher.Match;
 import io.tallystream.coordinator.leader.resends.OriginalMatcher.Original;
 import io.tallystream.coordinator.leader.state.BlockDirectory;
 import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.UnreportedInput;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.ExcludedRecords;
 import io.tallystream.protocol.FrameRange;
@@ -254,8 +254,9 @@ public final class ResendVerifier {
                 worker ->
                     worker.isLive()
                         || (awaitsUnreachable
-                            && (mayHoldOnlyCopy || nowMillis - worker.getLivenessChangeMillis()
-                                < REPLICA_TIMEOUT_MILLIS)))
+                            && (mayHoldOnlyCopy
+                                || nowMillis - worker.getLivenessChangeMillis()
+                                    < REPLICA_TIMEOUT_MILLIS)))
             .allMatch(worker -> current.searchedWorkers.contains(worker.name));
   }
 

@@ -1,15 +1,15 @@
 package io.tallystream.coordinator.leader.shards;
 
+import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.leader.state.ShardView;
-import java.util.Optional;
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
+import io.tallystream.protocol.proto.PublishedConflict;
 import io.tallystream.protocol.proto.ShardStatus;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import io.tallystream.coordinator.leader.context.LeaderContext;
-import io.tallystream.protocol.proto.PublishedConflict;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
 
 /** Renews the shards' alarms, so that an outage, restart or failover of a holder ends none. */
 final class ShardAlarms {
@@ -22,7 +22,9 @@ final class ShardAlarms {
 
   void recordStatus(ShardStatus status) {
     if (status.hasPublishedConflict()) {
-      conflictsByShard.merge(status.getShardIndex(), status.getPublishedConflict(),
+      conflictsByShard.merge(
+          status.getShardIndex(),
+          status.getPublishedConflict(),
           BinaryOperator.maxBy(Comparator.comparingLong(PublishedConflict::getBatch)));
     }
   }
@@ -30,13 +32,19 @@ final class ShardAlarms {
   /** Returns the shard's conflict in a published batch of the current job version. */
   Optional<PublishedConflict> findConflict(int shardIndex) {
     return Optional.ofNullable(conflictsByShard.get(shardIndex))
-        .filter(conflict -> conflict.getBatch() >= context.metadata.getJobRegistry().getFirstBatch())
+        .filter(
+            conflict -> conflict.getBatch() >= context.metadata.getJobRegistry().getFirstBatch())
         .filter(conflict -> conflict.getBatch() <= context.metadata.getIntentBatch());
   }
 
   void renewAlarms(ShardView holder) {
     holder.getStatus().getAlarmsList().forEach(context.alarms::raiseAlarm);
-    findConflict(holder.index).ifPresent(conflict -> context.alarms.raiseAlarm(
-        JobAlarms.CHECKSUM_CONFLICT, holder.name, JobAlarms.describeConflict(conflict.getDescription())));
+    findConflict(holder.index)
+        .ifPresent(
+            conflict ->
+                context.alarms.raiseAlarm(
+                    JobAlarms.CHECKSUM_CONFLICT,
+                    holder.name,
+                    JobAlarms.describeConflict(conflict.getDescription())));
   }
 }

@@ -46,7 +46,8 @@ public final class ShardRegistry {
   private final ShardTable shards;
   private final List<ShardReplicas> replicaSets;
   private final List<String> nodeNames;
-  private final RefusedSiteUnion refusedSites; private final ShardAlarms shardAlarms;
+  private final RefusedSiteUnion refusedSites;
+  private final ShardAlarms shardAlarms;
 
   /** The indexes of the shards whose next holder is on its way into the log. */
   private final Set<Integer> loggingIndexes = new HashSet<>();
@@ -64,7 +65,8 @@ public final class ShardRegistry {
     shards = state.shards;
     replicaSets = shards.getReplicaSets();
     nodeNames = context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
-    refusedSites = new RefusedSiteUnion(replicaSets.size()); shardAlarms = new ShardAlarms(context);
+    refusedSites = new RefusedSiteUnion(replicaSets.size());
+    shardAlarms = new ShardAlarms(context);
   }
 
   public RefusedSiteUnion getRefusedSites() {
@@ -100,7 +102,8 @@ public final class ShardRegistry {
         replicas.removeSurplusCopies().forEach(copy -> sendFence(copy, Fence.Role.DROPPED_COPY));
       }
       replicas.getViews().forEach(this::sendFence);
-      reportMissingCopy(replicas); shardAlarms.renewAlarms(replicas.getHolder());
+      reportMissingCopy(replicas);
+      shardAlarms.renewAlarms(replicas.getHolder());
       if (first || forks.isForked()) {
         // Finds the copies that an earlier leader placed, and those that no longer disagree.
         nodeNames.stream()
@@ -223,7 +226,8 @@ public final class ShardRegistry {
     if (!shard.acceptStatus(status, shards.getRequestNumber(), context.getMonotonicMillis())) {
       return;
     }
-    shardAlarms.recordStatus(status); ShardView holder = shards.getShards().get(shard.index);
+    shardAlarms.recordStatus(status);
+    ShardView holder = shards.getShards().get(shard.index);
     if (shard == holder) {
       refusedSites.applyStatus(shard.index, status);
     }
@@ -283,7 +287,8 @@ public final class ShardRegistry {
             .setLoggedProcess(getLoggedProcess(shard.name))
             .setLoggedBatch(context.metadata.getIntentBatch())
             .setRequestNumber(shards.takeRequestNumber());
-    shardAlarms.findConflict(shard.index).ifPresent(fence::setPublishedConflict); HistoryComparison comparison = forks.getComparison();
+    shardAlarms.findConflict(shard.index).ifPresent(fence::setPublishedConflict);
+    HistoryComparison comparison = forks.getComparison();
     // Without the nonce, a fence only asks for a status.
     if (forks.isForked()) {
       fence.setStartNonce(shard.getConfirmedNonce()).setForked(true);

@@ -22,7 +22,9 @@ public final class JobAlarms {
           "Restart this worker if its JDK was updated or removed. Otherwise correct the error.");
 
   public static final AlarmType CHECKSUM_CONFLICT =
-      new AlarmType("checksum_conflict", "Correct the job or remove the faulty worker, and run `tally job upgrade`, which reruns unpublished batches and ends this alarm.");
+      new AlarmType(
+          "checksum_conflict",
+          "Correct the job or remove the faulty worker, and run `tally job upgrade`, which reruns unpublished batches and ends this alarm.");
 
   public static final AlarmType CONTROL_TOTALS = new AlarmType("control_totals", JOB_NEXT_STEP);
 
@@ -37,6 +39,7 @@ public final class JobAlarms {
   private JobAlarms() {}
 
   public static String describeConflict(String detail) {
-    return "Two attempts produced different output, so the job is not deterministic or a worker's memory is faulty: " + detail;
+    return "Two attempts produced different output, so the job is not deterministic or a worker's memory is faulty: "
+        + detail;
   }
 }

@@ -1,18 +1,18 @@
 package io.tallystream.coordinator.leader.state;
 
+import io.tallystream.coordinator.leader.state.RunCollector.PendingBlock;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SegmentId;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.List;
-import io.tallystream.coordinator.metadata.Metadata;
-import java.util.Optional;
-import io.tallystream.coordinator.leader.state.RunCollector.PendingBlock;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
-import io.tallystream.protocol.SegmentId;
 
 /** The unplanned blocks that this leader has seen durable, and that no inventory lists any more. */
 public final class LostBlocks {
@@ -46,8 +46,11 @@ public final class LostBlocks {
 
   /** Describes the lost blocks, except those whose plan was in flight at their loss. */
   public Optional<String> describeLoss(Metadata metadata) {
-    List<PendingBlock> blocks = lostBlocks.entrySet().stream()
-        .filter(entry -> !isPlanned(entry.getKey(), metadata)).map(Map.Entry::getValue).toList();
+    List<PendingBlock> blocks =
+        lostBlocks.entrySet().stream()
+            .filter(entry -> !isPlanned(entry.getKey(), metadata))
+            .map(Map.Entry::getValue)
+            .toList();
     if (blocks.isEmpty()) {
       return Optional.empty();
     }
@@ -55,16 +58,29 @@ public final class LostBlocks {
         "Every copy of %d records that no batch holds is lost. The first ids: %s."
             .formatted(
                 blocks.stream().mapToLong(PendingBlock::recordCount).sum(),
-                blocks.stream().flatMap(LostBlocks::describeRuns).limit(MAX_LISTED_RUN_COUNT).collect(Collectors.joining("; "))));
+                blocks.stream()
+                    .flatMap(LostBlocks::describeRuns)
+                    .limit(MAX_LISTED_RUN_COUNT)
+                    .collect(Collectors.joining("; "))));
   }
 
   private static boolean isPlanned(BlockId id, Metadata metadata) {
-    return metadata.getPlannedBlocks().getBlocks(id.segment()).containsInterval(id.index(), id.index() + 1);
+    return metadata
+        .getPlannedBlocks()
+        .getBlocks(id.segment())
+        .containsInterval(id.index(), id.index() + 1);
   }
 
   private static Stream<String> describeRuns(PendingBlock block) {
     RunList runs = RunList.decodeRuns(block.encodedRuns());
     return IntStream.range(0, runs.getRunCount())
-        .mapToObj(index -> "%d from site_id=%d, stream_id=%d, sequence=%d".formatted(runs.getCount(index), runs.getSiteId(index), runs.getStreamId(index), runs.getFirstSequence(index)));
+        .mapToObj(
+            index ->
+                "%d from site_id=%d, stream_id=%d, sequence=%d"
+                    .formatted(
+                        runs.getCount(index),
+                        runs.getSiteId(index),
+                        runs.getStreamId(index),
+                        runs.getFirstSequence(index)));
   }
 }

@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader.state;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.coordinator.CoordinatorSettings;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Fetches the runs of unplanned blocks from their replicas, and keeps them until they are planned.
@@ -48,7 +48,8 @@ public final class RunCollector {
   private final Metadata metadata;
   private final BlockDirectory blocks;
   private final Map<SegmentId, TreeMap<Long, PendingBlock>> pendingBySegment = new TreeMap<>();
-  private final LostBlocks lostBlocks = new LostBlocks(); private long pendingRecordCount;
+  private final LostBlocks lostBlocks = new LostBlocks();
+  private long pendingRecordCount;
 
   RunCollector(ClusterSpec cluster, Metadata metadata, BlockDirectory blocks) {
     this.cluster = cluster;
@@ -56,9 +57,11 @@ public final class RunCollector {
     this.blocks = blocks;
   }
 
-  public LostBlocks getLostBlocks() { return lostBlocks; }
+  public LostBlocks getLostBlocks() {
+    return lostBlocks;
+  }
 
-public long getPendingRecordCount() {
+  public long getPendingRecordCount() {
     return pendingRecordCount;
   }
 
@@ -119,7 +122,8 @@ public long getPendingRecordCount() {
           for (Interval planned : metadata.getPlannedBlocks().getBlocks(segment).listIntervals()) {
             Map<Long, PendingBlock> removed = pending.subMap(planned.start(), planned.end());
             removed.values().forEach(block -> pendingRecordCount -= block.recordCount());
-            removed.keySet().forEach(index -> lostBlocks.recordPlannedBlock(segment, index)); removed.clear();
+            removed.keySet().forEach(index -> lostBlocks.recordPlannedBlock(segment, index));
+            removed.clear();
           }
         });
     pendingBySegment.values().removeIf(Map::isEmpty);
@@ -134,11 +138,13 @@ public long getPendingRecordCount() {
       }
       for (PendingBlock block : listPending(segment.id, interval.getStart(), interval.getEnd())) {
         List<WorkerView> replicas = segment.listReplicas(block.index(), block.index() + 1);
-        List<WorkerView> previousReplicas = Stream.concat(replicas.stream(), Stream.of(worker)).toList();
+        List<WorkerView> previousReplicas =
+            Stream.concat(replicas.stream(), Stream.of(worker)).toList();
         if (WorkerRegistry.countDomains(previousReplicas) >= cluster.getDurableDomainCount()) {
           lostBlocks.recordDurableBlock(segment.id, block.index());
         }
-        if (replicas.isEmpty()) { lostBlocks.recordUnlistedBlock(segment.id, block);
+        if (replicas.isEmpty()) {
+          lostBlocks.recordUnlistedBlock(segment.id, block);
           Objects.requireNonNull(pendingBySegment.get(segment.id)).remove(block.index());
           pendingRecordCount -= block.recordCount();
         }

@@ -45,7 +45,7 @@ public final class WorkerRegistry {
   private long membershipVersion = -1;
   private FailureDetector detector;
   private long admittedRecordCount;
-private long timeoutMillis;
+  private long timeoutMillis;
   private long typicalDelayMillis;
   private double utilization;
   private long lastFailureMillis = Long.MIN_VALUE;
@@ -194,7 +194,8 @@ private long timeoutMillis;
       return false;
     }
     recordAnswer(worker, report.getPollNumber(), nowMillis);
-    recordAdmissions(worker, report); WorkerReport previous = worker.report;
+    recordAdmissions(worker, report);
+    WorkerReport previous = worker.report;
     worker.report = report;
     worker.reportMillis = nowMillis;
     worker.peakUtilization =
@@ -209,7 +210,11 @@ private long timeoutMillis;
     if (worker.live
         && report.getEpoch() == epoch
         && report.getIncarnation() == worker.report.getIncarnation()
-        && report.getPollNumber() > worker.answeredPollNumber) { recordAnswer(worker, report.getPollNumber(), nowMillis); recordAdmissions(worker, report); } }
+        && report.getPollNumber() > worker.answeredPollNumber) {
+      recordAnswer(worker, report.getPollNumber(), nowMillis);
+      recordAdmissions(worker, report);
+    }
+  }
 
   /** Returns the records that workers have admitted while they answered this leader. */
   public long getAdmittedRecordCount() {

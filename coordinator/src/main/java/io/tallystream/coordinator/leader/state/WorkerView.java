@@ -56,6 +56,7 @@ public final class WorkerView implements Comparable<WorkerView> {
   long healthChangeMillis = Long.MIN_VALUE;
 
   long diskWaitMillis;
+
   /** The worker's count in its latest report or heartbeat. */
   long admittedRecordCount;
 
