@@ -14,4 +14,6 @@ An independent, model-run test of that fix found two faults. The scan refused a 
 
 It also accepted a static counter that a for-each loop reached, and five different charges were published for equal input. The analysis now follows elements through iterators, streams, `Optional` and lambdas written in the call, as in `forEach`. An iterator has a value of its own, since treating it as shared would refuse every loop. Elements reached through a copy of the collection, a stream after `map`, or an iterator passed to another method are still left to the checks at run time.
 
+**Still open.** A counter in a `ThreadLocal`, which only records outside the sample use, published five different charges with no alarm. Whether code is deterministic cannot be decided in general, and two executions can agree by chance.
+
 `DeterminismScannerTest` shows each kind.
