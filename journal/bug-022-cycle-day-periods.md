@@ -14,7 +14,7 @@ An independent, model-run test of the operator's tools then showed the same inte
 
 **Cost.** A file without `--retroactive` may have 250,000 such subscribers. Each partition scans its keys twice in the batch of such a load, and the command reads the table once more.
 
-**What remains.** A subscriber whose only records in that interval belong to a closed period has no state left to find. Its adjustment stays under day 1.
+**What remains.** A subscriber whose only records in that interval belong to a closed period has no state left to find. Its adjustment stays under day 1 (`known-bugs/adjustment_during_cycle_day_load.py`). A partition would have to remember the keys that leave while a load is staged.
 
 **A first version** read the table back before it submitted the dated rows, so a timeout dropped them. An independent, model-run test of the fix found that; `PeriodTotalsIT.loadPlansDatedRowsBeforeItWaitsForPublication` shows it.
 
