@@ -2,8 +2,10 @@
 
 An independent, model-run test of the clients sent 6 million rows, ordered by site, to a job with windows. Up to a million were rejected as `late`. `send` ordered each chunk on its own, so a stream that began in a later chunk did not hold the watermark.
 
-`send` now redistributes such a file into buckets of about 131,000 rows by event time. Sending every stream's first record ahead would hold the watermark only until `watermark_idle_timeout`. The cost is a second temporary file and two more passes over the first. A send so slow that one bucket takes longer than that timeout can still make rows of that bucket late.
+`send` now redistributes such a file into buckets of about 131,000 rows by event time. Sending every stream's first record ahead would hold the watermark only until `watermark_idle_timeout`. The cost is a second temporary file and two more passes over the first.
 
-The first fix never let a stream's sort key fall. An independent, model-run check found that 20 rows dated ahead then made 87,262 others late, and that a file without ids, which is one stream, was not sorted at all. A key that follows the least of the next 16 times would send a site's last rows first. Each stream now gets the keys closest to its times that fit a limit on added runs, because each run may open a sequence gap. A stream with more disorder, such as one in random order, keeps the file's order and can have late rows.
+The first fix never let a stream's sort key fall. An independent, model-run check found that 20 rows dated ahead then made 87,262 others late, and that a file without ids, which is one stream, was not sorted at all. A key that follows the least of the next 16 times would send a site's last rows first. Each stream now gets the keys closest to its times that fit a limit on added runs, because each run may open a sequence gap. A stream with more disorder, such as one in random order, keeps the file's order.
 
 `EventTimeSorterTest` shows it.
+
+Of 3 million rows in random order, 1,717,628 were therefore late. `send` now reports its unsent rows to the leader, [as the Kafka source does](bug-kafka-backlog-late-records.md). The report dates from the first chunk that is ahead of an unsent row, so a sorted file still closes its windows as it goes, 2 s later. It costs two requests to each coordinator, and the open windows of an unordered file. Rows can still be late if the send takes longer than `watermark_max_lag` or reaches no leader. See `ExampleJobsIT.sendMakesNoRowOfAnUnorderedFileLate` and `WatermarkHoldTest`.

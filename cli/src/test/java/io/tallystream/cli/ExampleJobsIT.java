@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,6 +64,27 @@ class ExampleJobsIT {
           .sendFile(writeFile(MESSAGE_HEADER + "1,1,4,2026-01-05T10:01:00Z,teh\n"))
           .requireSuccess();
       waitForWordCounts(cluster, 4, 2);
+    }
+  }
+
+  @Test
+  void sendMakesNoRowOfAnUnorderedFileLate() throws IOException {
+    int rowCount = 1_000_000;
+    StringBuilder messages = new StringBuilder(MESSAGE_HEADER);
+    for (long sequence = 0; sequence < rowCount; sequence++) {
+      long timeMillis = 1_767_225_600_000L + sequence * 611_953 % 1_800_000;
+      messages.append("1,1,").append(sequence).append(',').append(timeMillis).append(",a\n");
+    }
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--job-jar", originalJar, "--job", "com.example.WordCountJob");
+      cluster.sendFile(writeFile(messages.toString())).requireSuccess();
+
+      JsonNode counts =
+          waitUpToTimeout()
+              .until(
+                  () -> Json.parseJson(cluster.getPath("ledger-0", "/v1/audit/totals").body()),
+                  totals -> totals.path("billed").asLong() + totals.path("rejected").asLong() >= rowCount);
+      assertThat(counts.path("billed").asLong()).isEqualTo(rowCount);
     }
   }
 

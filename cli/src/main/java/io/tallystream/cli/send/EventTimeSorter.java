@@ -1,5 +1,7 @@
 package io.tallystream.cli.send;
 
+import java.util.Collections;
+import java.util.LongSummaryStatistics;
 import io.tallystream.api.data.Columns;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
@@ -44,6 +46,7 @@ final class EventTimeSorter implements Closeable {
   private final int bucketRowCount;
   private final long nowMillis;
   private final NavigableMap<Integer, LongArrayFIFOQueue> partPositionsByBucket = new TreeMap<>();
+  private final NavigableMap<Integer, Long> minTimesByBucket = new TreeMap<>();
   private int remainingExtraRunCount = MAX_EXTRA_RUN_COUNT;
 
   /** The schema of {@code source} must have an event time. */
@@ -67,12 +70,22 @@ final class EventTimeSorter implements Closeable {
         partPositionsByBucket
             .computeIfAbsent(bucket.getKey(), absent -> new LongArrayFIFOQueue())
             .enqueue(parts.writeChunk(part));
+        minTimesByBucket.merge(bucket.getKey(), summarizeTimes(part).getMin(), Math::min);
       }
     }
   }
 
   boolean hasNextChunk() {
     return !partPositionsByBucket.isEmpty();
+  }
+
+  /** Returns a lower bound of the event times that are left, while {@link #hasNextChunk}. */
+  long findMinRemainingMillis() {
+    return Collections.min(minTimesByBucket.tailMap(partPositionsByBucket.firstKey()).values());
+  }
+
+  LongSummaryStatistics summarizeTimes(Chunk chunk) {
+    return Arrays.stream(chunk.records().getColumn(timeField), 0, chunk.records().getRowCount()).summaryStatistics();
   }
 
   /** Returns the next bucket, or a part of one that is too large, grouped by stream. */

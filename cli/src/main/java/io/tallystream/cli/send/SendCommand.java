@@ -1,5 +1,8 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.cluster.job.SourceBacklogClient;
+import io.tallystream.cluster.NodeHttpClient;
+import io.tallystream.runtime.Principal;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
@@ -246,9 +249,11 @@ public final class SendCommand implements Callable<Integer> {
       spool.startReading(ids);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
       spool.startReading(ids);
+      SourceBacklogClient backlogClient =
+          new SourceBacklogClient(config, new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential()));
       // The wait lets a send that follows at once count these records as duplicates.
       acceptedIds.waitUntilAccepted(
-          sender.sendRecords(pipeline.window().isPresent()), MAX_PLANNING_WAIT);
+          sender.sendRecords(pipeline.window().isPresent() ? backlogClient : null), MAX_PLANNING_WAIT);
       return duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny();
     }
   }

@@ -1,5 +1,8 @@
 package io.tallystream.cli.send;
 
+import java.util.UUID;
+import io.tallystream.cluster.job.SourceBacklogClient;
+import org.jspecify.annotations.Nullable;
 import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.client.Frame;
@@ -44,9 +47,24 @@ final class SpoolSender implements AutoCloseable {
   /**
    * Sends the spool, and returns the runs of its last chunk.
    *
-   * @param holdsWatermark whether to send it in an order that makes no record late
+   * @param backlogClient for a job with windows, whose records are also sent in order of event time
    */
-  List<Run> sendRecords(boolean holdsWatermark) throws IOException, InterruptedException {
+  List<Run> sendRecords(@Nullable SourceBacklogClient backlogClient) throws IOException, InterruptedException {
+    if (backlogClient == null) {
+      return sendChunks(null);
+    }
+    UUID sourceId = UUID.randomUUID();
+    try (WatermarkHold hold =
+        new WatermarkHold(
+            ageMillis -> backlogClient.sendReport(sourceId, ageMillis),
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))) {
+      List<Run> lastRuns = sendChunks(hold);
+      hold.reportFinished();
+      return lastRuns;
+    }
+  }
+
+  private List<Run> sendChunks(@Nullable WatermarkHold hold) throws IOException, InterruptedException {
     List<Run> lastRuns = List.of();
     // Wide records have smaller chunks, and a bucket may reach twice its intended size.
     int bucketRowCount =
@@ -55,19 +73,25 @@ final class SpoolSender implements AutoCloseable {
                 Math.min(
                     MAX_BUCKET_ROW_COUNT, 1 + spool.getRecordCount() / spool.getChunkCount() / 2)
             : MAX_BUCKET_ROW_COUNT;
-    if (holdsWatermark
+    if (hold != null
         && spool.getRecordCount() > bucketRowCount
         && spool.getSchema().findEventTimeIndex() >= 0) {
       try (EventTimeSorter sorter =
           new EventTimeSorter(spool, bucketRowCount, System.currentTimeMillis())) {
         sorter.distributeRecords();
         while (sorter.hasNextChunk()) {
-          lastRuns = sendChunk(sorter.readChunk(), holdsWatermark);
+          long minUnsentMillis = sorter.findMinRemainingMillis();
+          Chunk chunk = sorter.readChunk();
+          hold.startChunk(minUnsentMillis, sorter.summarizeTimes(chunk).getMax());
+          lastRuns = sendChunk(chunk, true);
         }
       }
     } else {
+      if (hold != null) {
+        hold.startChunk(Long.MIN_VALUE, Long.MAX_VALUE);
+      }
       while (spool.hasNextChunk()) {
-        lastRuns = sendChunk(spool.readChunk(), holdsWatermark);
+        lastRuns = sendChunk(spool.readChunk(), hold != null);
       }
     }
     awaitAcknowledgements(0);

@@ -295,7 +295,7 @@ public final class TimePlanner {
           + (unreachable.isEmpty() ? "" : ", with unreachable workers " + unreachable);
     }
     if (sources.hasBacklog(context.getMonotonicMillis())) {
-      return "messages that a Kafka source has not delivered";
+      return "records that a Kafka source or a send has not delivered";
     }
     return slowestStream.map(StreamTimes.Stream::formatStream).orElse("");
   }

@@ -1,0 +1,75 @@
+package io.tallystream.cli.send;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * Reports a file's unsent rows to the leader as a source's backlog, so that the watermark passes
+ * none of them. The backlog dates from the first chunk that has a later event time than such a row.
+ */
+final class WatermarkHold implements AutoCloseable {
+  /** Added to each age, because the leader counts it from the report's arrival. */
+  static final long MAX_LATENCY_MILLIS = 2_000;
+
+  private static final long REPORT_INTERVAL_MILLIS = 500;
+
+  private record SentChunk(long startMillis, long maxEventTimeMillis) {}
+
+  private final Function<OptionalLong, CompletableFuture<?>> sender;
+  private final LongSupplier clockMillis;
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final Deque<SentChunk> chunks = new ArrayDeque<>();
+  private volatile long backlogStartMillis;
+  private boolean finished;
+
+  /** {@code sender} takes the age of the backlog, or nothing once the file is acknowledged. */
+  WatermarkHold(Function<OptionalLong, CompletableFuture<?>> sender, LongSupplier clockMillis) {
+    this.sender = sender;
+    this.clockMillis = clockMillis;
+  }
+
+  /**
+   * Call it before sending a chunk, once the earlier ones are acknowledged.
+   *
+   * @param minUnsentMillis the earliest event time of this chunk and all later ones
+   */
+  void startChunk(long minUnsentMillis, long maxEventTimeMillis) {
+    boolean first = chunks.isEmpty();
+    while (!chunks.isEmpty() && chunks.getFirst().maxEventTimeMillis() <= minUnsentMillis) {
+      chunks.removeFirst();
+    }
+    chunks.add(new SentChunk(clockMillis.getAsLong(), maxEventTimeMillis));
+    backlogStartMillis = chunks.getFirst().startMillis();
+    if (first) {
+      reportBacklog();
+      var unused =
+          timer.scheduleWithFixedDelay(
+              this::reportBacklog, REPORT_INTERVAL_MILLIS, REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  synchronized void reportBacklog() {
+    if (!finished) {
+      long startMillis = backlogStartMillis;
+      sender.apply(OptionalLong.of(clockMillis.getAsLong() - startMillis + MAX_LATENCY_MILLIS)).join();
+    }
+  }
+
+  synchronized void reportFinished() {
+    finished = true;
+    sender.apply(OptionalLong.empty()).join();
+  }
+
+  /** Without {@link #reportFinished}, the hold lasts until the leader's timeout, for a retry. */
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+}
