@@ -10,7 +10,11 @@ Both judged an event by a history that was older than it. Now only a history tha
 needs a batch after the first history that was requested after the acknowledgement, or, since an idle cluster plans none, the leader's statement that all input
 up to the acknowledgement is planned. The metadata also keeps the offset at which an operator had the group start, and no rewind passes it.
 
-The last commit before an idle period can take up to two more batch intervals, and waits for the next batch while unreachable workers may hold unplanned records.
+The last commit before an idle period can take up to two more batch intervals.
 A leader of an older release makes no such statement, and gets the earlier rule.
 
 `OffsetCommitterTest` shows both.
+
+An independent, model-run test of the fix found that `--until-caught-up` never ended in an idle cluster with one worker down and another restarted: the leader
+could not make that statement, and planned no batch. It now plans empty batches while that lasts and a source reports a backlog of over 15 s. Trusting the
+restarted worker would have made the statement false after a lost disk. See `UnreportedInputTest.plansABatchForAWaitingSourceAfterRestartBesideStoppedWorker`.

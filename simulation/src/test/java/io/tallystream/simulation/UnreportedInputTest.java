@@ -1,5 +1,6 @@
 package io.tallystream.simulation;
 
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.Coordinator;
@@ -129,6 +130,25 @@ class UnreportedInputTest extends ScenarioTestBase {
 
     assertThat(getStatusPlanningDelayMillis()).isLessThan(20_000);
     brokenLinks.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void plansABatchForAWaitingSourceAfterRestartBesideStoppedWorker(long seed) {
+    startSixWorkers(seed);
+    run.getWorkload().setProducing(false);
+    simulator.runFor(15_000);
+    ActiveFault outage = faults.killNodes(List.of(getWorker(4)));
+    faults.killNodes(List.of(getWorker(1))).endFault();
+    simulator.runFor(30_000);
+    long batch = getLastHeader().getBatch();
+
+    getLeader()
+        .callCoordinator(leader -> leader.recordSourceBacklog("kafka", OptionalLong.of(60_000)));
+    simulator.runFor(10_000);
+
+    assertThat(getLastHeader().getBatch()).isGreaterThan(batch);
+    outage.endFault();
     run.finishRun();
   }
 

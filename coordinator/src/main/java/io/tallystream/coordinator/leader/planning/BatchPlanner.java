@@ -147,6 +147,7 @@ public final class BatchPlanner {
     if (allocation.getRangesCount() == 0
         && allocation.getCommandsCount() == 0
         && allocation.getVerdictsCount() == 0
+        && !timePlanner.hasWaitingSource()
         && !timePlanner.changesHeldJump(allocation)
         // Only a batch frees expired and final keys, and no input will cause one.
         && !context.alarms.isRaised(MemoryGuard.MEMORY_FULL)) {

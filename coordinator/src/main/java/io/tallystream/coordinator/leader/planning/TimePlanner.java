@@ -181,6 +181,16 @@ public final class TimePlanner {
         > PlanClock.TOLERANCE_MILLIS;
   }
 
+  /**
+   * Returns whether a source needs a batch without input. It commits an offset after a later batch,
+   * or once {@link #getPlanningDelayMillis} is short, which an unreachable worker can prevent.
+   */
+  boolean hasWaitingSource() {
+    long nowMillis = context.getMonotonicMillis();
+    return sources.hasBacklog(nowMillis)
+        && !progress.isCaughtUp(nowMillis - context.cluster.batchIntervalMillis());
+  }
+
   /** Returns the {@code upgrade_times} of a replan with {@code version}. */
   public BatchTimes createUpgradeTimes(JobVersion version) {
     JobParameters parameters = getParameters(version);
