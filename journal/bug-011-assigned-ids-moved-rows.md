@@ -11,3 +11,5 @@ The cost: up to eleven filtered ids per send, and `--allow-changed-rows` for a f
 `IdAssignerTest` shows it.
 
 An independent, model-run check found that `audit gaps` listed the markers' site as silent since 1970. It now skips a site that has only correction streams. See `AssignedIdsIT.auditReportsNoSilentSiteForMarkers`.
+
+An independent, model-run test of the clients sent two files and then their concatenation, which billed 300 records for 200: it passed as the first file with appended rows. The appended rows of an unnamed file are now compared with the marked ones too. See `IdAssignerTest.refusesAConcatenationOfSentFiles`.

@@ -1,14 +1,15 @@
 package io.tallystream.formats;
 
+import java.util.Map;
 import io.tallystream.api.data.Columns;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ public final class ContentHash {
 
   private final RowDigest rowDigest = new RowDigest();
   private final RowDigest paddedPrefixDigest = new RowDigest();
-  private final NavigableSet<Long> leastRowHashes = new TreeSet<>();
+  private final NavigableMap<Long, Long> firstIndexesByRowHash = new TreeMap<>();
   private final LongSet knownSiteIds;
   private final RowReader reader;
   private long rowCount;
@@ -102,14 +103,22 @@ public final class ContentHash {
    * depend on the rows' positions.
    */
   public List<Long> listLeastRowHashes() {
-    return List.copyOf(leastRowHashes);
+    return listLeastRowHashes(0);
+  }
+
+  /** Omits the hashes of rows that occur before {@code firstRowIndex}. */
+  public List<Long> listLeastRowHashes(long firstRowIndex) {
+    return firstIndexesByRowHash.entrySet().stream()
+        .filter(row -> row.getValue() >= firstRowIndex)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void sampleRow(long rowHash) {
-    if (leastRowHashes.size() < MAX_SAMPLE_SIZE) {
-      leastRowHashes.add(rowHash);
-    } else if (rowHash < leastRowHashes.last() && leastRowHashes.add(rowHash)) {
-      leastRowHashes.pollLast();
+    if (firstIndexesByRowHash.size() < MAX_SAMPLE_SIZE) {
+      firstIndexesByRowHash.putIfAbsent(rowHash, rowCount);
+    } else if (rowHash < firstIndexesByRowHash.lastKey() && firstIndexesByRowHash.putIfAbsent(rowHash, rowCount) == null) {
+      firstIndexesByRowHash.pollLastEntry();
     }
   }
 

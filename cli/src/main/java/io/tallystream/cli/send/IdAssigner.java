@@ -79,6 +79,16 @@ final class IdAssigner {
           stream, sentCount, sourceName != null || 2 * markers.countRows(sample) > sample.size());
     }
 
+    long usedCount = Math.max(sentCount, countAccepted(stream, hash.getRowCount()));
+    if (usedCount > 0
+        && sourceName == null
+        && !allowsChangedRows
+        && markers.countRows(hash.listLeastRowHashes(usedCount)) > 0) {
+      throw new MalformedDataException(
+          "after its first %d rows, which were sent before, it has rows of another file that was sent, and would bill them again; remove those, or give --allow-changed-rows if they are new usage"
+              .formatted(usedCount));
+    }
+
     // In this order, a send that is interrupted between two steps can be repeated.
     if (alias.isEmpty() && !stream.equals(source)) {
       markers.addAlias(source, stream);

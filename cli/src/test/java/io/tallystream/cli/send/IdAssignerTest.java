@@ -71,6 +71,18 @@ class IdAssignerTest {
   }
 
   @Test
+  void refusesAConcatenationOfSentFiles() throws Exception {
+    sendFile("a/b", null, false);
+    sendFile("c/d", null, false);
+    assertThatThrownBy(() -> sendFile("a/b/c/d", null, false))
+        .hasMessageContaining("rows of another file");
+    sendFile("a/b/b", null, false);
+    sendFile("a/b/b/c", null, true);
+    sendFile("a/b/b/c/e", null, false);
+    assertThat(billedValues).containsExactly("a", "b", "c", "d", "b", "c", "e");
+  }
+
+  @Test
   void requiresANameForAnotherFileWithTheSameFirstRow() throws Exception {
     sendFile("a/b/c", null, false);
     assertThatThrownBy(() -> sendFile("a/x/y", null, false))
