@@ -44,6 +44,7 @@ final class ChunkSpool implements Closeable {
   private long readPosition;
   private long recordCount;
   private int chunkCount;
+  private long gapCount;
   private AssignedIds assignedIds = AssignedIds.NONE;
 
   ChunkSpool(Schema schema) throws IOException {
@@ -57,6 +58,11 @@ final class ChunkSpool implements Closeable {
 
   int getChunkCount() {
     return chunkCount;
+  }
+
+  /** Returns the number of sequence gaps between the runs of one stream within each chunk. */
+  long getGapCount() {
+    return gapCount;
   }
 
   Schema getSchema() {
@@ -78,7 +84,15 @@ final class ChunkSpool implements Closeable {
   long writeChunk(Chunk chunk) throws IOException {
     long position = file.position();
     RunList runs = new RunList();
+    Run previous = null;
     for (Run run : chunk.runs()) {
+      if (previous != null
+          && previous.siteId() == run.siteId()
+          && previous.streamId() == run.streamId()
+          && run.firstSequence() - previous.firstSequence() > previous.rowCount()) {
+        gapCount++;
+      }
+      previous = run;
       runs.addRun(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount(), 0);
     }
     encoded.clear();

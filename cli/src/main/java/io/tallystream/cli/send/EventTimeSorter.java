@@ -6,7 +6,6 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.Closeable;
 import java.io.IOException;
@@ -41,11 +40,10 @@ final class EventTimeSorter implements Closeable {
   private static final int MIN_ROWS_PER_EXTRA_RUN = 256;
 
   private final ChunkSpool source;
-  private final ChunkSpool parts;
+  private final ChunkBuckets buckets;
   private final int timeField;
   private final int bucketRowCount;
   private final long nowMillis;
-  private final NavigableMap<Integer, LongArrayFIFOQueue> partPositionsByBucket = new TreeMap<>();
   private final NavigableMap<Integer, Long> minTimesByBucket = new TreeMap<>();
   private int remainingExtraRunCount = MAX_EXTRA_RUN_COUNT;
 
@@ -55,7 +53,7 @@ final class EventTimeSorter implements Closeable {
     this.bucketRowCount = bucketRowCount;
     this.nowMillis = nowMillis;
     timeField = source.getSchema().findEventTimeIndex();
-    parts = new ChunkSpool(source.getSchema());
+    buckets = new ChunkBuckets(source.getSchema(), bucketRowCount);
   }
 
   /** Reads all of the source. Call it once, before {@link #readChunk}. */
@@ -65,23 +63,19 @@ final class EventTimeSorter implements Closeable {
     while (source.hasNextChunk()) {
       Chunk chunk = source.readChunk();
       for (Map.Entry<Integer, List<Run>> bucket : splitRuns(chunk, boundaries).entrySet()) {
-        Chunk part = createEmptyChunk();
-        appendRuns(chunk.records(), bucket.getValue(), part);
-        partPositionsByBucket
-            .computeIfAbsent(bucket.getKey(), absent -> new LongArrayFIFOQueue())
-            .enqueue(parts.writeChunk(part));
+        Chunk part = buckets.addPart(bucket.getKey(), chunk.records(), bucket.getValue());
         minTimesByBucket.merge(bucket.getKey(), summarizeTimes(part).getMin(), Math::min);
       }
     }
   }
 
   boolean hasNextChunk() {
-    return !partPositionsByBucket.isEmpty();
+    return buckets.hasNextChunk();
   }
 
   /** Returns a lower bound of the event times that are left, while {@link #hasNextChunk}. */
   long findMinRemainingMillis() {
-    return Collections.min(minTimesByBucket.tailMap(partPositionsByBucket.firstKey()).values());
+    return Collections.min(minTimesByBucket.tailMap(buckets.getNextBucket()).values());
   }
 
   LongSummaryStatistics summarizeTimes(Chunk chunk) {
@@ -90,29 +84,14 @@ final class EventTimeSorter implements Closeable {
 
   /** Returns the next bucket, or a part of one that is too large, grouped by stream. */
   Chunk readChunk() throws IOException {
-    LongArrayFIFOQueue positions = partPositionsByBucket.firstEntry().getValue();
-    Chunk chunk = createEmptyChunk();
-    while (!positions.isEmpty()
-        && chunk.records().getRowCount() < 2 * bucketRowCount
-        && chunk.records().getStringByteCount() < RecordReader.MAX_CHUNK_STRING_BYTES) {
-      Chunk part = parts.readChunkAt(positions.dequeueLong());
-      appendRuns(part.records(), part.runs(), chunk);
-    }
-    if (positions.isEmpty()) {
-      partPositionsByBucket.pollFirstEntry();
-    }
-    chunk
-        .runs()
-        .sort(
-            Comparator.comparingLong(Run::siteId)
-                .thenComparingLong(Run::streamId)
-                .thenComparingLong(Run::firstSequence));
+    Chunk chunk = buckets.readChunk();
+    chunk.runs().sort(ChunkBuckets.ID_ORDER);
     return chunk;
   }
 
   @Override
   public void close() throws IOException {
-    parts.close();
+    buckets.close();
   }
 
   /** Returns the least key of each bucket but the first. A very frequent key gets its own. */
@@ -274,24 +253,4 @@ final class EventTimeSorter implements Closeable {
     return Math.abs(Arrays.binarySearch(boundaries, key) + 1);
   }
 
-  private Chunk createEmptyChunk() {
-    return new Chunk(new Columns(source.getSchema(), 0), new ArrayList<>());
-  }
-
-  private static void appendRuns(Columns records, List<Run> runs, Chunk target) {
-    for (Run run : runs) {
-      target
-          .runs()
-          .add(
-              new Run(
-                  run.siteId(),
-                  run.streamId(),
-                  run.firstSequence(),
-                  target.records().getRowCount(),
-                  run.rowCount()));
-      for (int index = 0; index < run.rowCount(); index++) {
-        target.records().appendRow(records, run.firstRow() + index);
-      }
-    }
-  }
 }

@@ -86,10 +86,16 @@ final class SpoolSender implements AutoCloseable {
           lastRuns = sendChunk(chunk, true);
         }
       }
-    } else {
-      if (hold != null) {
-        hold.startChunk(Long.MIN_VALUE, Long.MAX_VALUE);
+    } else if (spool.getChunkCount() > 1 && spool.getGapCount() >= IdSorter.MIN_GAP_COUNT) {
+      holdWholeFile(hold);
+      try (IdSorter sorter = new IdSorter(spool, bucketRowCount)) {
+        sorter.distributeRecords();
+        while (sorter.hasNextChunk()) {
+          lastRuns = sendChunk(sorter.readChunk(), hold != null);
+        }
       }
+    } else {
+holdWholeFile(hold);
       while (spool.hasNextChunk()) {
         lastRuns = sendChunk(spool.readChunk(), hold != null);
       }
@@ -129,6 +135,12 @@ final class SpoolSender implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  private static void holdWholeFile(@Nullable WatermarkHold hold) {
+    if (hold != null) {
+      hold.startChunk(Long.MIN_VALUE, Long.MAX_VALUE);
+    }
   }
 
   private List<Run> sendChunk(Chunk chunk, boolean holdsWatermark) throws InterruptedException {

@@ -13,7 +13,7 @@ import java.util.concurrent.Future;
 
 /** Sorts one chunk and writes it to the spool on a second thread, while the next one is parsed. */
 final class SpoolWriter implements AutoCloseable {
-  private static final int MAX_RUN_LENGTH = 4096;
+  static final int MAX_RUN_LENGTH = 4096;
 
   private final ChunkSpool spool;
   private final Schema inputSchema;
