@@ -14,3 +14,9 @@ With a source, windows close later by the time that a commit and its report take
 limited site delays them by up to `watermark_max_lag`. A source that cannot reach the leader still sends its records, without this protection.
 
 `KafkaIT.holdsTheWatermarkUntilAnUnreadMessageIsDelivered` shows it, and `SourceBacklogsTest` covers the limits.
+
+An independent, model-run test of the fix killed a source in its backlog. It returned after 65 s, or 25 s after a power loss, and over 870 of 2,400 records were
+late, because the leader had forgotten it. A source whose last report was of a backlog of over 15 s now counts for `watermark_max_lag`, and plans name such sources
+for the next leader. The end of a backlog takes a batch, even without input. Waiting that long for every silent source would delay windows by an hour whenever one is
+retired or gets another topic. A source that dies within 15 s of falling behind therefore still has only the short timeouts.
+See `SourceBacklogsTest.waitsForASilentSourceWithABacklogAlsoUnderTheNextLeader`.

@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.api.data.KeyHash;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -45,6 +46,7 @@ final class ChunkSpool implements Closeable {
   private long recordCount;
   private int chunkCount;
   private long gapCount;
+  private long contentHash;
   private AssignedIds assignedIds = AssignedIds.NONE;
 
   ChunkSpool(Schema schema) throws IOException {
@@ -63,6 +65,10 @@ final class ChunkSpool implements Closeable {
   /** Returns the number of sequence gaps between the runs of one stream within each chunk. */
   long getGapCount() {
     return gapCount;
+  }
+
+  long getContentHash() {
+    return contentHash;
   }
 
   Schema getSchema() {
@@ -101,7 +107,9 @@ final class ChunkSpool implements Closeable {
     ByteSlice bytes = encoded.asSlice();
     DataOutputStream output = new DataOutputStream(Channels.newOutputStream(file));
     output.writeInt(bytes.length());
-    output.writeInt(Checksums.computeCrc32c(bytes));
+    int checksum = Checksums.computeCrc32c(bytes);
+    contentHash = KeyHash.combineHash(contentHash, checksum);
+    output.writeInt(checksum);
     output.write(bytes.array(), bytes.offset(), bytes.length());
     recordCount += chunk.records().getRowCount();
     chunkCount++;

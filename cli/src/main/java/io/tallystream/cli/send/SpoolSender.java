@@ -53,7 +53,8 @@ final class SpoolSender implements AutoCloseable {
     if (backlogClient == null) {
       return sendChunks(null);
     }
-    UUID sourceId = UUID.randomUUID();
+    // A repeated send replaces the report of one that was interrupted.
+    UUID sourceId = new UUID(spool.getRecordCount(), spool.getContentHash());
     try (WatermarkHold hold =
         new WatermarkHold(
             ageMillis -> backlogClient.sendReport(sourceId, ageMillis),

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.time;
 
+import java.util.List;
 import io.tallystream.protocol.proto.BatchTimes;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,7 +21,7 @@ public final class SourceBacklogs {
   private static final int PROPOSALS_PER_DELAY = 64;
 
   /** All that reached a source before {@code deliveredUntilMillis} is acknowledged. */
-  private record Report(long timeMillis, long deliveredUntilMillis) {}
+  private record Report(long timeMillis, long deliveredUntilMillis, boolean hasLongBacklog) {}
 
   private record Proposal(long timeMillis, long watermarkMillis) {}
 
@@ -51,8 +52,21 @@ public final class SourceBacklogs {
       return false;
     }
     backlogAgeMillis.ifPresent(
-        age -> reportsBySource.put(sourceId, new Report(nowMillis, nowMillis - age)));
+        age -> reportsBySource.put(sourceId, new Report(nowMillis, nowMillis - age, age > REPORT_TIMEOUT_MILLIS)));
     return true;
+  }
+
+  /** Takes the previous leader's {@link #listBacklogSourceIds}. */
+  public void inheritBacklogs(List<String> sourceIds) {
+    sourceIds.forEach(id -> reportsBySource.put(id, new Report(startMillis, Long.MIN_VALUE, true)));
+  }
+
+  /** Returns the sources that are awaited even while they are silent: their records still wait. */
+  public List<String> listBacklogSourceIds() {
+    return reportsBySource.entrySet().stream()
+        .filter(source -> source.getValue().hasLongBacklog)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public boolean hasSources(long nowMillis) {
@@ -69,7 +83,7 @@ public final class SourceBacklogs {
   public OptionalLong delayWatermark(
       OptionalLong proposedMillis, BatchTimes times, long nowMillis) {
     long timeoutMillis = Math.max(REPORT_TIMEOUT_MILLIS, times.getIdleTimeoutMillis());
-    reportsBySource.values().removeIf(report -> nowMillis - report.timeMillis >= timeoutMillis);
+    reportsBySource.values().removeIf(report -> nowMillis - report.timeMillis >= Math.max(timeoutMillis, report.hasLongBacklog ? times.getMaxLagMillis() : 0));
     if (proposedMillis.isEmpty() || !hasSources(nowMillis)) {
       clearWatermarks();
       return proposedMillis;

@@ -36,6 +36,19 @@ class SourceBacklogsTest {
   }
 
   @Test
+  void waitsForASilentSourceWithABacklogAlsoUnderTheNextLeader() {
+    backlogs.recordReport("killed", OptionalLong.of(20_000), 0);
+    assertThat(proposeWatermark(600_000)).isEmpty();
+
+    SourceBacklogs previous = backlogs;
+    backlogs = new SourceBacklogs(true, 0);
+    backlogs.inheritBacklogs(previous.listBacklogSourceIds());
+    assertThat(proposeWatermark(600_000)).isEmpty();
+    assertThat(proposeWatermark(700_000)).isEmpty();
+    assertThat(proposeWatermark(3_600_000)).hasValue(3_600_000);
+  }
+
+  @Test
   void waitsForAStuckSourceOnlyUpToTheLagLimit() {
     for (long nowMillis = 0; nowMillis < 9_000_000; nowMillis += 1_000) {
       backlogs.recordReport("stuck", OptionalLong.of(nowMillis + 1), nowMillis);

@@ -148,6 +148,7 @@ public final class BatchPlanner {
         && allocation.getCommandsCount() == 0
         && allocation.getVerdictsCount() == 0
         && !timePlanner.hasWaitingSource()
+        && !timePlanner.endsSourceBacklog(allocation)
         && !timePlanner.changesHeldJump(allocation)
         // Only a batch frees expired and final keys, and no input will cause one.
         && !context.alarms.isRaised(MemoryGuard.MEMORY_FULL)) {

@@ -76,6 +76,7 @@ public final class TimePlanner {
     senderProgress = new InputProgress(context.cluster.batchIntervalMillis(), nowMillis);
     sources =
         new SourceBacklogs(context.metadata.getLastHeader().getTimes().getHasSources(), nowMillis);
+    sources.inheritBacklogs(context.metadata.getLastHeader().getTimes().getBacklogSourceIdsList());
   }
 
   /** Asks the other coordinators for their clocks, now and periodically. */
@@ -158,6 +159,8 @@ public final class TimePlanner {
         allocation.getTimes().toBuilder()
             .clearZoneRules()
             .setHasSources(sources.hasSources(nowMillis))
+            .clearBacklogSourceIds()
+            .addAllBacklogSourceIds(sources.listBacklogSourceIds())
             .setExpiryDelayMillis(progress.getExpiryDelayMillis(nowMillis));
     BatchTimeRules.selectZoneRules(previous, version.getNumber(), parameters, options)
         .ifPresent(times::setZoneRules);
@@ -189,6 +192,12 @@ public final class TimePlanner {
     long nowMillis = context.getMonotonicMillis();
     return sources.hasBacklog(nowMillis)
         && !progress.isCaughtUp(nowMillis - context.cluster.batchIntervalMillis());
+  }
+
+  /** Returns whether {@code allocation} is needed so that no later leader awaits a finished source. */
+  boolean endsSourceBacklog(BatchAllocation allocation) {
+    return !allocation.getTimes().getBacklogSourceIdsList()
+        .containsAll(context.metadata.getLastHeader().getTimes().getBacklogSourceIdsList());
   }
 
   /** Returns the {@code upgrade_times} of a replan with {@code version}. */
