@@ -78,6 +78,7 @@ final class LedgerSchema {
       checkComplete(session, storedVersion == 1, stored.size());
     }
     if (storedVersion < FORMAT_VERSION) {
+      lockForUpgrade(session, storedVersion == 1 ? FORMAT_1_TABLES : TABLES);
       for (int version = storedVersion + 1; version <= FORMAT_VERSION; version++) {
         session.executeScript(formatScript("format-" + version + ".sql"));
       }
@@ -100,6 +101,18 @@ final class LedgerSchema {
             RETURNING id
             """)
         .orElseThrow();
+  }
+
+  /**
+   * Takes every lock at once, in a reader's order. A reader that arrived later could hold a view
+   * while it waits for a table, and the server would resolve that deadlock against the upgrade.
+   */
+  private static void lockForUpgrade(Session session, String tables) throws SQLException {
+    for (String view : List.of("manifest_runs", "manifests", "rejects", "changes", "totals", "status")) {
+      // This changes nothing. LOCK would also lock the view's tables.
+      session.executeScript("ALTER VIEW IF EXISTS " + view + " RESET (check_option)");
+    }
+    session.executeScript("LOCK " + tables);
   }
 
   /** A restore commits table by table, and creates primary keys and triggers after all rows. */

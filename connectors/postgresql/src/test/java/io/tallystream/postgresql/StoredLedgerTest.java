@@ -118,6 +118,30 @@ class StoredLedgerTest {
   }
 
   @Test
+  void upgradesWhileAReaderArrives() throws Exception {
+    Database database = loadDump("cb435ba5");
+    String waiterQuery = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    FutureTask<Sink> upgrade = new FutureTask<>(() -> openSink(database));
+    // This reader behaves like one whose only deadlock check has passed.
+    FutureTask<Long> read =
+        new FutureTask<>(
+            () -> runSql(database,
+                "SET deadlock_timeout = '1h'; SET tallystream.allow_unconfirmed = on; SELECT visible_batch FROM status"));
+    try (Connection blocker = database.openConnection()) {
+      blocker.setAutoCommit(false);
+      new Session(blocker).executeScript("ALTER FUNCTION decode_timestamp COST 101");
+      new Thread(upgrade).start();
+      waitUpToTimeout().until(() -> runSql(database, waiterQuery) == 1);
+      new Thread(read).start();
+      waitUpToTimeout().until(() -> runSql(database, waiterQuery) == 2);
+      blocker.rollback();
+    }
+
+    upgrade.get().close();
+    assertThat(read.get()).isEqualTo(3);
+  }
+
+  @Test
   void upgradesAtomicallyAndKeepsGrantsAndDependentViews() throws Exception {
     Database database = loadDump("0.1.0");
     runSql(
@@ -131,7 +155,7 @@ class StoredLedgerTest {
     // The upgrade waits for this lock near its end, and is terminated there.
     try (Connection blocker = database.openConnection()) {
       blocker.setAutoCommit(false);
-      new Session(blocker).executeScript("COMMENT ON VIEW rejects IS 'locked'");
+      new Session(blocker).executeScript("ALTER FUNCTION find_totals COST 101");
       FutureTask<Sink> upgrade = new FutureTask<>(() -> openSink(database));
       new Thread(upgrade).start();
       waitUpToTimeout()
