@@ -6,7 +6,11 @@ The source rewound to offset 0, and billed 1,000 bytes for 500.
 Later releases bill the valid lines of an invalid message under their own ids, which the cluster had never seen.
 
 The metadata now keeps the offset of the last commit of 0.1, and messages below it get the ids that 0.1 gave them. A bound on the rewind would have lost
-records after the restore of an older backup. `--until-caught-up` also replaces a commit of 0.1 before it exits. A commit of format version 2 does not say
-where 0.1 stopped, so a group that version 2 has already taken over gets the newer ids throughout.
+records after the restore of an older backup. `--until-caught-up` also replaces a commit of 0.1 before it exits.
 
 `FrameEncoderTest.rejectsAMessageAsAWholeAgainIfVersion1HasReadIt` shows it.
+
+A new group, and one that format version 2 has taken over, do not know where 0.1 stopped; a new group billed the same 1,000 bytes. For an invalid message, the source
+now also asks the leader whether it has accepted the correction that 0.1 derived from the message's position. That costs one request for each partition and leader
+epoch with an invalid message, and such a message waits while no leader answers. A reject of 0.1 that is corrected only after such a group has read its message
+again still counts twice. See `FrameEncoderTest.rejectsAMessageAsAWholeAgainIfItsRejectOfVersion1IsCorrected`.

@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.cli.send.AcceptedIds;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.HistoryClient;
 import io.tallystream.cluster.Json;
@@ -134,7 +135,7 @@ final class KafkaCommand implements Callable<Integer> {
                 config.spec().clusterId(),
                 clientOptions,
                 new HistoryClient(config, httpClient)::readProgress,
-                new SourceBacklogClient(config, httpClient)::sendReport));
+                new SourceBacklogClient(config, httpClient)::sendReport, new AcceptedIds(config, clientOptions.credential())::countRange));
     KafkaSource.Status status;
     try (source) {
       Runtime.getRuntime().addShutdownHook(new Thread(source::stopConsumers));

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the leader which record ids the cluster has accepted. */
 public final class AcceptedIds {
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
+
   private final NodeHttpClient httpClient;
 
   /** The one that answered last comes first. */
@@ -118,6 +120,11 @@ public final class AcceptedIds {
                         runs.getLong(3, row)))
             .toList(),
         timeout);
+  }
+
+  /** As {@link #countAccepted}, for one range. Several threads may call this method. */
+  public synchronized OptionalLong countRange(long siteId, long streamId, long firstSequence, long count) {
+    return countIds(List.of(new IdRange(siteId, streamId, firstSequence, count)), ELECTION_TIMEOUT);
   }
 
   /** As {@link #countAccepted}, for ranges of any length. */

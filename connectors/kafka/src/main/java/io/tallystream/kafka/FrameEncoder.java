@@ -44,15 +44,17 @@ final class FrameEncoder {
   private final JsonMessageReader reader;
   private final JsonMessageReader idReader;
   private final Metric undecodableMessages;
+  private final Version1Corrections corrections;
   private final Columns rows;
   private final Columns ids;
   private final int siteField;
   private final List<Frame> placeholders = new ArrayList<>();
 
-  FrameEncoder(Schema inputSchema, KafkaOptions options, Metric undecodableMessages)
+  FrameEncoder(Schema inputSchema, KafkaOptions options, Metric undecodableMessages, KafkaSource.IdCounter idCounter)
       throws IOException {
     this.inputSchema = inputSchema;
     this.options = options;
+    corrections = new Version1Corrections(idCounter);
     this.undecodableMessages = undecodableMessages;
     reader = new JsonMessageReader(inputSchema);
     idReader = new JsonMessageReader(Schema.of());
@@ -91,7 +93,7 @@ final class FrameEncoder {
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
       undecodableMessages.increment();
-      if (version1) {
+      if (version1 || corrections.isCorrected(cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset())) {
         rejectUnderOffsetId(cursor, message, describeError(message, value, invalid));
       } else {
         addInvalidMessage(cursor, message, value, invalid);

@@ -74,7 +74,13 @@ public final class KafkaSource implements AutoCloseable {
       String clusterId,
       ClientOptions clientOptions,
       Supplier<Optional<HistoryProgress>> historyReader,
-      BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender) {}
+      BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender, IdCounter idCounter) {}
+
+  /** Asks the cluster's leader, from any thread. */
+  public interface IdCounter {
+    /** Returns how many of {@code count} sequences are accepted, or nothing without an answer. */
+    OptionalLong countAcceptedIds(long siteId, long streamId, long firstSequence, long count);
+  }
 
   private final KafkaOptions options;
   private final TopicInspector inspector;
@@ -152,7 +158,7 @@ public final class KafkaSource implements AutoCloseable {
               "consumer-" + index,
               RETRY_DELAY,
               source.stopSignal,
-              () -> source.runSession(target.clientOptions(), consumerIndex, deferral)));
+              () -> source.runSession(target, consumerIndex, deferral)));
     }
     // The consumers' last commits need the history too.
     source.startThread("history", HISTORY_INTERVAL, source.closeSignal, source::contactLeader);
@@ -317,8 +323,9 @@ public final class KafkaSource implements AutoCloseable {
   }
 
   /** Closing the client drops its unacknowledged frames, which the next session reads again. */
-  private void runSession(ClientOptions clientOptions, int consumerIndex, SiteDeferral deferral)
+  private void runSession(Target target, int consumerIndex, SiteDeferral deferral)
       throws IOException, InterruptedException {
+    ClientOptions clientOptions = target.clientOptions();
     try {
       Map<String, Uuid> topicIds = readTopicIds();
       if (topicIds.isEmpty()) {
@@ -326,7 +333,7 @@ public final class KafkaSource implements AutoCloseable {
       }
       metrics.sessions.increment();
       Schema schema = Objects.requireNonNull(clientOptions.schema(), "clientOptions.schema");
-      FrameEncoder encoder = new FrameEncoder(schema, options, metrics.undecodableMessages);
+      FrameEncoder encoder = new FrameEncoder(schema, options, metrics.undecodableMessages, target.idCounter());
       PollBudget budget = new PollBudget();
       // A session bounds its unacknowledged frames without blocking.
       try (TallyClient client =

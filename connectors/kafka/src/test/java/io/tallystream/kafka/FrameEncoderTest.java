@@ -1,5 +1,8 @@
 package io.tallystream.kafka;
 
+import java.util.ArrayList;
+import java.util.OptionalLong;
+import io.tallystream.protocol.CorrectionIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +29,7 @@ class FrameEncoderTest {
   private static final Uuid TOPIC_ID = new Uuid(12, 5);
   private static final String RECORD = "{\"volume\": 1}";
 
+  private final List<CorrectionIds.CorrectionId> acceptedCorrections = new ArrayList<>();
   private FrameEncoder encoder;
   private PartitionCursor cursor = new PartitionCursor(TOPIC_ID, 2);
 
@@ -71,6 +75,16 @@ class FrameEncoderTest {
     cursor.resumeAt(
         commit, StoredPosition.parseText(StoredPosition.parseCommit(commit).formatText()));
     cursor.rewindTo(new OffsetAndMetadata(0));
+    addMessage(0, 0, formatLine(0, "1") + "END");
+    addMessage(0, 1, formatLine(5, "1") + "END");
+    assertThat(describeFrames())
+        .containsExactly("1/2 5+1 data", "9/20000000000 0+1 reject", "9/20000000000 1+1 reject");
+  }
+
+  @Test
+  void rejectsAMessageAsAWholeAgainIfItsRejectOfVersion1IsCorrected() {
+    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 0, 0));
+    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 1, 2));
     addMessage(0, 0, formatLine(0, "1") + "END");
     addMessage(0, 1, formatLine(5, "1") + "END");
     assertThat(describeFrames())
@@ -157,7 +171,13 @@ class FrameEncoderTest {
             Schema.of(Field.ofInteger("volume")),
             new KafkaOptions(
                 "", List.of(), "", 1, missingIds, compactionAllowed, Path.of(""), Map.of()),
-            new SourceMetrics().undecodableMessages);
+            new SourceMetrics().undecodableMessages,
+            (siteId, streamId, firstSequence, count) ->
+                OptionalLong.of(
+                    acceptedCorrections.stream()
+                        .filter(id -> siteId == 9 && id.streamId() == streamId)
+                        .filter(id -> id.sequence() >= firstSequence && id.sequence() - firstSequence < count)
+                        .count()));
   }
 
   private boolean addMessage(int leaderEpoch, long offset, String value) {
