@@ -34,7 +34,7 @@ PROTOCOL_VERSION = 2
 UNSUPPORTED_VERSION_CODE, PROTOCOL_ERROR_CODE = 1, 2
 MAX_MESSAGE_BYTES = 4 << 20
 FRAME_RECORDS = 1000
-WORKER_REFRESH_SECONDS = 10.0
+WORKER_REFRESH_SECONDS = 1.0
 MIN_TIMEOUT_SECONDS, INITIAL_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS = 1.0, 3.0, 30.0
 CERTIFICATE_TIME_CODES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and _HAS_EXPIRED.
 CERTIFICATE_NAME_CODES = (62, 64)  # X509_V_ERR_HOSTNAME_MISMATCH and _IP_ADDRESS_MISMATCH.
@@ -300,15 +300,15 @@ class TallyClient:
         self.tls_context = create_tls_context(credential_file) if credential_file else tls_context
         self.timeout_seconds = INITIAL_TIMEOUT_SECONDS
         self.connection: Connection | None = None
+        self.idle_connection: Connection | None = None
         self.start_stream()
         LIVE_CLIENTS.add(self)
 
     def start_stream(self) -> None:
         """Replaces everything that a process must not share with its parent."""
         # Closing a reader takes its lock, which a thread of the parent may have held.
-        if self.connection:
-            INHERITED_CONNECTIONS.append(self.connection)
-        self.connection = None
+        INHERITED_CONNECTIONS.extend(filter(None, [self.connection, self.idle_connection]))
+        self.connection = self.idle_connection = None
         self.lock = threading.Lock()
         self.stream_id = secrets.randbits(63)
         self.next_sequence = 0
@@ -366,16 +366,17 @@ class TallyClient:
         self.interrupted_send = None
 
     def refresh_workers(self) -> None:
-        """Asks one receiver for the current workers, which may all be replaced between sends."""
+        """Listens for changes of the workers, which may all be replaced between two sends."""
         if self.pending_sends or time.monotonic() - self.last_send_time < WORKER_REFRESH_SECONDS:
             return
         with contextlib.suppress(OSError, RefusedError):
             receiver = random.choice([*self.rotation.regular, *self.rotation.announced])
-            with REFRESH_LOCK, contextlib.closing(self.open_connection(receiver, 0)) as connection:
-                connection.socket.settimeout(MIN_TIMEOUT_SECONDS)
-                connection.read_answer(awaits_workers=True)
-            with self.lock:
-                self.rotation.announced = connection.workers
+            with REFRESH_LOCK:
+                connection = self.idle_connection = self.open_connection(receiver, 0)
+            with contextlib.closing(connection):
+                connection.socket.settimeout(MAX_TIMEOUT_SECONDS)
+                while connection.read_answer(awaits_workers=True)[0] == WORKER_LIST:
+                    self.rotation.announced = connection.workers
 
     def send_frame(self, records: Sequence[Mapping[str, Any]], first_sequence: int) -> None:
         header = struct.pack(
