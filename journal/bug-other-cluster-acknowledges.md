@@ -8,7 +8,7 @@ and staging billed the record. A running Kafka source sent 100 records to stagin
 The site protocol did not name the cluster, so only TLS told two clusters apart.
 
 Version 3 of the protocol adds the id to the welcome. A client with `ClientOptions.withClusterId`, which both commands set, treats a worker of
-another cluster as unreachable, and names it in its last problem. Other clients still ask for version 2.
+another cluster as unreachable, and names it in its last problem.
 
 A worker of an older release names no cluster. The client accepts it, so that new senders work with released clusters, unless a worker has already named
 the expected cluster. Each connection to such a worker costs one or two refused hellos.

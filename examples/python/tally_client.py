@@ -30,7 +30,7 @@ from typing import Any, NamedTuple
 HELLO, WELCOME, DATA_FRAME, ACKNOWLEDGEMENT, RETRY_LATER, REFUSAL = range(1, 7)
 WORKER_LIST, SITE_LIMITED, BUSY = 7, 8, 9
 INTEGER, TIMESTAMP, DATE, DIGITS, STRING = range(1, 6)
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 UNSUPPORTED_VERSION_CODE, PROTOCOL_ERROR_CODE = 1, 2
 MAX_MESSAGE_BYTES = 4 << 20
 FRAME_RECORDS = 1000
@@ -171,6 +171,7 @@ class Connection:
         self.fields: list[Field] = []
         self.commit_interval_seconds = 0.0
         self.workers: list[str] = []
+        self.cluster_id = ""  # Versions 1 and 2 name none.
         self.is_direct = False  # Whether `receiver` is the worker's own address, not a proxy's.
 
     def start_session(self, tls_context: ssl.SSLContext | None, version: int) -> None:
@@ -178,10 +179,12 @@ class Connection:
             self.socket = tls_context.wrap_socket(self.socket, server_hostname=self.host)
         self.reader = self.socket.makefile("rb")
         welcome = self.send_request(struct.pack("<B4sI", HELLO, b"TLLY", version), WELCOME)
-        *_, commit_interval_millis, field_count = read_values(welcome, "IIIII")
+        welcome_version, _, _, commit_interval_millis, field_count = read_values(welcome, "IIIII")
         self.commit_interval_seconds = commit_interval_millis / 1000
         for _ in range(field_count):
             self.fields.append(Field(read_text(welcome), *read_values(welcome, "B?qq")))
+        if welcome_version >= 3:
+            self.cluster_id = read_text(welcome)
 
     def send_request(self, content: bytes, expected_type: int) -> io.BytesIO:
         """Returns the fields of the answer of `expected_type`. An OSError asks for a resend."""
@@ -301,6 +304,7 @@ class TallyClient:
         self.timeout_seconds = INITIAL_TIMEOUT_SECONDS
         self.connection: Connection | None = None
         self.idle_connection: Connection | None = None
+        self.cluster_id = ""  # That of the configured receiver that answered last.
         self.start_stream()
         LIVE_CLIENTS.add(self)
 
@@ -429,11 +433,17 @@ class TallyClient:
         try:
             with self.apply_timeout(connection, INITIAL_TIMEOUT_SECONDS):
                 connection.start_session(self.tls_context, version)
+            if receiver in self.rotation.configured:
+                self.cluster_id = connection.cluster_id
+            elif self.cluster_id and connection.cluster_id not in ("", self.cluster_id):
+                raise ConnectionError(
+                    f"the worker has cluster_id={connection.cluster_id}, expected {self.cluster_id}"
+                )
             return connection
         except BaseException as failure:
             connection.close()
             if isinstance(failure, UnsupportedVersionError) and version > 1:
-                return self.open_connection(receiver, failure_count, version=1)
+                return self.open_connection(receiver, failure_count, version - 1)
             raise
 
     def await_acknowledgement(self, connection: Connection, content: bytes) -> None:

@@ -73,6 +73,10 @@ final class ReceiverLink {
   /** Whether a welcome has named the expected cluster, so that one without an id is another's. */
   private boolean clusterIdConfirmed;
 
+  /** That of the configured receiver that answered last, or empty. */
+  private String learnedClusterId = "";
+
+
   private boolean closed;
   private EventLoop.@Nullable Timer resumeTimer;
   private boolean rebalanceScheduled;
@@ -93,7 +97,7 @@ final class ReceiverLink {
     this.options = options;
     this.selector = selector;
     this.listener = listener;
-    helloVersion = getPreferredVersion();
+    helloVersion = SiteMessage.LATEST_VERSION;
     eventLoop = environment.getEventLoop();
     frames = new PendingFrames(eventLoop, this::transmitFrames);
     timeout = new AdaptiveTimeout(options.minTimeoutMillis());
@@ -134,19 +138,20 @@ final class ReceiverLink {
     cancelResume();
   }
 
-  private int getPreferredVersion() {
-    return options.clusterId() == null
-        ? SiteMessage.WORKER_LIST_VERSION
-        : SiteMessage.LATEST_VERSION;
-  }
-
-  /** Returns whether the sender of {@code welcome} may receive frames. */
-  private boolean checkClusterId(Welcome welcome) {
+  /** Returns whether {@code receiver}, which sent {@code welcome}, may receive frames. */
+  private boolean checkClusterId(Endpoint receiver, Welcome welcome) {
+    if (options.clusterId() == null) {
+      // Another cluster may have taken over an address that the client has only learned.
+      if (options.receivers().contains(receiver)) {
+        learnedClusterId = welcome.clusterId();
+      }
+      return learnedClusterId.isEmpty()
+          || welcome.clusterId().isEmpty()
+          || welcome.clusterId().equals(learnedClusterId);
+    }
     boolean matches = welcome.clusterId().equals(options.clusterId());
     clusterIdConfirmed |= matches;
-    return matches
-        || options.clusterId() == null
-        || (welcome.clusterId().isEmpty() && !clusterIdConfirmed);
+    return matches || (welcome.clusterId().isEmpty() && !clusterIdConfirmed);
   }
 
   private ReceiverConnection openConnection(Endpoint receiver) {
@@ -264,7 +269,7 @@ final class ReceiverLink {
     closeConnections();
     if (options.clusterId() != null) {
       // In an older version, the next receiver would not name its cluster.
-      helloVersion = getPreferredVersion();
+      helloVersion = SiteMessage.LATEST_VERSION;
     }
     retriedSinceAcknowledgement = false;
     long delayMillis =
@@ -506,7 +511,7 @@ final class ReceiverLink {
         handleBusy(source, busy);
         return;
       }
-      if (answer instanceof Welcome welcome && !checkClusterId(welcome)) {
+      if (answer instanceof Welcome welcome && !checkClusterId(source.getReceiver(), welcome)) {
         source.close();
         handleDisconnect(
             source,
@@ -515,7 +520,7 @@ final class ReceiverLink {
                     welcome.clusterId().isEmpty()
                         ? "unknown (an older release)"
                         : welcome.clusterId(),
-                    options.clusterId()));
+Objects.requireNonNullElse(options.clusterId(), learnedClusterId)));
         return;
       }
       if (source == fallback || source == slowHello) {
@@ -555,7 +560,7 @@ final class ReceiverLink {
         long elapsedMillis = eventLoop.getMonotonicMillis() - lastProgressMillis;
         if (source.isWelcomed()) {
           // The worker may come back upgraded.
-          helloVersion = getPreferredVersion();
+          helloVersion = SiteMessage.LATEST_VERSION;
         } else if (elapsedMillis >= options.minTimeoutMillis()) {
           // A refused connection fails at once, and one to a host that is off only after a time.
           selector.recordSilence();

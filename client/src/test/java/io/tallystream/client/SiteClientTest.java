@@ -336,6 +336,22 @@ class SiteClientTest {
   }
 
   @Test
+  void sendsNothingToAnotherClusterAtALearnedAddress() {
+    receivers.forEach(receiver -> receiver.workers = endpoints);
+    SiteClient client = createClient(0, options -> ClientOptions.forReceivers(endpoints.subList(0, 1)));
+    sendEverySecond(List.of(client), 1);
+
+    hosts.get(0).cutPower();
+    receivers.forEach(receiver -> receiver.clusterId = "staging");
+    sendEverySecond(List.of(client), 30);
+    assertThat(countFrames()).containsExactly(1, 0, 0);
+
+    receivers.get(1).clusterId = "billing";
+    simulator.runFor(120_000);
+    assertThat(countFrames()).containsExactly(1, 30, 0);
+  }
+
+  @Test
   void acceptsAWorkerWithoutClusterIdOnlyUntilOneHasNamedTheCluster() {
     receivers.get(1).maxVersion = 1;
     receivers.get(2).maxVersion = 2;
