@@ -18,3 +18,6 @@ A leader of an older release makes no such statement, and gets the earlier rule.
 An independent, model-run test of the fix found that `--until-caught-up` never ended in an idle cluster with one worker down and another restarted: the leader
 could not make that statement, and planned no batch. It now plans empty batches while that lasts and a source reports a backlog of over 15 s. Trusting the
 restarted worker would have made the statement false after a lost disk. See `UnreportedInputTest.plansABatchForAWaitingSourceAfterRestartBesideStoppedWorker`.
+
+The same test suspected that a group whose offsets had expired or were deleted passed the operator's offset too, and it did. The source now takes that offset from its
+state directory. See `OffsetAuditorTest.returnsToTheOperatorsOffsetAfterTheCommitHasExpired`.

@@ -152,7 +152,11 @@ final class OffsetAuditor {
     if (last == null) {
       file.putPosition(partition, cursor.toStoredPosition(owner, HistoryCheckpoints.EMPTY));
     }
-    if (commit == null || (stored != null && last == null)) {
+    if (commit == null && last != null && last.startOffset() > 0 && options.missingIds() == MissingIds.OFFSET) {
+      // The offset has expired or was deleted. Earlier messages may be copies of billed ones.
+      cursor.resetTo(last.startOffset(), last);
+      return new Start(cursor, HistoryCheckpoints.EMPTY, true, "");
+    } else if (commit == null || (stored != null && last == null)) {
       return new Start(cursor, HistoryCheckpoints.EMPTY, commit != null, "");
     } else if (last != null && !reset) {
       file.putPosition(partition, last.withOwner(owner));

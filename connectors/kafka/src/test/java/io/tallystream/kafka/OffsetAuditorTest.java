@@ -77,6 +77,13 @@ class OffsetAuditorTest {
   }
 
   @Test
+  void returnsToTheOperatorsOffsetAfterTheCommitHasExpired() {
+    saveCommit(new OffsetAndMetadata(110, createCommit(OWNER, TOPIC_ID, 110).metadata() + " start=100 v1=0"));
+    OffsetAuditor.Start start = createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, null);
+    assertThat(start.cursor().getOffset()).isEqualTo(100);
+  }
+
+  @Test
   void refusesARenamedMirrorAndAFailbackUntilAnOperatorSetsTheOffsets() {
     saveCommit(addBatch(createCommit(new Owner("cluster", "origin"), OLD_TOPIC_ID, 200), 20));
     OffsetAuditor auditor = createAuditor(MissingIds.OFFSET);
