@@ -18,6 +18,7 @@ public final class SourceBacklogs {
   private static final long REPORT_TIMEOUT_MILLIS = 15_000;
 
   private static final int MAX_SOURCE_COUNT = 4096;
+  private static final int MAX_LOGGED_SOURCE_COUNT = 64;
   private static final int PROPOSALS_PER_DELAY = 64;
 
   /** All that reached a source before {@code deliveredUntilMillis} is acknowledged. */
@@ -66,6 +67,7 @@ public final class SourceBacklogs {
     return reportsBySource.entrySet().stream()
         .filter(source -> source.getValue().hasLongBacklog)
         .map(Map.Entry::getKey)
+        .limit(MAX_LOGGED_SOURCE_COUNT)
         .toList();
   }
 
