@@ -9,3 +9,5 @@ The first fix never let a stream's sort key fall. An independent, model-run chec
 `EventTimeSorterTest` shows it.
 
 Of 3 million rows in random order, 1,717,628 were therefore late. `send` now reports its unsent rows to the leader, [as the Kafka source does](bug-kafka-backlog-late-records.md). The report dates from the first chunk that is ahead of an unsent row, so a sorted file still closes its windows as it goes, 2 s later. It costs two requests to each coordinator, and the open windows of an unordered file. Rows can still be late if the send takes longer than `watermark_max_lag` or reaches no leader. See `ExampleJobsIT.sendMakesNoRowOfAnUnorderedFileLate` and `WatermarkHoldTest`.
+
+With that alone, 54,949 of 2 million rows that an independent, model-run test had ordered by user were still late: the final report released the watermark for the very batch that held the last rows. A finished source now counts for one more allocation. See `SourceBacklogsTest.releasesAWatermarkOnceEverySourceHasDeliveredWhatWaitedAtItsTime`.

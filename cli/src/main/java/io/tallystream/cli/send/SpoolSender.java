@@ -50,8 +50,9 @@ final class SpoolSender implements AutoCloseable {
    * @param backlogClient for a job with windows, whose records are also sent in order of event time
    */
   List<Run> sendRecords(@Nullable SourceBacklogClient backlogClient) throws IOException, InterruptedException {
-    if (backlogClient == null) {
-      return sendChunks(null);
+    // The rows of a small file arrive together.
+    if (backlogClient == null || (spool.getRecordCount() <= SpoolWriter.MAX_RUN_LENGTH && spool.getChunkCount() <= 1)) {
+      return sendChunks(backlogClient != null, null);
     }
     // A repeated send replaces the report of one that was interrupted.
     UUID sourceId = new UUID(spool.getRecordCount(), spool.getContentHash());
@@ -59,13 +60,13 @@ final class SpoolSender implements AutoCloseable {
         new WatermarkHold(
             ageMillis -> backlogClient.sendReport(sourceId, ageMillis),
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))) {
-      List<Run> lastRuns = sendChunks(hold);
+      List<Run> lastRuns = sendChunks(true, hold);
       hold.reportFinished();
       return lastRuns;
     }
   }
 
-  private List<Run> sendChunks(@Nullable WatermarkHold hold) throws IOException, InterruptedException {
+  private List<Run> sendChunks(boolean holdsWatermark, @Nullable WatermarkHold hold) throws IOException, InterruptedException {
     List<Run> lastRuns = List.of();
     // Wide records have smaller chunks, and a bucket may reach twice its intended size.
     int bucketRowCount =
@@ -92,13 +93,13 @@ final class SpoolSender implements AutoCloseable {
       try (IdSorter sorter = new IdSorter(spool, bucketRowCount)) {
         sorter.distributeRecords();
         while (sorter.hasNextChunk()) {
-          lastRuns = sendChunk(sorter.readChunk(), hold != null);
+          lastRuns = sendChunk(sorter.readChunk(), holdsWatermark);
         }
       }
     } else {
 holdWholeFile(hold);
       while (spool.hasNextChunk()) {
-        lastRuns = sendChunk(spool.readChunk(), hold != null);
+        lastRuns = sendChunk(spool.readChunk(), holdsWatermark);
       }
     }
     awaitAcknowledgements(0);

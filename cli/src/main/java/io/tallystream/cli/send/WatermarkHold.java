@@ -27,6 +27,7 @@ final class WatermarkHold implements AutoCloseable {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final Deque<SentChunk> chunks = new ArrayDeque<>();
   private volatile long backlogStartMillis;
+  private long previousStartMillis = Long.MAX_VALUE;
   private boolean finished;
 
   /** {@code sender} takes the age of the backlog, or nothing once the file is acknowledged. */
@@ -57,7 +58,9 @@ final class WatermarkHold implements AutoCloseable {
 
   synchronized void reportBacklog() {
     if (!finished) {
-      long startMillis = backlogStartMillis;
+      // One report's delay keeps the last acknowledgements from counting as concurrent with it.
+      long startMillis = Math.min(previousStartMillis, backlogStartMillis);
+      previousStartMillis = backlogStartMillis;
       sender.apply(OptionalLong.of(clockMillis.getAsLong() - startMillis + MAX_LATENCY_MILLIS)).join();
     }
   }

@@ -26,6 +26,7 @@ class WatermarkHoldTest {
       clockMillis.set(1_300);
       hold.startChunk(60, 90);
       hold.reportBacklog();
+      hold.reportBacklog();
       assertThat(lastReport.get()).hasValue(300 + WatermarkHold.MAX_LATENCY_MILLIS);
 
       hold.reportFinished();

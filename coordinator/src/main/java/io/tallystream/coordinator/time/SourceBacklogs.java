@@ -22,7 +22,7 @@ public final class SourceBacklogs {
   private static final int PROPOSALS_PER_DELAY = 64;
 
   /** All that reached a source before {@code deliveredUntilMillis} is acknowledged. */
-  private record Report(long timeMillis, long deliveredUntilMillis, boolean hasLongBacklog) {}
+  private record Report(long timeMillis, long deliveredUntilMillis, boolean hasLongBacklog, boolean finished) {}
 
   private record Proposal(long timeMillis, long watermarkMillis) {}
 
@@ -30,6 +30,7 @@ public final class SourceBacklogs {
   private final boolean inherited;
   private final Map<String, Report> reportsBySource = new TreeMap<>();
   private final Deque<Proposal> proposals = new ArrayDeque<>();
+  private long previousAllocationMillis = Long.MIN_VALUE;
   private OptionalLong releasedMillis = OptionalLong.empty();
 
   /** As of the previous allocation, whose input {@link InputProgress} awaits. */
@@ -48,18 +49,23 @@ public final class SourceBacklogs {
    *     finished
    */
   public boolean recordReport(String sourceId, OptionalLong backlogAgeMillis, long nowMillis) {
-    reportsBySource.remove(sourceId);
+    Report previous = reportsBySource.remove(sourceId);
+    if (previous != null && backlogAgeMillis.isEmpty()) {
+      // Its last records are acknowledged, but only a later allocation awaits their plan.
+      reportsBySource.put(sourceId, new Report(nowMillis, previous.deliveredUntilMillis, false, true));
+      return true;
+    }
     if (reportsBySource.size() == MAX_SOURCE_COUNT) {
       return false;
     }
     backlogAgeMillis.ifPresent(
-        age -> reportsBySource.put(sourceId, new Report(nowMillis, nowMillis - age, age > REPORT_TIMEOUT_MILLIS)));
+        age -> reportsBySource.put(sourceId, new Report(nowMillis, nowMillis - age, age > REPORT_TIMEOUT_MILLIS, false)));
     return true;
   }
 
   /** Takes the previous leader's {@link #listBacklogSourceIds}. */
   public void inheritBacklogs(List<String> sourceIds) {
-    sourceIds.forEach(id -> reportsBySource.put(id, new Report(startMillis, Long.MIN_VALUE, true)));
+    sourceIds.forEach(id -> reportsBySource.put(id, new Report(startMillis, Long.MIN_VALUE, true, false)));
   }
 
   /** Returns the sources that are awaited even while they are silent: their records still wait. */
@@ -86,6 +92,10 @@ public final class SourceBacklogs {
       OptionalLong proposedMillis, BatchTimes times, long nowMillis) {
     long timeoutMillis = Math.max(REPORT_TIMEOUT_MILLIS, times.getIdleTimeoutMillis());
     reportsBySource.values().removeIf(report -> nowMillis - report.timeMillis >= Math.max(timeoutMillis, report.hasLongBacklog ? times.getMaxLagMillis() : 0));
+    reportsBySource
+        .values()
+        .removeIf(report -> report.finished && report.timeMillis + InputProgress.CONCURRENCY_MILLIS <= previousAllocationMillis);
+    previousAllocationMillis = nowMillis;
     if (proposedMillis.isEmpty() || !hasSources(nowMillis)) {
       clearWatermarks();
       return proposedMillis;

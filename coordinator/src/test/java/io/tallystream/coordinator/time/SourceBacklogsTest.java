@@ -25,7 +25,9 @@ class SourceBacklogsTest {
 
     backlogs.recordReport("slow", OptionalLong.empty(), 4_500);
     backlogs.recordReport("fast", OptionalLong.empty(), 4_500);
-    assertThat(proposeWatermark(5_000)).hasValue(5_000);
+    // This allocation may hold their last records.
+    assertThat(proposeWatermark(5_000)).hasValue(1_000);
+    assertThat(proposeWatermark(6_000)).hasValue(6_000);
   }
 
   @Test
