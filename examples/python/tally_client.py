@@ -252,6 +252,7 @@ class ReceiverRotation:
         self.configured = list(receivers)
         self.regular = list(receivers)
         self.announced: list[str] = []
+        self.announced_while_idle: list[str] = []  # May be later than the send connection's list.
         self.untried = list(receivers)
         self.silent: set[str] = set()
         self.next_receiver = receivers[0]
@@ -262,6 +263,9 @@ class ReceiverRotation:
         if connection.workers and connection.is_direct:
             known = dict.fromkeys([*self.configured, *self.regular, connection.receiver])
             self.regular = [name for name in known if name in self.announced] or self.announced
+
+    def get_known_receivers(self) -> set[str]:
+        return {*self.configured, *self.announced, *self.announced_while_idle}
 
     def select_next(self, failure_count: int) -> str:
         receiver, self.next_receiver = self.next_receiver or self.draw_untried(failure_count), ""
@@ -275,7 +279,7 @@ class ReceiverRotation:
     def draw_untried(self, failure_count: int) -> str:
         if not self.untried:
             self.untried = list(self.regular)
-            reserve = sorted({*self.announced, *self.configured} - {*self.regular})
+            reserve = sorted(self.get_known_receivers() - {*self.regular})
             # A firewall may hide these, so one failure of a load balancer does not lead to them.
             if reserve and failure_count > len(self.regular):
                 return random.choice(reserve)
@@ -374,13 +378,13 @@ class TallyClient:
         if self.pending_sends or time.monotonic() - self.last_send_time < WORKER_REFRESH_SECONDS:
             return
         with contextlib.suppress(OSError, RefusedError):
-            receiver = random.choice([*self.rotation.regular, *self.rotation.announced])
+            receiver = random.choice(sorted(self.rotation.get_known_receivers()))
             with REFRESH_LOCK:
                 connection = self.idle_connection = self.open_connection(receiver, 0)
             with contextlib.closing(connection):
                 connection.socket.settimeout(MAX_TIMEOUT_SECONDS)
                 while connection.read_answer(awaits_workers=True)[0] == WORKER_LIST:
-                    self.rotation.announced = connection.workers
+                    self.rotation.announced_while_idle = connection.workers
 
     def send_frame(self, records: Sequence[Mapping[str, Any]], first_sequence: int) -> None:
         header = struct.pack(

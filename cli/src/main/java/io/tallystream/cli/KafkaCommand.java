@@ -135,7 +135,8 @@ final class KafkaCommand implements Callable<Integer> {
                 config.spec().clusterId(),
                 clientOptions,
                 new HistoryClient(config, httpClient)::readProgress,
-                new SourceBacklogClient(config, httpClient)::sendReport, new AcceptedIds(config, clientOptions.credential())::countRange));
+                new SourceBacklogClient(config, httpClient)::sendReport,
+                new AcceptedIds(config, clientOptions.credential())::countRange));
     KafkaSource.Status status;
     try (source) {
       Runtime.getRuntime().addShutdownHook(new Thread(source::stopConsumers));

@@ -1,10 +1,10 @@
 package io.tallystream.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,7 +83,9 @@ class ExampleJobsIT {
           waitUpToTimeout()
               .until(
                   () -> Json.parseJson(cluster.getPath("ledger-0", "/v1/audit/totals").body()),
-                  totals -> totals.path("billed").asLong() + totals.path("rejected").asLong() >= rowCount);
+                  totals ->
+                      totals.path("billed").asLong() + totals.path("rejected").asLong()
+                          >= rowCount);
       assertThat(counts.path("billed").asLong()).isEqualTo(rowCount);
     }
   }

@@ -76,7 +76,7 @@ class PythonClientIT {
       import tally_client as tally
       tally.WORKER_REFRESH_SECONDS = 0.01
       first, second = (socket.create_server(("127.0.0.1", 0)) for _ in range(2))
-      sequences = []
+      sequences, successor_named = [], threading.Event()
       def encode_address(server):
           return struct.pack("<I9sI", 9, b"127.0.0.1", server.getsockname()[1])
       def answer(peer, message):
@@ -86,8 +86,11 @@ class PythonClientIT {
               request = peer.recv(struct.unpack("<I", prefix)[0], socket.MSG_WAITALL)
               if request[0] == tally.HELLO:
                   answer(peer, struct.pack("<B5I", tally.WELCOME, 2, 9, 99, 0, 0))
+                  worker = second if sequences else first
                   answer(peer, bytes([tally.WORKER_LIST]) + encode_address(server)
-                         + struct.pack("<I", 1) + encode_address(second if sequences else first))
+                         + struct.pack("<I", 1) + encode_address(worker))
+                  if worker is second:
+                      successor_named.set()
                   continue
               sequences.append(struct.unpack_from("<Q", request, 25)[0])
               if len(sequences) == 2:
@@ -149,8 +152,10 @@ class PythonClientIT {
     String program =
         IDLE_PROGRAM
             + """
-            while client.rotation.announced != [f"127.0.0.1:{second.getsockname()[1]}"]:
-                time.sleep(0.01)
+            successor_named.wait()
+            first.shutdown(socket.SHUT_RDWR)
+            sequences.append(None)  # Only the second frame is interrupted.
+            client.send_records(records)
             print("found")
             """;
     assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())

@@ -76,7 +76,6 @@ final class ReceiverLink {
   /** That of the configured receiver that answered last, or empty. */
   private String learnedClusterId = "";
 
-
   private boolean closed;
   private EventLoop.@Nullable Timer resumeTimer;
   private boolean rebalanceScheduled;
@@ -520,7 +519,7 @@ final class ReceiverLink {
                     welcome.clusterId().isEmpty()
                         ? "unknown (an older release)"
                         : welcome.clusterId(),
-Objects.requireNonNullElse(options.clusterId(), learnedClusterId)));
+                    Objects.requireNonNullElse(options.clusterId(), learnedClusterId)));
         return;
       }
       if (source == fallback || source == slowHello) {

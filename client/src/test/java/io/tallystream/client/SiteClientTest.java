@@ -338,7 +338,8 @@ class SiteClientTest {
   @Test
   void sendsNothingToAnotherClusterAtALearnedAddress() {
     receivers.forEach(receiver -> receiver.workers = endpoints);
-    SiteClient client = createClient(0, options -> ClientOptions.forReceivers(endpoints.subList(0, 1)));
+    SiteClient client =
+        createClient(0, options -> ClientOptions.forReceivers(endpoints.subList(0, 1)));
     sendEverySecond(List.of(client), 1);
 
     hosts.get(0).cutPower();

@@ -1,12 +1,12 @@
 package io.tallystream.formats;
 
-import java.util.Map;
 import io.tallystream.api.data.Columns;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -117,7 +117,8 @@ public final class ContentHash {
   private void sampleRow(long rowHash) {
     if (firstIndexesByRowHash.size() < MAX_SAMPLE_SIZE) {
       firstIndexesByRowHash.putIfAbsent(rowHash, rowCount);
-    } else if (rowHash < firstIndexesByRowHash.lastKey() && firstIndexesByRowHash.putIfAbsent(rowHash, rowCount) == null) {
+    } else if (rowHash < firstIndexesByRowHash.lastKey()
+        && firstIndexesByRowHash.putIfAbsent(rowHash, rowCount) == null) {
       firstIndexesByRowHash.pollLastEntry();
     }
   }

@@ -1,6 +1,5 @@
 package io.tallystream.simulation;
 
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.Coordinator;
@@ -13,6 +12,7 @@ import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Input that the leader cannot see: it is on unreachable workers, or waits at the sites. */
 class UnreportedInputTest extends ScenarioTestBase {

@@ -123,7 +123,8 @@ public final class AcceptedIds {
   }
 
   /** As {@link #countAccepted}, for one range. Several threads may call this method. */
-  public synchronized OptionalLong countRange(long siteId, long streamId, long firstSequence, long count) {
+  public synchronized OptionalLong countRange(
+      long siteId, long streamId, long firstSequence, long count) {
     return countIds(List.of(new IdRange(siteId, streamId, firstSequence, count)), ELECTION_TIMEOUT);
   }
 

@@ -1,9 +1,6 @@
 package io.tallystream.cli.send;
 
-import java.util.Collections;
-import java.util.LongSummaryStatistics;
 import io.tallystream.api.data.Columns;
-import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,8 +8,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -79,7 +77,8 @@ final class EventTimeSorter implements Closeable {
   }
 
   LongSummaryStatistics summarizeTimes(Chunk chunk) {
-    return Arrays.stream(chunk.records().getColumn(timeField), 0, chunk.records().getRowCount()).summaryStatistics();
+    return Arrays.stream(chunk.records().getColumn(timeField), 0, chunk.records().getRowCount())
+        .summaryStatistics();
   }
 
   /** Returns the next bucket, or a part of one that is too large, grouped by stream. */
@@ -252,5 +251,4 @@ final class EventTimeSorter implements Closeable {
   private static int findBucket(long[] boundaries, long key) {
     return Math.abs(Arrays.binarySearch(boundaries, key) + 1);
   }
-
 }

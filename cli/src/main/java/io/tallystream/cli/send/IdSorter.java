@@ -45,7 +45,8 @@ final class IdSorter implements Closeable {
       for (Run run : chunk.runs()) {
         for (int index = 0; index < run.rowCount(); index++) {
           Run row = selectRow(run, index);
-          int bucket = Math.abs(Collections.binarySearch(boundaries, row, ChunkBuckets.ID_ORDER) + 1);
+          int bucket =
+              Math.abs(Collections.binarySearch(boundaries, row, ChunkBuckets.ID_ORDER) + 1);
           runsByBucket.computeIfAbsent(bucket, absent -> new ArrayList<>()).add(row);
         }
       }
@@ -107,6 +108,7 @@ final class IdSorter implements Closeable {
   }
 
   private static Run selectRow(Run run, int index) {
-    return new Run(run.siteId(), run.streamId(), run.firstSequence() + index, run.firstRow() + index, 1);
+    return new Run(
+        run.siteId(), run.streamId(), run.firstSequence() + index, run.firstRow() + index, 1);
   }
 }

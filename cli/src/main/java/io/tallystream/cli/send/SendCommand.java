@@ -1,8 +1,5 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.cluster.job.SourceBacklogClient;
-import io.tallystream.cluster.NodeHttpClient;
-import io.tallystream.runtime.Principal;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
@@ -16,14 +13,17 @@ import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.ClusterRecovery;
 import io.tallystream.cluster.EarlierInput;
 import io.tallystream.cluster.Json;
+import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.Polling;
 import io.tallystream.cluster.RecordExporter;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
+import io.tallystream.cluster.job.SourceBacklogClient;
 import io.tallystream.formats.ContentHash;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Lines;
+import io.tallystream.runtime.Principal;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -250,10 +250,12 @@ public final class SendCommand implements Callable<Integer> {
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
       spool.startReading(ids);
       SourceBacklogClient backlogClient =
-          new SourceBacklogClient(config, new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential()));
+          new SourceBacklogClient(
+              config, new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential()));
       // The wait lets a send that follows at once count these records as duplicates.
       acceptedIds.waitUntilAccepted(
-          sender.sendRecords(pipeline.window().isPresent() ? backlogClient : null), MAX_PLANNING_WAIT);
+          sender.sendRecords(pipeline.window().isPresent() ? backlogClient : null),
+          MAX_PLANNING_WAIT);
       return duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny();
     }
   }

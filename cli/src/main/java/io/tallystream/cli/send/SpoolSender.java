@@ -1,13 +1,11 @@
 package io.tallystream.cli.send;
 
-import java.util.UUID;
-import io.tallystream.cluster.job.SourceBacklogClient;
-import org.jspecify.annotations.Nullable;
 import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.client.Frame;
 import io.tallystream.client.TallyClient;
 import io.tallystream.cluster.ClusterException;
+import io.tallystream.cluster.job.SourceBacklogClient;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import java.io.IOException;
@@ -16,10 +14,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a spool with at most two chunks in flight, and waits for every acknowledgement. */
 final class SpoolSender implements AutoCloseable {
@@ -49,9 +49,11 @@ final class SpoolSender implements AutoCloseable {
    *
    * @param backlogClient for a job with windows, whose records are also sent in order of event time
    */
-  List<Run> sendRecords(@Nullable SourceBacklogClient backlogClient) throws IOException, InterruptedException {
+  List<Run> sendRecords(@Nullable SourceBacklogClient backlogClient)
+      throws IOException, InterruptedException {
     // The rows of a small file arrive together.
-    if (backlogClient == null || (spool.getRecordCount() <= SpoolWriter.MAX_RUN_LENGTH && spool.getChunkCount() <= 1)) {
+    if (backlogClient == null
+        || (spool.getRecordCount() <= SpoolWriter.MAX_RUN_LENGTH && spool.getChunkCount() <= 1)) {
       return sendChunks(backlogClient != null, null);
     }
     // A repeated send replaces the report of one that was interrupted.
@@ -66,7 +68,8 @@ final class SpoolSender implements AutoCloseable {
     }
   }
 
-  private List<Run> sendChunks(boolean holdsWatermark, @Nullable WatermarkHold hold) throws IOException, InterruptedException {
+  private List<Run> sendChunks(boolean holdsWatermark, @Nullable WatermarkHold hold)
+      throws IOException, InterruptedException {
     List<Run> lastRuns = List.of();
     // Wide records have smaller chunks, and a bucket may reach twice its intended size.
     int bucketRowCount =
@@ -97,7 +100,7 @@ final class SpoolSender implements AutoCloseable {
         }
       }
     } else {
-holdWholeFile(hold);
+      holdWholeFile(hold);
       while (spool.hasNextChunk()) {
         lastRuns = sendChunk(spool.readChunk(), holdsWatermark);
       }

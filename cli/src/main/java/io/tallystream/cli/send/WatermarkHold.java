@@ -52,7 +52,10 @@ final class WatermarkHold implements AutoCloseable {
       reportBacklog();
       var unused =
           timer.scheduleWithFixedDelay(
-              this::reportBacklog, REPORT_INTERVAL_MILLIS, REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+              this::reportBacklog,
+              REPORT_INTERVAL_MILLIS,
+              REPORT_INTERVAL_MILLIS,
+              TimeUnit.MILLISECONDS);
     }
   }
 
@@ -61,7 +64,9 @@ final class WatermarkHold implements AutoCloseable {
       // One report's delay keeps the last acknowledgements from counting as concurrent with it.
       long startMillis = Math.min(previousStartMillis, backlogStartMillis);
       previousStartMillis = backlogStartMillis;
-      sender.apply(OptionalLong.of(clockMillis.getAsLong() - startMillis + MAX_LATENCY_MILLIS)).join();
+      sender
+          .apply(OptionalLong.of(clockMillis.getAsLong() - startMillis + MAX_LATENCY_MILLIS))
+          .join();
     }
   }
 

@@ -51,7 +51,10 @@ class IdSorterTest {
         runCount += chunk.runs().size();
         for (Run run : chunk.runs()) {
           for (int index = 0; index < run.rowCount(); index++) {
-            sorted.add(new Row(run.firstSequence() + index, chunk.records().getString(0, run.firstRow() + index)));
+            sorted.add(
+                new Row(
+                    run.firstSequence() + index,
+                    chunk.records().getString(0, run.firstRow() + index)));
           }
         }
       }

@@ -14,7 +14,9 @@ class WatermarkHoldTest {
     AtomicLong clockMillis = new AtomicLong();
     AtomicReference<OptionalLong> lastReport = new AtomicReference<>();
     try (WatermarkHold hold =
-        new WatermarkHold(age -> CompletableFuture.completedFuture(lastReport.getAndSet(age)), clockMillis::get)) {
+        new WatermarkHold(
+            age -> CompletableFuture.completedFuture(lastReport.getAndSet(age)),
+            clockMillis::get)) {
       hold.startChunk(0, 50);
       assertThat(lastReport.get()).hasValue(WatermarkHold.MAX_LATENCY_MILLIS);
 

@@ -50,7 +50,11 @@ final class FrameEncoder {
   private final int siteField;
   private final List<Frame> placeholders = new ArrayList<>();
 
-  FrameEncoder(Schema inputSchema, KafkaOptions options, Metric undecodableMessages, KafkaSource.IdCounter idCounter)
+  FrameEncoder(
+      Schema inputSchema,
+      KafkaOptions options,
+      Metric undecodableMessages,
+      KafkaSource.IdCounter idCounter)
       throws IOException {
     this.inputSchema = inputSchema;
     this.options = options;
@@ -93,7 +97,9 @@ final class FrameEncoder {
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
       undecodableMessages.increment();
-      if (version1 || corrections.isCorrected(cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset())) {
+      if (version1
+          || corrections.isCorrected(
+              cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset())) {
         rejectUnderOffsetId(cursor, message, describeError(message, value, invalid));
       } else {
         addInvalidMessage(cursor, message, value, invalid);

@@ -74,7 +74,8 @@ public final class KafkaSource implements AutoCloseable {
       String clusterId,
       ClientOptions clientOptions,
       Supplier<Optional<HistoryProgress>> historyReader,
-      BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender, IdCounter idCounter) {}
+      BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender,
+      IdCounter idCounter) {}
 
   /** Asks the cluster's leader, from any thread. */
   public interface IdCounter {
@@ -333,7 +334,8 @@ public final class KafkaSource implements AutoCloseable {
       }
       metrics.sessions.increment();
       Schema schema = Objects.requireNonNull(clientOptions.schema(), "clientOptions.schema");
-      FrameEncoder encoder = new FrameEncoder(schema, options, metrics.undecodableMessages, target.idCounter());
+      FrameEncoder encoder =
+          new FrameEncoder(schema, options, metrics.undecodableMessages, target.idCounter());
       PollBudget budget = new PollBudget();
       // A session bounds its unacknowledged frames without blocking.
       try (TallyClient client =

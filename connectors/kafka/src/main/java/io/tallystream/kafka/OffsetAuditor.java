@@ -152,7 +152,10 @@ final class OffsetAuditor {
     if (last == null) {
       file.putPosition(partition, cursor.toStoredPosition(owner, HistoryCheckpoints.EMPTY));
     }
-    if (commit == null && last != null && last.startOffset() > 0 && options.missingIds() == MissingIds.OFFSET) {
+    if (commit == null
+        && last != null
+        && last.startOffset() > 0
+        && options.missingIds() == MissingIds.OFFSET) {
       // The offset has expired or was deleted. Earlier messages may be copies of billed ones.
       cursor.resetTo(last.startOffset(), last);
       return new Start(cursor, HistoryCheckpoints.EMPTY, true, "");

@@ -35,7 +35,9 @@ final class Version1Corrections {
     return counter
             .countAcceptedIds(siteId, streamId, firstSequence, count)
             .orElseThrow(
-                () -> new TimeoutException("no leader answered whether an invalid message has been corrected"))
+                () ->
+                    new TimeoutException(
+                        "no leader answered whether an invalid message has been corrected"))
         > 0;
   }
 }

@@ -1,8 +1,5 @@
 package io.tallystream.kafka;
 
-import java.util.ArrayList;
-import java.util.OptionalLong;
-import io.tallystream.protocol.CorrectionIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,12 +7,15 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.Frame;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.site.Placeholder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -176,7 +176,10 @@ class FrameEncoderTest {
                 OptionalLong.of(
                     acceptedCorrections.stream()
                         .filter(id -> siteId == 9 && id.streamId() == streamId)
-                        .filter(id -> id.sequence() >= firstSequence && id.sequence() - firstSequence < count)
+                        .filter(
+                            id ->
+                                id.sequence() >= firstSequence
+                                    && id.sequence() - firstSequence < count)
                         .count()));
   }
 

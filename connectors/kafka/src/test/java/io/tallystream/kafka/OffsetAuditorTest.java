@@ -78,8 +78,11 @@ class OffsetAuditorTest {
 
   @Test
   void returnsToTheOperatorsOffsetAfterTheCommitHasExpired() {
-    saveCommit(new OffsetAndMetadata(110, createCommit(OWNER, TOPIC_ID, 110).metadata() + " start=100 v1=0"));
-    OffsetAuditor.Start start = createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, null);
+    saveCommit(
+        new OffsetAndMetadata(
+            110, createCommit(OWNER, TOPIC_ID, 110).metadata() + " start=100 v1=0"));
+    OffsetAuditor.Start start =
+        createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, null);
     assertThat(start.cursor().getOffset()).isEqualTo(100);
   }
 

@@ -108,7 +108,8 @@ final class LedgerSchema {
    * while it waits for a table, and the server would resolve that deadlock against the upgrade.
    */
   private static void lockForUpgrade(Session session, String tables) throws SQLException {
-    for (String view : List.of("manifest_runs", "manifests", "rejects", "changes", "totals", "status")) {
+    for (String view :
+        List.of("manifest_runs", "manifests", "rejects", "changes", "totals", "status")) {
       // This changes nothing. LOCK would also lock the view's tables.
       session.executeScript("ALTER VIEW IF EXISTS " + view + " RESET (check_option)");
     }

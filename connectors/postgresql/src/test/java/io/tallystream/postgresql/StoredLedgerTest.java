@@ -125,8 +125,10 @@ class StoredLedgerTest {
     // This reader behaves like one whose only deadlock check has passed.
     FutureTask<Long> read =
         new FutureTask<>(
-            () -> runSql(database,
-                "SET deadlock_timeout = '1h'; SET tallystream.allow_unconfirmed = on; SELECT visible_batch FROM status"));
+            () ->
+                runSql(
+                    database,
+                    "SET deadlock_timeout = '1h'; SET tallystream.allow_unconfirmed = on; SELECT visible_batch FROM status"));
     try (Connection blocker = database.openConnection()) {
       blocker.setAutoCommit(false);
       new Session(blocker).executeScript("ALTER FUNCTION decode_timestamp COST 101");

@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.time;
 
-import java.util.List;
 import io.tallystream.protocol.proto.BatchTimes;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -22,7 +22,8 @@ public final class SourceBacklogs {
   private static final int PROPOSALS_PER_DELAY = 64;
 
   /** All that reached a source before {@code deliveredUntilMillis} is acknowledged. */
-  private record Report(long timeMillis, long deliveredUntilMillis, boolean hasLongBacklog, boolean finished) {}
+  private record Report(
+      long timeMillis, long deliveredUntilMillis, boolean hasLongBacklog, boolean finished) {}
 
   private record Proposal(long timeMillis, long watermarkMillis) {}
 
@@ -52,20 +53,25 @@ public final class SourceBacklogs {
     Report previous = reportsBySource.remove(sourceId);
     if (previous != null && backlogAgeMillis.isEmpty()) {
       // Its last records are acknowledged, but only a later allocation awaits their plan.
-      reportsBySource.put(sourceId, new Report(nowMillis, previous.deliveredUntilMillis, false, true));
+      reportsBySource.put(
+          sourceId, new Report(nowMillis, previous.deliveredUntilMillis, false, true));
       return true;
     }
     if (reportsBySource.size() == MAX_SOURCE_COUNT) {
       return false;
     }
     backlogAgeMillis.ifPresent(
-        age -> reportsBySource.put(sourceId, new Report(nowMillis, nowMillis - age, age > REPORT_TIMEOUT_MILLIS, false)));
+        age ->
+            reportsBySource.put(
+                sourceId,
+                new Report(nowMillis, nowMillis - age, age > REPORT_TIMEOUT_MILLIS, false)));
     return true;
   }
 
   /** Takes the previous leader's {@link #listBacklogSourceIds}. */
   public void inheritBacklogs(List<String> sourceIds) {
-    sourceIds.forEach(id -> reportsBySource.put(id, new Report(startMillis, Long.MIN_VALUE, true, false)));
+    sourceIds.forEach(
+        id -> reportsBySource.put(id, new Report(startMillis, Long.MIN_VALUE, true, false)));
   }
 
   /** Returns the sources that are awaited even while they are silent: their records still wait. */
@@ -91,10 +97,20 @@ public final class SourceBacklogs {
   public OptionalLong delayWatermark(
       OptionalLong proposedMillis, BatchTimes times, long nowMillis) {
     long timeoutMillis = Math.max(REPORT_TIMEOUT_MILLIS, times.getIdleTimeoutMillis());
-    reportsBySource.values().removeIf(report -> nowMillis - report.timeMillis >= Math.max(timeoutMillis, report.hasLongBacklog ? times.getMaxLagMillis() : 0));
     reportsBySource
         .values()
-        .removeIf(report -> report.finished && report.timeMillis + InputProgress.CONCURRENCY_MILLIS <= previousAllocationMillis);
+        .removeIf(
+            report ->
+                nowMillis - report.timeMillis
+                    >= Math.max(
+                        timeoutMillis, report.hasLongBacklog ? times.getMaxLagMillis() : 0));
+    reportsBySource
+        .values()
+        .removeIf(
+            report ->
+                report.finished
+                    && report.timeMillis + InputProgress.CONCURRENCY_MILLIS
+                        <= previousAllocationMillis);
     previousAllocationMillis = nowMillis;
     if (proposedMillis.isEmpty() || !hasSources(nowMillis)) {
       clearWatermarks();

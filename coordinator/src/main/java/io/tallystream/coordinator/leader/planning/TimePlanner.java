@@ -194,9 +194,13 @@ public final class TimePlanner {
         && !progress.isCaughtUp(nowMillis - context.cluster.batchIntervalMillis());
   }
 
-  /** Returns whether {@code allocation} is needed so that no later leader awaits a finished source. */
+  /**
+   * Returns whether {@code allocation} is needed so that no later leader awaits a finished source.
+   */
   boolean endsSourceBacklog(BatchAllocation allocation) {
-    return !allocation.getTimes().getBacklogSourceIdsList()
+    return !allocation
+        .getTimes()
+        .getBacklogSourceIdsList()
         .containsAll(context.metadata.getLastHeader().getTimes().getBacklogSourceIdsList());
   }
 
