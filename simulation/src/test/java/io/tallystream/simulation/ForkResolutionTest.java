@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -203,6 +204,40 @@ class ForkResolutionTest {
     int acknowledgedCount = produceRecords();
     assertThat(getLastHeader().getWatermarkMillis()).isGreaterThan(before.getWatermarkMillis());
     assertBilled(acknowledgedCount);
+  }
+
+  @SeededTest
+  void removesWorkerWhoseRemovalWasAbandoned(long seed) {
+    shape.setWorkerCount(4);
+    startCluster(seed, 3_600_000);
+    produceRecords();
+    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
+    removeLastWorker();
+    faults.killNodes(cluster.listNodes(Role.WORKER).subList(3, 4));
+    produceRecords();
+    restoreDisks(backup);
+    // A request between the resolution and the first poll would raise the version.
+    faults.withholdMessages(
+        message ->
+            !message.sender().startsWith("coordinator")
+                && message.envelope().hasMembershipRequest());
+    waitForFork().runOnCoordinator(role -> role.resolveFork(0));
+    simulator.runFor(5_000);
+
+    removeLastWorker();
+  }
+
+  private void removeLastWorker() {
+    List<MembershipResult> results = new ArrayList<>();
+    for (int attempt = 0; attempt < 60 && !results.contains(MembershipResult.DONE); attempt++) {
+      cluster
+          .findLeader()
+          .orElseThrow()
+          .node()
+          .runOnCoordinator(role -> role.removeLostWorker("worker-3", results::add));
+      simulator.runFor(1_000);
+    }
+    assertThat(results).contains(MembershipResult.DONE);
   }
 
   private BatchHeader getLastHeader() {

@@ -160,6 +160,8 @@ public final class MembershipManager {
           .ifPresentOrElse(
               next -> appendEntry(MetadataEntry.newBuilder().setMembership(next)),
               () -> checkedVersion = logged.getVersion());
+    } else {
+      raiseVersionIfBehind(logged);
     }
     state.applyMembership(logged, context.getMonotonicMillis());
     lostWorkers.removeIf(
@@ -176,6 +178,19 @@ public final class MembershipManager {
         && isStoredByMajority(logged.getVersion())) {
       // By then, repair has seen the last replicas that were sent to the worker.
       appendChange(Members.toMember(drained.get().node, State.REMOVED));
+    }
+  }
+
+  /** A worker with the membership of an abandoned history ignores every lower version. */
+  private void raiseVersionIfBehind(Membership logged) {
+    long maxVersion =
+        state.workers.getWorkers().stream()
+            .mapToLong(worker -> worker.getReport().getMembershipVersion())
+            .max()
+            .orElse(0);
+    if (maxVersion > logged.getVersion()) {
+      appendEntry(
+          MetadataEntry.newBuilder().setMembership(logged.toBuilder().setVersion(maxVersion + 1)));
     }
   }
 
