@@ -4,6 +4,8 @@ Independent, model-run tests stopped one of two failure domains, or filled the w
 
 The remaining workers reported no backlog, so expiry time ran although no site could deliver anything.
 
-Each report now says whether its worker refuses input, and expiry time runs only while workers of enough domains for an acknowledgement accept it. That includes `state_memory_full`: time alone no longer frees memory during that alarm, because the keys' records may be waiting at the sites. It also includes overload, in which the simulator showed expiry time running at full speed while input waited for the admission rate. A limit on a single site does not stop expiry time, since one faulty site could then fill the memory.
+Each report now says whether its worker refuses input, and expiry time runs only while workers of enough domains for an acknowledgement accept it. That includes `state_memory_full`: once it has refused input, time alone no longer frees memory, because the keys' records may be waiting at the sites. It also includes overload, in which the simulator showed expiry time running at full speed while input waited for the admission rate.
 
-Tests: the two `stopsExpiryTime` cases of `UnreportedInputTest`, and that of `AdmissionTest`. The first two passed without the fix while the cluster had input at the fault, because a block with one copy already counts as a backlog.
+That fix exempted the limits of a single site. A site that waited 30 s for its limit on new streams then had its count of 120 restarted, and an independent, model-run test of the core got `late` records from the reject budget. Workers now report such a deferral until 5 s after its retry is due, and expiry time stops. Keys do not belong to sites, so it stops for all: other sites' sessions last longer. A faulty site must not fill the memory, so the stop ends after `watermark_max_lag` or at a memory alarm. That site's state can still expire then.
+
+Tests: `RejectBudgetTest.stopsExpiryTimeWhileASiteIsRefused`, the two `stopsExpiryTime` cases of `UnreportedInputTest`, and that of `AdmissionTest`. Those of `UnreportedInputTest` passed without the fix while the cluster had input at the fault, because a block with one copy already counts as a backlog.

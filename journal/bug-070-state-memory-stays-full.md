@@ -8,6 +8,8 @@
 
 **Fix.** The leader plans empty batches while that alarm is raised. A failed `job load` logs an abort, and the leader aborts a load that an upgrade has ended or that has been idle for 10 minutes.
 
-**Still open.** Keys that have not yet expired stay, because [expiry time stops while input is refused](bug-034-refused-input-expires-state.md). Letting it run would restart totals whose records wait at the sites, which is worse than a stop with an alarm. The first case therefore still needs more memory.
+Expiry time also runs during the alarm, until a worker has refused any input. Letting it run again after some quiet seconds was not chosen, because a sender may retry after any delay.
 
-**Tests.** `LeaderFaultsTest.plansBatchesWithoutInputWhileStateMemoryIsFull`, `JobRegistryTest.abortsOnlyTheNamedLoad` and `LeaderCommandsTest.abortsLoadWhoseCommandHasStopped`.
+**Still open.** After a refusal, keys that have not yet expired stay, because [their records may wait at the sites](bug-034-refused-input-expires-state.md). Only applying the waiting records shows which keys are idle, and that needs the memory which is lacking. A reserve for them would only move the limit. Expiring anyway would restart totals, which is worse than a stop with an alarm.
+
+**Tests.** `StateMemoryTest.expiryTimeRunsWithFullMemoryUntilASenderIsDeferred`, `LeaderFaultsTest.plansBatchesWithoutInputWhileStateMemoryIsFull`, `JobRegistryTest.abortsOnlyTheNamedLoad` and `LeaderCommandsTest.abortsLoadWhoseCommandHasStopped`.

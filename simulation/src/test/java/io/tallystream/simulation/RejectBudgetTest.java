@@ -13,6 +13,20 @@ import java.util.concurrent.atomic.AtomicReference;
 /** Sites whose records are often rejected, and a reject budget that they soon fill. */
 class RejectBudgetTest extends ScenarioTestBase {
   @SeededTest
+  void stopsExpiryTimeWhileASiteIsRefused(long seed) {
+    traffic = new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0.3, false);
+    shape.putSetting(LedgerSettings.REJECT_BYTES, 40_000);
+    startCluster(seed);
+    waitForAlarm("sites is refused");
+    long expiryTimeMillis = getLastHeader().getTimes().getExpiryTimeMillis();
+
+    simulator.runFor(90_000);
+    dismissAllRejects();
+
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis() - expiryTimeMillis).isLessThan(10_000);
+  }
+
+  @SeededTest
   void refusesInputThroughALeaderChangeUntilRejectsAreDismissed(long seed) {
     traffic = new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0.3, false);
     shape.putSetting(LedgerSettings.REJECT_BYTES, 40_000);
@@ -30,13 +44,17 @@ class RejectBudgetTest extends ScenarioTestBase {
     simulator.runFor(10_000);
     assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
 
+    dismissAllRejects();
+    int refusedCount = acknowledgedCount;
+    run.waitUntil("input to resume", () -> getAcknowledgedCount() > refusedCount);
+  }
+
+  private void dismissAllRejects() {
     AtomicReference<OptionalLong> batch = new AtomicReference<>(OptionalLong.empty());
     RejectFilter all = RejectFilter.newBuilder().setLastBatch(Long.MAX_VALUE).build();
     getLeader()
         .runOnCoordinator(
             leader -> leader.submitCommand(RejectFilters.createDismissal("id", all), batch::set));
     run.waitUntil("the dismissal's batch", () -> batch.get().isPresent());
-    int refusedCount = acknowledgedCount;
-    run.waitUntil("input to resume", () -> getAcknowledgedCount() > refusedCount);
   }
 }

@@ -89,6 +89,31 @@ class StateMemoryTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  @SeededTest
+  void expiryTimeRunsWithFullMemoryUntilASenderIsDeferred(long seed) {
+    startWithGrowingState(seed);
+    run.getWorkload().setProducing(false);
+    simulator.runFor(15_000);
+    setHeaps(measureWorkerState() * 21 / 10);
+    waitForAlarm("Input is refused until there is room");
+    simulator.runFor(5_000);
+
+    assertThat(measureExpiryMillis(30_000)).isGreaterThan(20_000);
+
+    run.getWorkload().setProducing(true);
+    simulator.runFor(5_000);
+    assertThat(measureExpiryMillis(30_000)).isZero();
+
+    setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
+    run.finishRun();
+  }
+
+  private long measureExpiryMillis(long durationMillis) {
+    long startMillis = getLastHeader().getTimes().getExpiryTimeMillis();
+    simulator.runFor(durationMillis);
+    return getLastHeader().getTimes().getExpiryTimeMillis() - startMillis;
+  }
+
   private void startWithGrowingState(long seed) {
     traffic = new TrafficProfile(3, 5_000, 8, 100, 0, 0, 0, 0, false);
     shape.setPartitionCount(32);

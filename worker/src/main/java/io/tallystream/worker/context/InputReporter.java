@@ -2,14 +2,14 @@ package io.tallystream.worker.context;
 
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Reports whether this worker accepts input, and whether its inventory may lack acknowledged
  * blocks. The worker keeps the result of a reconciliation, so that it outlasts the leader.
  */
 public final class InputReporter {
-  private BooleanSupplier refusesInput = () -> false;
+  private Consumer<WorkerReport.Builder> refusalReporter = report -> {};
 
   /** Always odd, because 0 stands for a reconciled inventory in a report. */
   private long inventoryId;
@@ -20,8 +20,8 @@ public final class InputReporter {
     inventoryId = randomId | 1;
   }
 
-  public void setRefusalCondition(BooleanSupplier condition) {
-    refusesInput = condition;
+  public void setRefusalReporter(Consumer<WorkerReport.Builder> reporter) {
+    refusalReporter = reporter;
   }
 
   /** Records that an unreleased block has left the inventory. */
@@ -35,8 +35,8 @@ public final class InputReporter {
   }
 
   public void addToReport(WorkerReport.Builder report) {
+    refusalReporter.accept(report);
     report
-        .setRefusesInput(refusesInput.getAsBoolean())
         .setUnreconciledInventoryId(reconciled ? 0 : inventoryId);
   }
 }

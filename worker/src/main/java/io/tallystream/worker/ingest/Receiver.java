@@ -1,5 +1,7 @@
 package io.tallystream.worker.ingest;
 
+import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.WorkerContext;
@@ -32,6 +34,10 @@ public final class Receiver {
   private List<AppendListener> openListeners = new ArrayList<>();
   private long openBytes;
   private long pendingBytes;
+  private boolean hasDeferredForStateMemory;
+
+  /** The time by which every site that a limit has deferred should have sent again. */
+  private long siteRetryDeadlineMillis = Long.MIN_VALUE;
 
   public Receiver(WorkerContext context, BlockLog log, BooleanSupplier expandsRecords) {
     this.context = context;
@@ -59,7 +65,7 @@ public final class Receiver {
     openingDeferralCount =
         context.getMetric(
             "ingest_opening_deferrals_total", "Input deferred for too many streams or gaps.");
-    context.inputReporter().setRefusalCondition(this::refusesInput);
+    context.inputReporter().setRefusalReporter(this::reportRefusals);
   }
 
   CommitTimer getCommitTimer() {
@@ -80,19 +86,27 @@ public final class Receiver {
 
   /** Returns why a sender should use another worker now, if it should. */
   public Optional<String> findRefusalReason() {
-    return Optional.ofNullable(findDeferral())
+    return Optional.ofNullable(findDeferral(/* includesStateMemory= */ true))
         .filter(Deferral::switchReceiver)
         .map(Deferral::reason);
   }
 
+  private void reportRefusals(WorkerReport.Builder report) {
+    hasDeferredForStateMemory &= context.admission().isStateMemoryFull();
+    report
+        .setRefusesInput(refusesInput())
+        .setDeferredForStateMemory(hasDeferredForStateMemory)
+        .setLimitsSite(context.getMonotonicMillis() < siteRetryDeadlineMillis);
+  }
+
   private boolean refusesInput() {
-    Deferral deferral = findDeferral();
+    Deferral deferral = findDeferral(/* includesStateMemory= */ false);
     return (deferral != null && !deferral.equals(Deferral.OUT_OF_MEMORY))
         || context.inputLimiter().isThrottling();
   }
 
   /** Returns why no input is admitted now, or null. */
-  private @Nullable Deferral findDeferral() {
+  private @Nullable Deferral findDeferral(boolean includesStateMemory) {
     String membershipRefusalReason = context.roster().findRefusalReason();
     if (membershipRefusalReason != null) {
       int delayMillis = membershipRefusalReason.equals(WorkerMembership.UNCONFIRMED) ? 100 : 1_000;
@@ -104,7 +118,7 @@ public final class Receiver {
     if (!context.history().allowsInput()) {
       return Deferral.UNVERIFIED;
     }
-    if (context.admission().isStateMemoryFull()) {
+    if (includesStateMemory && context.admission().isStateMemoryFull()) {
       return Deferral.STATE_MEMORY_FULL;
     }
     BlockLog.Status status = log.getStatus();
@@ -119,13 +133,15 @@ public final class Receiver {
 
   /** Like {@link #findDeferral}, for input that has arrived, whose deferral it counts. */
   private @Nullable Deferral checkAvailability() {
-    Deferral deferral = findDeferral();
+    Deferral deferral = findDeferral(/* includesStateMemory= */ true);
     if (Deferral.LOG_FULL.equals(deferral)) {
       fullDeferralCount.increment();
     } else if (Deferral.LOG_STALLED.equals(deferral)) {
       stallDeferralCount.increment();
     } else if (Deferral.OUT_OF_MEMORY.equals(deferral)) {
       memoryDeferralCount.increment();
+    } else if (Deferral.STATE_MEMORY_FULL.equals(deferral)) {
+      hasDeferredForStateMemory = true;
     }
     return deferral;
   }
@@ -143,6 +159,8 @@ public final class Receiver {
     }
     if (deferral == null) {
       addFrame(frame, listener);
+    } else {
+      recordSiteLimit(deferral);
     }
     return deferral;
   }
@@ -161,8 +179,16 @@ public final class Receiver {
     if (deferral == null) {
       commitTimer.recordSynchronousSender();
       frames.forEach(frame -> addFrame(frame, listener));
+    } else {
+      recordSiteLimit(deferral);
     }
     return deferral;
+  }
+
+  private void recordSiteLimit(Deferral deferral) {
+    if (deferral.limitsOneSite()) {
+      siteRetryDeadlineMillis = Math.max(siteRetryDeadlineMillis, context.getMonotonicMillis() + deferral.delayMillis() + Timeouts.RESTART_MILLIS);
+    }
   }
 
   private @Nullable Deferral checkRefusedSites(ValidFrame frame) {

@@ -49,6 +49,7 @@ public final class TimePlanner {
   private final String nodeName;
   private final PlanClock clock;
   private final WorkerClocks workerClocks;
+  private final WaitingSenders waitingSenders;
   private final InputProgress progress;
 
   /** Assumes that no restarted worker has lost blocks, so a restart does not block senders. */
@@ -72,6 +73,7 @@ public final class TimePlanner {
     int coordinatorCount = context.cluster.getNodes(Role.COORDINATOR).size();
     clock = new PlanClock(nodeName, coordinatorCount, context.epoch, steadyTime, nowMillis);
     workerClocks = new WorkerClocks(context, state);
+    waitingSenders = new WaitingSenders(context);
     progress = new InputProgress(context.cluster.batchIntervalMillis(), nowMillis);
     senderProgress = new InputProgress(context.cluster.batchIntervalMillis(), nowMillis);
     sources =
@@ -97,6 +99,9 @@ public final class TimePlanner {
 
   /** Records that are refused wait at their sites, so that time counts like a backlog. */
   public void observeAvailability(long nowMillis) {
+    if (waitingSenders.holdsExpiryTime(state.workers.getWorkers(), nowMillis)) {
+      progress.recordAvailability(false, nowMillis);
+    }
     List<WorkerView> accepting =
         state.workers.getWorkers().stream()
             .filter(worker -> worker.isLive() && !worker.getReport().getRefusesInput())

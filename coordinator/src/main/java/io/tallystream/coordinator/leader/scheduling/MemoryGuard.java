@@ -14,7 +14,7 @@ import java.util.Optional;
 public final class MemoryGuard {
   private static final String NEXT_STEP =
       "Add workers, or raise -Xmx in jvm_options.worker and restart the workers one at a time.";
-  private static final AlarmType MEMORY_LOW = new AlarmType("state_memory_low", NEXT_STEP);
+  public static final AlarmType MEMORY_LOW = new AlarmType("state_memory_low", NEXT_STEP);
   public static final AlarmType MEMORY_FULL = new AlarmType("state_memory_full", NEXT_STEP);
 
   private final LeaderContext context;

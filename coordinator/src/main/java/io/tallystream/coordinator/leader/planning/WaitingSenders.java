@@ -1,0 +1,35 @@
+package io.tallystream.coordinator.leader.planning;
+
+import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.protocol.proto.WorkerReport;
+import java.util.Collection;
+import java.util.List;
+
+/** Decides whether expiry time must wait for records that a worker has deferred. */
+final class WaitingSenders {
+  private final LeaderContext context;
+
+  /** When no worker last limited a site. */
+  private long unlimitedMillis;
+
+  WaitingSenders(LeaderContext context) {
+    this.context = context;
+    unlimitedMillis = context.getMonotonicMillis();
+  }
+
+  /** Limited sites hold it only for watermark_max_lag, and never fill the memory of the others. */
+  boolean holdsExpiryTime(Collection<WorkerView> workers, long nowMillis) {
+    List<WorkerReport> reports = workers.stream().filter(WorkerView::isLive).map(WorkerView::getReport).toList();
+    boolean limitsSite = reports.stream().anyMatch(WorkerReport::getLimitsSite);
+    if (!limitsSite) {
+      unlimitedMillis = nowMillis;
+    }
+    return reports.stream().anyMatch(WorkerReport::getDeferredForStateMemory)
+        || (limitsSite
+            && nowMillis - unlimitedMillis < context.metadata.getLastHeader().getTimes().getMaxLagMillis()
+            && !context.alarms.isRaised(MemoryGuard.MEMORY_LOW)
+            && !context.alarms.isRaised(MemoryGuard.MEMORY_FULL));
+  }
+}
