@@ -23,7 +23,8 @@ class RejectBudgetTest extends ScenarioTestBase {
     simulator.runFor(90_000);
     dismissAllRejects();
 
-    assertThat(getLastHeader().getTimes().getExpiryTimeMillis() - expiryTimeMillis).isLessThan(10_000);
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis() - expiryTimeMillis)
+        .isLessThan(10_000);
   }
 
   @SeededTest

@@ -36,7 +36,6 @@ public final class InputReporter {
 
   public void addToReport(WorkerReport.Builder report) {
     refusalReporter.accept(report);
-    report
-        .setUnreconciledInventoryId(reconciled ? 0 : inventoryId);
+    report.setUnreconciledInventoryId(reconciled ? 0 : inventoryId);
   }
 }

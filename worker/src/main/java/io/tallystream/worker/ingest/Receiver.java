@@ -1,8 +1,8 @@
 package io.tallystream.worker.ingest;
 
-import io.tallystream.protocol.proto.WorkerReport;
-import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.context.WorkerMembership;
@@ -187,7 +187,10 @@ public final class Receiver {
 
   private void recordSiteLimit(Deferral deferral) {
     if (deferral.limitsOneSite()) {
-      siteRetryDeadlineMillis = Math.max(siteRetryDeadlineMillis, context.getMonotonicMillis() + deferral.delayMillis() + Timeouts.RESTART_MILLIS);
+      siteRetryDeadlineMillis =
+          Math.max(
+              siteRetryDeadlineMillis,
+              context.getMonotonicMillis() + deferral.delayMillis() + Timeouts.RESTART_MILLIS);
     }
   }
 

@@ -21,14 +21,16 @@ final class WaitingSenders {
 
   /** Limited sites hold it only for watermark_max_lag, and never fill the memory of the others. */
   boolean holdsExpiryTime(Collection<WorkerView> workers, long nowMillis) {
-    List<WorkerReport> reports = workers.stream().filter(WorkerView::isLive).map(WorkerView::getReport).toList();
+    List<WorkerReport> reports =
+        workers.stream().filter(WorkerView::isLive).map(WorkerView::getReport).toList();
     boolean limitsSite = reports.stream().anyMatch(WorkerReport::getLimitsSite);
     if (!limitsSite) {
       unlimitedMillis = nowMillis;
     }
     return reports.stream().anyMatch(WorkerReport::getDeferredForStateMemory)
         || (limitsSite
-            && nowMillis - unlimitedMillis < context.metadata.getLastHeader().getTimes().getMaxLagMillis()
+            && nowMillis - unlimitedMillis
+                < context.metadata.getLastHeader().getTimes().getMaxLagMillis()
             && !context.alarms.isRaised(MemoryGuard.MEMORY_LOW)
             && !context.alarms.isRaised(MemoryGuard.MEMORY_FULL));
   }
