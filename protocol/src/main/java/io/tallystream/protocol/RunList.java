@@ -68,6 +68,14 @@ public final class RunList {
     }
   }
 
+  /** Replaces the content by a block's runs and their time spans. */
+  public void readBlockRuns(ByteString encoded) {
+    clear();
+    ByteReader input = new ByteReader(ByteStrings.toSlice(encoded));
+    readRuns(input);
+    readTimeSpans(input);
+  }
+
   /** Reads the spans of all runs, if {@code input} has any bytes left. */
   public void readTimeSpans(ByteReader input) {
     if (input.getRemaining() > 0) {

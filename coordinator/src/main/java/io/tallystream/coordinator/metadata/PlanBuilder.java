@@ -1,8 +1,6 @@
 package io.tallystream.coordinator.metadata;
 
 import com.google.protobuf.ByteString;
-import io.tallystream.api.data.ByteReader;
-import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
@@ -89,10 +87,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     blockIndex = allocatedRange.getBlocks().getStart();
     for (ByteString encodedRuns : allocatedRange.getBlockRunsList()) {
       blockStartIndex = rangeRecordCount;
-      blockRuns.clear();
-      ByteReader input = new ByteReader(ByteStrings.toSlice(encodedRuns));
-      blockRuns.readRuns(input);
-      blockRuns.readTimeSpans(input);
+      blockRuns.readBlockRuns(encodedRuns);
       index.prefetchStreams(blockRuns);
       for (runIndex = 0; runIndex < blockRuns.getRunCount(); runIndex++) {
         index.insertRun(blockRuns, runIndex, this);

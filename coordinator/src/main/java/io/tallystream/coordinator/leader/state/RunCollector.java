@@ -1,12 +1,10 @@
 package io.tallystream.coordinator.leader.state;
 
 import com.google.protobuf.ByteString;
-import io.tallystream.api.data.ByteReader;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
@@ -87,10 +85,8 @@ public final class RunCollector {
     long index = page.getBlocks().getStart();
     for (ByteString encodedRuns : page.getBlockRunsList()) {
       if (!planned.containsInterval(index, index + 1) && !pending.containsKey(index)) {
-        ByteReader input = new ByteReader(ByteStrings.toSlice(encodedRuns));
         RunList runs = new RunList();
-        runs.readRuns(input);
-        runs.readTimeSpans(input);
+        runs.readBlockRuns(encodedRuns);
         long recordCount = 0;
         long minEventTimeMillis = Long.MAX_VALUE;
         for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
