@@ -1,5 +1,6 @@
 package io.tallystream.cli.audit;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
@@ -74,6 +75,7 @@ final class LedgerConnection {
   private final NodeHttpClient client;
   private final Duration timeout;
   private int nodeIndex;
+  private @Nullable NodeSpec probedNode;
 
   LedgerConnection(ClusterConfig config, Duration timeout) {
     this.config = config;
@@ -179,6 +181,9 @@ final class LedgerConnection {
       NodeSpec node = nodes.get(nodeIndex % nodes.size());
       String problem;
       try {
+        if (role == Role.LEDGER && nodes.size() > 1 && (attemptCount > 1 || !node.equals(probedNode))) {
+          probeNode(node, 1 + (attemptCount - 1) / nodes.size());
+        }
         HttpURLConnection response = opener.openRequest(node);
         // A coordinator answers at once unless it is paused, so it keeps the client's short
         // timeout.
@@ -215,6 +220,20 @@ final class LedgerConnection {
         }
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
+    }
+  }
+
+  /**
+   * Throws if {@code node} does not respond, which a read would show only after {@link #READ_TIMEOUT_MILLIS}. The timeout grows with {@code roundNumber}, so that a slow node is used if no other answers.
+   */
+  private void probeNode(NodeSpec node, int roundNumber) throws IOException {
+    HttpURLConnection probe = client.openRequest(node, "/health");
+    try {
+      probe.setReadTimeout((int) Math.min(READ_TIMEOUT_MILLIS, (long) probe.getReadTimeout() * roundNumber));
+      probe.getResponseCode();
+      probedNode = node;
+    } finally {
+      probe.disconnect();
     }
   }
 
