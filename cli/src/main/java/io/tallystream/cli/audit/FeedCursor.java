@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.Json;
-import io.tallystream.protocol.config.Role;
+import java.time.Instant;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,7 +76,7 @@ final class FeedCursor {
   }
 
   private String readPlanTime(long batch) throws InterruptedException {
-    return ledger.readJson(Role.LEDGER, "/v1/batches/" + batch).path("cut_time").asText();
+    return Instant.ofEpochMilli(ledger.readTable("/v1/batches/" + batch + "/cut-time").getLong("cut_time", 0)).toString();
   }
 
   private void readFile(Path path) throws IOException {

@@ -41,6 +41,8 @@ public final class AuditReader {
               Field.ofInteger("last_stream_id"),
               Field.ofInteger("next_sequence")));
 
+  private static final Schema CUT_TIME = new Schema(List.of(Field.ofTimestamp("cut_time")));
+
   /** Reads one report as of {@code batch}, or of the visible batch if that is empty. */
   public interface Report {
     void readReport(OptionalLong batch, Consumer<Table> onSuccess, Consumer<ReadFailure> onFailure);
@@ -89,6 +91,19 @@ public final class AuditReader {
         createQuery(ShardQuery.Kind.SITE_COUNTERS),
         batch,
         (resolvedBatch, results) -> onSuccess.accept(new Table(resolvedBatch, mergeSites(results))),
+        onFailure);
+  }
+
+  /** Reads one row with the plan time of {@code batch}, while its manifest or its rows are retained. */
+  public void readCutTime(long batch, Consumer<Table> onSuccess, Consumer<ReadFailure> onFailure) {
+    ShardQuery query = createQuery(ShardQuery.Kind.CUT_TIME).setBatch(batch).build();
+    reader.resolveBatch(OptionalLong.of(batch), 1,
+        unused -> reader.queryAllShards(shardIndex -> query,
+            results -> {
+              Columns row = new Columns(CUT_TIME, 1);
+              appendValues(row, results.get(0).getSummary().getCutTimeMillis());
+              onSuccess.accept(new Table(batch, row));
+            }, onFailure),
         onFailure);
   }
 

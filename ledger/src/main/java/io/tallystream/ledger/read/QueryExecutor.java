@@ -1,5 +1,9 @@
 package io.tallystream.ledger.read;
 
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.api.sink.PublishedBatch;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
@@ -86,6 +90,7 @@ public final class QueryExecutor {
       case COPY_HEAD, COPY_COMMITS, COPY_TOTALS -> answerCopy(view, query, onResult);
       case TOTALS -> submitQuery(sources.sinkTasks(), () -> readTotals(query), onResult);
       case CHANGED_ROWS -> submitQuery(sources.sinkTasks(), () -> readChangedRows(query), onResult);
+      case CUT_TIME -> submitQuery(sources.auditTasks(), () -> readCutTime(query), onResult);
       default ->
           submitQuery(sources.auditTasks(), () -> sources.audit().executeQuery(query), onResult);
     }
@@ -210,6 +215,19 @@ public final class QueryExecutor {
           RowMerger.overlayRows(spec.schemas(), rows.get().get(index), finalRows.get().get(index)));
     }
     return result.build();
+  }
+
+  private ShardResult readCutTime(ShardQuery query) throws IOException {
+    ShardResult details = sources.audit().executeQuery(query.toBuilder().setKind(ShardQuery.Kind.BATCH_DETAILS).build());
+    if (details.getOutcome() != ShardResult.Outcome.GONE) {
+      return details;
+    }
+    Optional<PublishedBatch> published = sources.sink().readBatch(query.getBatch());
+    if (published.isEmpty()) {
+      return GONE;
+    }
+    Manifest manifest = ByteStrings.parseMessage(Manifest.parser(), published.get().manifest());
+    return createFound().setSummary(BatchSummary.newBuilder().setCutTimeMillis(manifest.getHeader().getCutTimeMillis())).build();
   }
 
   private static void addRows(ShardResult.Builder result, List<PackedRows> chunks) {
