@@ -1,12 +1,12 @@
 package io.tallystream.cli;
 
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.cluster.Json;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,23 +18,51 @@ class FollowIT {
   @Test
   void resumesAtACursorWhoseManifestHasExpired() throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
-      cluster.createCluster("--workers", 2, "--for-tests", "--set", "ledger_audit_bytes=1000", "--set", "ledger_audit_checkpoint_batches=4");
+      cluster.createCluster(
+          "--workers",
+          2,
+          "--for-tests",
+          "--set",
+          "ledger_audit_bytes=1000",
+          "--set",
+          "ledger_audit_checkpoint_batches=4");
       Path cursorFile = directory.resolve("cursor");
       cluster.postCsvRows("worker-0", "1,1,0,7,1767225600000,1,1\n");
-      Tally.runTally("ledger", "follow", "-d", cluster.directory, "--cursor", cursorFile, "--from-batch", 1, "--to-batch", 1).requireSuccess();
+      Tally.runTally(
+              "ledger",
+              "follow",
+              "-d",
+              cluster.directory,
+              "--cursor",
+              cursorFile,
+              "--from-batch",
+              1,
+              "--to-batch",
+              1)
+          .requireSuccess();
       AtomicLong sequence = new AtomicLong();
-      waitUpToTimeout().until(() -> {
-        cluster.postCsvRows("worker-0", "1,1,%d,8,1767225600000,1,1\n".formatted(sequence.incrementAndGet()));
-        return cluster.getPath("ledger-0", "/v1/batches/1").statusCode() == 410;
-      });
+      waitUpToTimeout()
+          .until(
+              () -> {
+                cluster.postCsvRows(
+                    "worker-0",
+                    "1,1,%d,8,1767225600000,1,1\n".formatted(sequence.incrementAndGet()));
+                return cluster.getPath("ledger-0", "/v1/batches/1").statusCode() == 410;
+              });
       String cursor = Files.readString(cursorFile);
-      Object[] resumeCommand = {"ledger", "follow", "-d", cluster.directory, "--cursor", cursorFile, "--to-batch", 2};
+      Object[] resumeCommand = {
+        "ledger", "follow", "-d", cluster.directory, "--cursor", cursorFile, "--to-batch", 2
+      };
 
       assertThat(Tally.runTally(resumeCommand).requireSuccess()).contains("\"ledger_batch\":2");
 
       // Batch 1 of another history has another plan time.
-      Files.writeString(cursorFile, cursor.replace(Json.parseJson(cursor).path("anchor_time").asText(), "2026-01-01T00:00:00Z"));
-      assertThat(Tally.runTally(resumeCommand).errors()).contains("batch=1 is no longer in the ledger's history");
+      Files.writeString(
+          cursorFile,
+          cursor.replace(
+              Json.parseJson(cursor).path("anchor_time").asText(), "2026-01-01T00:00:00Z"));
+      assertThat(Tally.runTally(resumeCommand).errors())
+          .contains("batch=1 is no longer in the ledger's history");
     }
   }
 

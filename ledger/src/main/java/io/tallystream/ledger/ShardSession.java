@@ -5,6 +5,7 @@ import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.ArchiveReplicator;
 import io.tallystream.ledger.audit.AuditScrubber;
+import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.AuditTrail;
 import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
@@ -56,6 +57,7 @@ final class ShardSession {
   private final EventLoop eventLoop;
   private final Sink sink;
   private final AuditTrail auditTrail;
+  private final AuditStore auditStore;
   private final LongConsumer onPublished;
   private final long historyBytes;
   private final StorageTasks tasks;
@@ -89,6 +91,7 @@ final class ShardSession {
     eventLoop = environment.getEventLoop();
     sink = storage.sink();
     auditTrail = storage.auditTrail();
+    auditStore = storage.auditStore();
     this.onPublished = onPublished;
     historyBytes = cluster.getSettingPerShard(LedgerSettings.HISTORY_BYTES);
     tasks = new StorageTasks(failure -> finishSession(() -> onEnded.accept(failure)));
@@ -257,6 +260,7 @@ final class ShardSession {
   private void advanceArchive() {
     ShardStatus status = writes.getView().status();
     archive.setRole(status.getFenced(), status.getCopy());
+    auditStore.setFloorBatch(floor.getFloorBatch(eventLoop.getMonotonicMillis()));
     archive.advanceCopies(getPublishedBatch());
   }
 

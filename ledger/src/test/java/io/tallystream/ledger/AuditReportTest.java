@@ -116,7 +116,14 @@ class AuditReportTest {
   @Test
   void showsThatAnExpiredIdWasAcceptedBeforeItsRejectedResend() {
     LedgerFixture ledger =
-        new LedgerFixture(2, 1, Map.of(LedgerSettings.AUDIT_BYTES.name(), 1000L));
+        new LedgerFixture(
+            2,
+            1,
+            Map.of(
+                LedgerSettings.AUDIT_BYTES.name(),
+                1000L,
+                LedgerSettings.READ_FLOOR_MILLIS.name(),
+                0L));
     ledger.job.addUnverifiedDuplicates(BATCH_COUNT, 1);
     ledger.publishThrough(BATCH_COUNT);
 
@@ -131,7 +138,14 @@ class AuditReportTest {
   @Test
   void reportsOfAnExpiredBatchAreGone() {
     LedgerFixture ledger =
-        new LedgerFixture(2, 1, Map.of(LedgerSettings.AUDIT_BYTES.name(), 1000L));
+        new LedgerFixture(
+            2,
+            1,
+            Map.of(
+                LedgerSettings.AUDIT_BYTES.name(),
+                1000L,
+                LedgerSettings.READ_FLOOR_MILLIS.name(),
+                0L));
     ledger.publishThrough(BATCH_COUNT);
 
     LedgerFixture.Answer<LedgerReader.Table> totals =
@@ -142,6 +156,27 @@ class AuditReportTest {
                     audit.readTotals(OptionalLong.of(2), onSuccess, onFailure));
     assertThat(List.of(totals, ledger.readTable(0, RowQuery.selectGaps().withBatch(2))))
         .allMatch(answer -> answer.failure().orElseThrow().kind() == ReadFailure.Kind.GONE);
+  }
+
+  @Test
+  void keepsReportsOfABatchThatWasSupersededWithinTheReadFloor() {
+    LedgerFixture ledger =
+        new LedgerFixture(
+            2,
+            1,
+            Map.of(
+                LedgerSettings.AUDIT_BYTES.name(),
+                1000L,
+                LedgerSettings.READ_FLOOR_MILLIS.name(),
+                60_000L));
+    RowQuery query = RowQuery.selectGaps().withBatch(2);
+    ledger.publishThrough(BATCH_COUNT);
+    assertThat(ledger.readTable(0, query).failure()).isEmpty();
+
+    ledger.simulator.runFor(61_000);
+    ledger.publishThrough(BATCH_COUNT + 1);
+    assertThat(ledger.readTable(0, query).failure().orElseThrow().kind())
+        .isEqualTo(ReadFailure.Kind.GONE);
   }
 
   @Test

@@ -5,11 +5,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.Json;
-import java.time.Instant;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +76,9 @@ final class FeedCursor {
   }
 
   private String readPlanTime(long batch) throws InterruptedException {
-    return Instant.ofEpochMilli(ledger.readTable("/v1/batches/" + batch + "/cut-time").getLong("cut_time", 0)).toString();
+    return Instant.ofEpochMilli(
+            ledger.readTable("/v1/batches/" + batch + "/cut-time").getLong("cut_time", 0))
+        .toString();
   }
 
   private void readFile(Path path) throws IOException {

@@ -1,6 +1,5 @@
 package io.tallystream.cli.audit;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reads from a cluster over HTTP, and tries other nodes of the role while one is unavailable. */
 final class LedgerConnection {
@@ -181,7 +181,9 @@ final class LedgerConnection {
       NodeSpec node = nodes.get(nodeIndex % nodes.size());
       String problem;
       try {
-        if (role == Role.LEDGER && nodes.size() > 1 && (attemptCount > 1 || !node.equals(probedNode))) {
+        if (role == Role.LEDGER
+            && nodes.size() > 1
+            && (attemptCount > 1 || !node.equals(probedNode))) {
           probeNode(node, 1 + (attemptCount - 1) / nodes.size());
         }
         HttpURLConnection response = opener.openRequest(node);
@@ -224,12 +226,15 @@ final class LedgerConnection {
   }
 
   /**
-   * Throws if {@code node} does not respond, which a read would show only after {@link #READ_TIMEOUT_MILLIS}. The timeout grows with {@code roundNumber}, so that a slow node is used if no other answers.
+   * Throws if {@code node} does not respond, which a read would show only after {@link
+   * #READ_TIMEOUT_MILLIS}. The timeout grows with {@code roundNumber}, so that a slow node is used
+   * if no other answers.
    */
   private void probeNode(NodeSpec node, int roundNumber) throws IOException {
     HttpURLConnection probe = client.openRequest(node, "/health");
     try {
-      probe.setReadTimeout((int) Math.min(READ_TIMEOUT_MILLIS, (long) probe.getReadTimeout() * roundNumber));
+      probe.setReadTimeout(
+          (int) Math.min(READ_TIMEOUT_MILLIS, (long) probe.getReadTimeout() * roundNumber));
       probe.getResponseCode();
       probedNode = node;
     } finally {

@@ -39,7 +39,15 @@ class LedgerConnectionTest {
     nodes.removeIf(node -> node.role() == Role.LEDGER);
     nodes.add(startLedgerNode(exchange -> unansweredPaths.add(exchange.getRequestURI().getPath())));
     nodes.add(startLedgerNode(LedgerConnectionTest::sendStatus));
-    ClusterConfig config = new ClusterConfig(template.file(), template.spec().withNodes(nodes), template.job(), template.dataRoot(), Map.of(), null, null);
+    ClusterConfig config =
+        new ClusterConfig(
+            template.file(),
+            template.spec().withNodes(nodes),
+            template.job(),
+            template.dataRoot(),
+            Map.of(),
+            null,
+            null);
 
     assertThat(new LedgerConnection(config, Duration.ofSeconds(60)).waitForBatch(0)).isEqualTo(7);
     assertThat(unansweredPaths).doesNotContain("/v1/status");

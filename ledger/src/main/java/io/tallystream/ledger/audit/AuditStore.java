@@ -63,6 +63,7 @@ public final class AuditStore implements Closeable {
   private AuditPosition position;
   private boolean erased;
   private volatile long maxFirstBatch = Long.MAX_VALUE;
+  private volatile long floorBatch = Long.MAX_VALUE;
 
   private AuditStore(StoreContext context, int shardIndex, long retentionBytes, Resources resources)
       throws IOException {
@@ -110,6 +111,11 @@ public final class AuditStore implements Closeable {
    */
   void limitExpiry(long archivedBatch) {
     maxFirstBatch = archivedBatch;
+  }
+
+  /** Keeps the reports as of {@code batch} and every later batch readable, whatever their size. */
+  public void setFloorBatch(long batch) {
+    floorBatch = batch;
   }
 
   /** Returns the position at which the next page must start; its batch is durable. */
@@ -428,7 +434,8 @@ public final class AuditStore implements Closeable {
     long previousFirstBatch = index.getFirstBatch();
     boolean deletesRejects = carriedBatch > index.getCarriedBatch();
     long retentionBytes = computeRetentionBytes();
-    long retainedBatch = index.findRetainedBatch(retentionBytes, maxFirstBatch);
+    long retainedBatch =
+        index.findRetainedBatch(retentionBytes, Math.min(maxFirstBatch, floorBatch));
     if (retainedBatch > previousFirstBatch) {
       getHeapBatchLimit(context.metrics()).set(index.findHeapBatchLimit(retentionBytes));
     }

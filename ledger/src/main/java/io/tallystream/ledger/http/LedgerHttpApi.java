@@ -78,11 +78,16 @@ public final class LedgerHttpApi {
               audit.readRecord(recordId, batch, onSuccess, onFailure);
         });
     api.addRoute("/v1/batches/{batch}", api::prepareBatch);
-    api.addRoute("/v1/batches/{batch}/cut-time",
+    api.addRoute(
+        "/v1/batches/{batch}/cut-time",
         (parameters, responder) -> {
           long batch = parameters.getPathInteger("batch");
           RowFormat format = parameters.getFormat();
-          return () -> audit.readCutTime(batch, table -> responder.sendResponse(format.createResponse(batch, table.rows())), createFailureSender(responder));
+          return () ->
+              audit.readCutTime(
+                  batch,
+                  table -> responder.sendResponse(format.createResponse(batch, table.rows())),
+                  createFailureSender(responder));
         });
     api.addRoute(
         "/v1/batches/{batch}/rows",

@@ -94,16 +94,23 @@ public final class AuditReader {
         onFailure);
   }
 
-  /** Reads one row with the plan time of {@code batch}, while its manifest or its rows are retained. */
+  /**
+   * Reads one row with the plan time of {@code batch}, while its manifest or its rows are retained.
+   */
   public void readCutTime(long batch, Consumer<Table> onSuccess, Consumer<ReadFailure> onFailure) {
     ShardQuery query = createQuery(ShardQuery.Kind.CUT_TIME).setBatch(batch).build();
-    reader.resolveBatch(OptionalLong.of(batch), 1,
-        unused -> reader.queryAllShards(shardIndex -> query,
-            results -> {
-              Columns row = new Columns(CUT_TIME, 1);
-              appendValues(row, results.get(0).getSummary().getCutTimeMillis());
-              onSuccess.accept(new Table(batch, row));
-            }, onFailure),
+    reader.resolveBatch(
+        OptionalLong.of(batch),
+        1,
+        unused ->
+            reader.queryAllShards(
+                shardIndex -> query,
+                results -> {
+                  Columns row = new Columns(CUT_TIME, 1);
+                  appendValues(row, results.get(0).getSummary().getCutTimeMillis());
+                  onSuccess.accept(new Table(batch, row));
+                },
+                onFailure),
         onFailure);
   }
 

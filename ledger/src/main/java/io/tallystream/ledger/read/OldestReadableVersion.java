@@ -34,14 +34,19 @@ public final class OldestReadableVersion {
     recentPublications.add(new Publication(batch, nowMillis));
   }
 
-  public Retention getRetention(long nowMillis, long archivedBatch, long historyBytes) {
+  /** Returns the oldest batch that may have been the visible one within {@code floorMillis}. */
+  public long getFloorBatch(long nowMillis) {
     while (!recentPublications.isEmpty()
         && nowMillis - recentPublications.getFirst().timeMillis() >= floorMillis) {
       settledBatch = recentPublications.removeFirst().batch();
     }
-    expiryMillisByPinnedBatch.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
     // Another shard may be one batch behind, and then that batch is the visible one.
-    long floorBatch = Math.max(0, settledBatch - 1);
+    return Math.max(0, settledBatch - 1);
+  }
+
+  public Retention getRetention(long nowMillis, long archivedBatch, long historyBytes) {
+    expiryMillisByPinnedBatch.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
+    long floorBatch = getFloorBatch(nowMillis);
     long pinnedBatch =
         expiryMillisByPinnedBatch.isEmpty() ? floorBatch : expiryMillisByPinnedBatch.firstKey();
     expiryMillisByCopiedBatch.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);

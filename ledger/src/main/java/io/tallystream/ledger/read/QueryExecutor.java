@@ -1,12 +1,9 @@
 package io.tallystream.ledger.read;
 
-import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.proto.BatchSummary;
-import io.tallystream.protocol.proto.Manifest;
-import io.tallystream.api.sink.PublishedBatch;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.PublishedBatch;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.AuditTrail;
@@ -17,7 +14,10 @@ import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StorageTasks;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.ShardProgress;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
@@ -218,7 +218,10 @@ public final class QueryExecutor {
   }
 
   private ShardResult readCutTime(ShardQuery query) throws IOException {
-    ShardResult details = sources.audit().executeQuery(query.toBuilder().setKind(ShardQuery.Kind.BATCH_DETAILS).build());
+    ShardResult details =
+        sources
+            .audit()
+            .executeQuery(query.toBuilder().setKind(ShardQuery.Kind.BATCH_DETAILS).build());
     if (details.getOutcome() != ShardResult.Outcome.GONE) {
       return details;
     }
@@ -227,7 +230,10 @@ public final class QueryExecutor {
       return GONE;
     }
     Manifest manifest = ByteStrings.parseMessage(Manifest.parser(), published.get().manifest());
-    return createFound().setSummary(BatchSummary.newBuilder().setCutTimeMillis(manifest.getHeader().getCutTimeMillis())).build();
+    return createFound()
+        .setSummary(
+            BatchSummary.newBuilder().setCutTimeMillis(manifest.getHeader().getCutTimeMillis()))
+        .build();
   }
 
   private static void addRows(ShardResult.Builder result, List<PackedRows> chunks) {
