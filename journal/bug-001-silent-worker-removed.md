@@ -8,6 +8,6 @@ A worker's inventory is now *unreconciled* after each start and after it drops a
 
 Comparing each worker's uptime with the time up to which input is planned was not chosen. A new leader does not know that time, so every failover beside a dead worker would have held the removal.
 
-The cost: with one worker dead, the restart of another in a second domain holds its removal, the watermark and expiry until it returns or its loss is accepted. Input and totals continue.
+The cost: with one worker dead, the restart of another in a second domain holds its removal, the watermark and expiry until it returns or its loss is accepted. Input and totals continue. [A later fix](bug-restart-beside-dead-worker.md) ends most of this.
 
 Test: `UnreportedInputTest.keepsStoppedWorkerThatHasTheOnlyCopy`.

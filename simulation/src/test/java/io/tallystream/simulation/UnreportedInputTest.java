@@ -1,5 +1,6 @@
 package io.tallystream.simulation;
 
+import io.tallystream.protocol.proto.BatchHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.Coordinator;
@@ -111,6 +112,83 @@ class UnreportedInputTest extends ScenarioTestBase {
     long sourceDelayMillis = getLeader().callCoordinator(Coordinator::getPlanningDelayMillis);
     assertThat(sourceDelayMillis).isGreaterThan(15_000);
     outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void advancesTimeAfterRestartsBesideWorkerThatDiedEarlier(long seed) {
+    startSixWorkers(seed);
+    ActiveFault outage = faults.killNodes(List.of(getWorker(4)));
+    simulator.runFor(15_000);
+    ActiveFault restart = faults.killNodes(List.of(getWorker(1), getLeader()));
+    simulator.runFor(simulator.getRandom().nextInt(15_000));
+    restart.endFault();
+    simulator.runFor(10_000);
+    BatchHeader earlier = getLastHeader();
+
+    simulator.runFor(20_000);
+
+    assertThat(getLastHeader().getWatermarkMillis()).isGreaterThan(earlier.getWatermarkMillis() + 10_000);
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis()).isGreaterThan(earlier.getTimes().getExpiryTimeMillis() + 10_000);
+    outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void countsNoCopyOnFencedWorkerUntilTheLeaderReachesIt(long seed) {
+    startSixWorkers(seed);
+    List<SimulatedNode> pair = List.of(getWorker(1), getWorker(4));
+    List<SimulatedNode> others = new ArrayList<>(cluster.listNodes(Role.WORKER));
+    others.removeAll(pair);
+    ActiveFault firstIsolation = separateFromOtherNodes(List.of(getWorker(4)));
+    simulator.runFor(15_000);
+    ActiveFault pairIsolation = separateFromOtherNodes(pair);
+    ActiveFault outage = faults.killNodes(others);
+    simulator.runFor(2_000);
+    int acknowledgedCount = getAcknowledgedCount();
+
+    firstIsolation.endFault();
+    simulator.runFor(20_000);
+    faults.killNodes(List.of(getWorker(1))).endFault();
+    simulator.runFor(20_000);
+
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    pairIsolation.endFault();
+    run.waitUntil("input on the pair", () -> getAcknowledgedCount() > acknowledgedCount + 100);
+    outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void keepsFencedWorkerIfAnotherHasLostTheFence(long seed) {
+    startSixWorkers(seed);
+    ActiveFault outage = faults.killNodes(List.of(getWorker(4)));
+    simulator.runFor(15_000);
+    wipeNodes(List.of(getWorker(1)));
+    simulator.runFor(10_000);
+    faults.killNodes(List.of(getWorker(1))).endFault();
+
+    requestRemoval(getWorker(4));
+    simulator.runFor(20_000);
+
+    assertThat(removed).isEmpty();
+    assertThat(waitForAlarm("may exist only")).contains("[worker-4], because [worker-1]");
+    outage.endFault();
+    run.waitUntil("the removal", () -> !removed.isEmpty());
+    run.finishRun();
+  }
+
+  @SeededTest
+  void keepsExpiryTimeOfIdleClusterThroughRestarts(long seed) {
+    startIdleCluster(seed);
+    BatchHeader earlier = getLastHeader();
+    simulator.runFor(60_000);
+    faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault();
+    run.getWorkload().setProducing(true);
+    run.waitUntil("a new plan", () -> getLastHeader().getBatch() > earlier.getBatch());
+
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis() - earlier.getTimes().getExpiryTimeMillis())
+        .isBetween(55_000L, getLastHeader().getCutTimeMillis() - earlier.getCutTimeMillis());
     run.finishRun();
   }
 

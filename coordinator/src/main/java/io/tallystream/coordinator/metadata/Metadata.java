@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.metadata;
 
+import io.tallystream.protocol.proto.WorkerFence;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
@@ -75,6 +76,7 @@ public final class Metadata {
   private Membership membership = Membership.getDefaultInstance();
   private final TreeMap<Long, OutputDigests> digestsByBatch = new TreeMap<>();
   private LedgerView ledgerView = LedgerView.getDefaultInstance();
+  private WorkerFence workerFence = WorkerFence.getDefaultInstance();
   private long releasedBatch;
   private long intentBatch;
   private int replanCount;
@@ -141,6 +143,7 @@ public final class Metadata {
       case WORKER_CHANGE ->
           membership = Members.replaceMembers(membership, List.of(entry.getWorkerChange()));
       case MEMBERSHIP -> applyMembership(entry.getMembership());
+      case WORKER_FENCE -> workerFence = entry.getWorkerFence();
       case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
       case LEDGER_PROCESS ->
           ledgerView = LedgerViews.mergeProcess(ledgerView, entry.getLedgerProcess());
@@ -166,6 +169,10 @@ public final class Metadata {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  public WorkerFence getWorkerFence() {
+    return workerFence;
   }
 
   public LedgerView getLedgerView() {
@@ -316,6 +323,7 @@ public final class Metadata {
             .setHistory(history.toProto())
             .setMembership(membership)
             .setLedgerView(ledgerView)
+            .setWorkerFence(workerFence)
             .addAllOutputDigests(digestsByBatch.values())
             .addAllPlannedBlocks(plannedBlocks.listBlocks())
             .addAllReleasedBlocks(releasedBlocks.listBlocks())
@@ -366,6 +374,7 @@ public final class Metadata {
         .getOutputDigestsList()
         .forEach(digests -> metadata.digestsByBatch.put(digests.getBatch(), digests));
     metadata.ledgerView = snapshot.getLedgerView();
+    metadata.workerFence = snapshot.getWorkerFence();
     metadata.membership = snapshot.getMembership();
     metadata.releasedBatch = getLeastBatch(snapshot.getRelease());
     snapshot.getPlannedBlocksList().forEach(metadata.plannedBlocks::addBlocks);

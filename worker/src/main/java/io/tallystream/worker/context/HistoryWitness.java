@@ -1,5 +1,6 @@
 package io.tallystream.worker.context;
 
+import io.tallystream.protocol.proto.WorkerFence;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryMark;
@@ -76,6 +77,20 @@ public final class HistoryWitness {
     return current.getMark();
   }
 
+  /** Returns the fence as of the mark, so a deposed leader cannot replace it with an older one. */
+  public WorkerFence getWorkerFence() {
+    return current.getWorkerFence();
+  }
+
+  /** Returns the id of the fence if it is reconciled, and otherwise 0. */
+  long getReconciledFenceId() {
+    return current.getFenceReconciled() ? getWorkerFence().getId() : 0;
+  }
+
+  void markFenceReconciled() {
+    setState(current.toBuilder().setFenceReconciled(true));
+  }
+
   /** Returns whether the cluster has stopped at a fork, as far as this worker knows. */
   public boolean isForked() {
     return current.getForked();
@@ -137,7 +152,9 @@ public final class HistoryWitness {
           HistoryUpdate.newBuilder()
               .setMark(next)
               .setReleasedBatch(update.getReleasedBatch())
-              .setJobChanges(update.getJobChanges()));
+              .setJobChanges(update.getJobChanges())
+              .setWorkerFence(update.getWorkerFence())
+              .setFenceReconciled(current.getFenceReconciled() && update.getWorkerFence().getId() == getWorkerFence().getId()));
       verified |= update.getVerified();
     }
     return getMark().getHistoryNumber() != previous.getHistoryNumber();

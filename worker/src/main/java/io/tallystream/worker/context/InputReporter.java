@@ -10,13 +10,15 @@ import java.util.function.Consumer;
  */
 public final class InputReporter {
   private Consumer<WorkerReport.Builder> refusalReporter = report -> {};
+  private final HistoryWitness history;
 
   /** Always odd, because 0 stands for a reconciled inventory in a report. */
   private long inventoryId;
 
   private boolean reconciled;
 
-  InputReporter(long randomId) {
+  InputReporter(long randomId, HistoryWitness history) {
+    this.history = history;
     inventoryId = randomId | 1;
   }
 
@@ -32,10 +34,25 @@ public final class InputReporter {
 
   public void handlePoll(WorkerPoll poll) {
     reconciled |= poll.getReconciledInventoryId() == inventoryId;
+    if (needsFenceReconciliation() && poll.getReconciledInventoryId() == getFenceReconciliationId()) {
+      history.markFenceReconciled();
+    }
   }
 
   public void addToReport(WorkerReport.Builder report) {
     refusalReporter.accept(report);
-    report.setUnreconciledInventoryId(reconciled ? 0 : inventoryId);
+    report
+        .setUnreconciledInventoryId(reconciled ? 0 : inventoryId)
+        .setReconciledFenceId(history.getReconciledFenceId())
+        .setFenceReconciliationId(needsFenceReconciliation() ? getFenceReconciliationId() : 0);
+  }
+
+  private boolean needsFenceReconciliation() {
+    return reconciled && history.getReconciledFenceId() != history.getWorkerFence().getId();
+  }
+
+  /** Depends on the fence, so that no round that began before it was applied can confirm it. */
+  private long getFenceReconciliationId() {
+    return inventoryId + 2 * history.getWorkerFence().getId();
   }
 }

@@ -56,6 +56,7 @@ public record WorkerContext(
         cluster.getNodes(Role.WORKER).stream()
             .filter(worker -> isSameMachine(worker.host(), node.host()))
             .count();
+    HistoryWitness history = new HistoryWitness(environment, (int) hostWorkerCount, cluster.batchIntervalMillis());
     return new WorkerContext(
         environment,
         cluster,
@@ -63,12 +64,12 @@ public record WorkerContext(
         messenger,
         new WorkerMembership(
             cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger)),
-        new HistoryWitness(environment, (int) hostWorkerCount, cluster.batchIntervalMillis()),
+        history,
         new RefusedSiteSet(
             environment.getEventLoop()::getMonotonicMillis, cluster.batchIntervalMillis()),
         new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
         new AdmissionState(),
-        new InputReporter(environment.getRandom().nextLong()),
+        new InputReporter(environment.getRandom().nextLong(), history),
         (int) hostWorkerCount);
   }
 

@@ -49,7 +49,7 @@ final class ReplicaServer {
         ByteStrings.toSlice(message.getBlock()),
         () ->
             sendStatus(
-                sender, ReplicaStatus.newBuilder().setAvailable(true).setSyncedBlocks(interval)));
+                sender, ReplicaStatus.newBuilder().setAvailable(true).setSyncedBlocks(interval).addAllFencedWorkers(context.history().getWorkerFence().getWorkerNamesList())));
   }
 
   void handleProbe(String sender) {

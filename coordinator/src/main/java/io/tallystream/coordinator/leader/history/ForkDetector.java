@@ -237,6 +237,7 @@ public final class ForkDetector {
         HistoryUpdate.newBuilder()
             .setMark(history.getMark())
             .setJobChanges(history.getJobChanges())
+            .setWorkerFence(context.metadata.getWorkerFence())
             .setForked(isForked())
             .setVerified(!isHalted() && verifier.isVerified())
             .setReleasedBatch(context.metadata.getLatestReleasedCheckpointBatch());

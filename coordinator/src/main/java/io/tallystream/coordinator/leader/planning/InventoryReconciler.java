@@ -33,6 +33,7 @@ public final class InventoryReconciler {
 
   private final LeaderContext context;
   private final ClusterState state;
+  private final WorkerFencer fencer;
   private final ReportTimes reportTimes = new ReportTimes();
   private final Map<String, Long> reconciledIdsByName = new HashMap<>();
   private final Map<String, Long> joinMillisByName = new HashMap<>();
@@ -50,6 +51,7 @@ public final class InventoryReconciler {
   public InventoryReconciler(LeaderContext context, ClusterState state) {
     this.context = context;
     this.state = state;
+    fencer = new WorkerFencer(context, state);
     completeMillis = state.startMillis;
   }
 
@@ -59,7 +61,7 @@ public final class InventoryReconciler {
   }
 
   public void addToPoll(WorkerView worker, WorkerPoll.Builder poll) {
-    if (!worker.isReconciled()) {
+    if (!worker.isLive() || getPendingId(worker) != 0) {
       poll.setReconciledInventoryId(reconciledIdsByName.getOrDefault(worker.name, 0L));
     }
   }
@@ -68,7 +70,8 @@ public final class InventoryReconciler {
   public void reconcileInventories() {
     long nowMillis = context.getMonotonicMillis();
     reconcileNewMembers(nowMillis);
-    List<WorkerView> holders = new UnreportedInput(state).listPossibleHolders();
+    fencer.updateFence();
+    List<WorkerView> holders = new UnreportedInput(state, context.metadata.getWorkerFence()).listPossibleHolders();
     if (holders.isEmpty()) {
       completeMillis = nowMillis;
       context.alarms.clearAlarm(INPUT_UNREPORTED, "");
@@ -103,7 +106,11 @@ public final class InventoryReconciler {
     reportTimes.startRound(workers, nowMillis);
     OptionalLong reportedUntilMillis =
         reportTimes.findReportedUntilMillis(workers, state.cluster.getDurableDomainCount());
-    if (reportedUntilMillis.orElse(Long.MIN_VALUE) < roundMillis) {
+    // Without possible holders, the reports of all live workers suffice too.
+    OptionalLong liveReportMillis = reportTimes.findReportedUntilMillis(workers.stream().filter(WorkerView::isLive).toList(), 1);
+    if (Math.max(reportedUntilMillis.orElse(Long.MIN_VALUE), liveReportMillis.orElse(Long.MIN_VALUE)) < roundMillis
+        // Its copies would count as durable, although it may fail again before the fence ends.
+        || fencer.hasLiveFencedWorker()) {
       return;
     }
     Map<SegmentId, Long> ends = segmentEnds == null ? findSegmentEnds() : segmentEnds;
@@ -122,11 +129,17 @@ public final class InventoryReconciler {
     roundMillis = nowMillis;
     segmentEnds = null;
     for (WorkerView worker : workers) {
-      long inventoryId = worker.getReport().getUnreconciledInventoryId();
+      long inventoryId = getPendingId(worker);
       if (inventoryId != 0 && inventoryId != reconciledIdsByName.getOrDefault(worker.name, 0L)) {
         pendingIdsByName.put(worker.name, inventoryId);
       }
     }
+  }
+
+  /** Returns the id for which {@code worker} awaits a round, or 0. */
+  private static long getPendingId(WorkerView worker) {
+    long inventoryId = worker.getReport().getUnreconciledInventoryId();
+    return inventoryId != 0 ? inventoryId : worker.getReport().getFenceReconciliationId();
   }
 
   private Map<SegmentId, Long> findSegmentEnds() {

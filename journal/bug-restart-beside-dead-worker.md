@@ -1,0 +1,17 @@
+# A restart beside a dead worker stopped expiry and the watermark
+
+**Found by** an independent, model-run test of the core.
+
+**How it showed.** One of five workers was killed, and 12 s later another restarted on its intact disk. A key with `restartAfter(5 s)` still had its state after 20 s, and `input_unreported` stayed until an operator acted.
+
+**Cause.** Since [the first bug](bug-001-silent-worker-removed.md), a restarted worker's disk is not trusted. The silent worker might only be cut off from the leader, so the two might have acknowledged a block that the restarted one has lost.
+
+**Fix.** `WorkerFencer` logs a fence around the unreachable workers of one domain after 5 s. It travels with the history mark, which workers store and no deposed leader can turn back. A worker counts no fenced worker's copy, and its confirmations tell other writers not to. Once a round of `InventoryReconciler` has covered its earlier blocks, it stores that too. If it reports the log's fence after a restart, it is reconciled without the fenced workers. Only the log ends a fence, and the next one has another id, so an old disk cannot claim a fence that has been interrupted.
+
+Letting a worker end the fence by itself would cost no availability, but a disk that is rolled back would hide that it did.
+
+**Cost.** If a fenced worker returns while no leader reaches it, and only one other domain is up, input is deferred.
+
+**What remains.** Time still waits if the second worker lost its disk, or failed before the fence was complete: the two may then really have had the only copies. By reading, the fence is trusted wrongly if a worker runs on an empty directory that no leader sees, acknowledges with the fenced worker alone, and then gets its former directory back.
+
+**Tests.** In `UnreportedInputTest`: `advancesTimeAfterRestartsBesideWorkerThatDiedEarlier`, `countsNoCopyOnFencedWorkerUntilTheLeaderReachesIt` and `keepsFencedWorkerIfAnotherHasLostTheFence`.
