@@ -184,12 +184,13 @@ class ForkResolutionTest {
     var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
     produceRecords();
     restoreDisks(backup);
-    waitForFork()
-        .runOnCoordinator(
-            role ->
-                role.resolveFork(
-                    0,
-                    ForkResolution.newBuilder().setHold(BillingHold.getDefaultInstance()).build()));
+    SimulatedNode leader = waitForFork();
+    long restoredExpiryTimeMillis =
+        leader.callCoordinator(role -> role.getMetadata().getExpiryTimeMillis());
+    leader.runOnCoordinator(
+        role ->
+            role.resolveFork(
+                0, ForkResolution.newBuilder().setHold(BillingHold.getDefaultInstance()).build()));
     produceRecords();
     BatchHeader before = getLastHeader();
 
@@ -199,7 +200,7 @@ class ForkResolutionTest {
     assertThat(getLastHeader().getBatch()).isGreaterThan(before.getBatch());
     assertThat(getLastHeader().getWatermarkMillis()).isEqualTo(before.getWatermarkMillis());
     assertThat(getLastHeader().getTimes().getExpiryTimeMillis())
-        .isEqualTo(before.getTimes().getExpiryTimeMillis());
+        .isEqualTo(restoredExpiryTimeMillis);
     cluster.findLeader().orElseThrow().node().runOnCoordinator(Coordinator::endHold);
     int acknowledgedCount = produceRecords();
     assertThat(getLastHeader().getWatermarkMillis()).isGreaterThan(before.getWatermarkMillis());

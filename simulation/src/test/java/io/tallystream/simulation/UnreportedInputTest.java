@@ -1,11 +1,11 @@
 package io.tallystream.simulation;
 
-import io.tallystream.protocol.proto.BatchHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
@@ -128,8 +128,10 @@ class UnreportedInputTest extends ScenarioTestBase {
 
     simulator.runFor(20_000);
 
-    assertThat(getLastHeader().getWatermarkMillis()).isGreaterThan(earlier.getWatermarkMillis() + 10_000);
-    assertThat(getLastHeader().getTimes().getExpiryTimeMillis()).isGreaterThan(earlier.getTimes().getExpiryTimeMillis() + 10_000);
+    assertThat(getLastHeader().getWatermarkMillis())
+        .isGreaterThan(earlier.getWatermarkMillis() + 10_000);
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis())
+        .isGreaterThan(earlier.getTimes().getExpiryTimeMillis() + 10_000);
     outage.endFault();
     run.finishRun();
   }
@@ -187,7 +189,9 @@ class UnreportedInputTest extends ScenarioTestBase {
     run.getWorkload().setProducing(true);
     run.waitUntil("a new plan", () -> getLastHeader().getBatch() > earlier.getBatch());
 
-    assertThat(getLastHeader().getTimes().getExpiryTimeMillis() - earlier.getTimes().getExpiryTimeMillis())
+    assertThat(
+            getLastHeader().getTimes().getExpiryTimeMillis()
+                - earlier.getTimes().getExpiryTimeMillis())
         .isBetween(55_000L, getLastHeader().getCutTimeMillis() - earlier.getCutTimeMillis());
     run.finishRun();
   }

@@ -1,6 +1,5 @@
 package io.tallystream.cli.audit;
 
-import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -11,6 +10,7 @@ import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -55,7 +55,8 @@ class LedgerConnectionTest {
 
   private NodeSpec startLedgerNode(HttpHandler handler) throws IOException {
     String name = "ledger-" + servers.size();
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     servers.add(server);
     server.createContext("/", handler);
     server.start();

@@ -1,8 +1,8 @@
 package io.tallystream.coordinator.metadata;
 
-import io.tallystream.protocol.proto.WorkerFence;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.coordinator.time.BatchTimeRules;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.HashedSites;
@@ -26,6 +26,7 @@ import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.OutputDigests;
 import io.tallystream.protocol.proto.Release;
 import io.tallystream.protocol.proto.Replan;
+import io.tallystream.protocol.proto.WorkerFence;
 import io.tallystream.protocol.time.StreamTimes;
 import io.tallystream.runtime.Checksums;
 import java.nio.ByteBuffer;
@@ -77,6 +78,7 @@ public final class Metadata {
   private final TreeMap<Long, OutputDigests> digestsByBatch = new TreeMap<>();
   private LedgerView ledgerView = LedgerView.getDefaultInstance();
   private WorkerFence workerFence = WorkerFence.getDefaultInstance();
+  private long idleExpiryTimeMillis;
   private long releasedBatch;
   private long intentBatch;
   private int replanCount;
@@ -144,6 +146,7 @@ public final class Metadata {
           membership = Members.replaceMembers(membership, List.of(entry.getWorkerChange()));
       case MEMBERSHIP -> applyMembership(entry.getMembership());
       case WORKER_FENCE -> workerFence = entry.getWorkerFence();
+      case IDLE_EXPIRY_TIME_MILLIS -> idleExpiryTimeMillis = entry.getIdleExpiryTimeMillis();
       case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
       case LEDGER_PROCESS ->
           ledgerView = LedgerViews.mergeProcess(ledgerView, entry.getLedgerProcess());
@@ -161,6 +164,11 @@ public final class Metadata {
     return plans.isEmpty()
         ? BatchHeader.getDefaultInstance()
         : plans.lastEntry().getValue().plan().getManifest().getHeader();
+  }
+
+  /** Returns the latest logged expiry time. */
+  public long getExpiryTimeMillis() {
+    return Math.max(BatchTimeRules.getExpiryTimeMillis(getLastHeader()), idleExpiryTimeMillis);
   }
 
   public long getPlannedBatch() {
@@ -324,6 +332,7 @@ public final class Metadata {
             .setMembership(membership)
             .setLedgerView(ledgerView)
             .setWorkerFence(workerFence)
+            .setIdleExpiryTimeMillis(idleExpiryTimeMillis)
             .addAllOutputDigests(digestsByBatch.values())
             .addAllPlannedBlocks(plannedBlocks.listBlocks())
             .addAllReleasedBlocks(releasedBlocks.listBlocks())
@@ -375,6 +384,7 @@ public final class Metadata {
         .forEach(digests -> metadata.digestsByBatch.put(digests.getBatch(), digests));
     metadata.ledgerView = snapshot.getLedgerView();
     metadata.workerFence = snapshot.getWorkerFence();
+    metadata.idleExpiryTimeMillis = snapshot.getIdleExpiryTimeMillis();
     metadata.membership = snapshot.getMembership();
     metadata.releasedBatch = getLeastBatch(snapshot.getRelease());
     snapshot.getPlannedBlocksList().forEach(metadata.plannedBlocks::addBlocks);

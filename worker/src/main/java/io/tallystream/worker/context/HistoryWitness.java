@@ -1,11 +1,11 @@
 package io.tallystream.worker.context;
 
-import io.tallystream.protocol.proto.WorkerFence;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.StorageCommands;
+import io.tallystream.protocol.proto.WorkerFence;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
@@ -154,7 +154,9 @@ public final class HistoryWitness {
               .setReleasedBatch(update.getReleasedBatch())
               .setJobChanges(update.getJobChanges())
               .setWorkerFence(update.getWorkerFence())
-              .setFenceReconciled(current.getFenceReconciled() && update.getWorkerFence().getId() == getWorkerFence().getId()));
+              .setFenceReconciled(
+                  current.getFenceReconciled()
+                      && update.getWorkerFence().getId() == getWorkerFence().getId()));
       verified |= update.getVerified();
     }
     return getMark().getHistoryNumber() != previous.getHistoryNumber();

@@ -34,7 +34,8 @@ public final class InputReporter {
 
   public void handlePoll(WorkerPoll poll) {
     reconciled |= poll.getReconciledInventoryId() == inventoryId;
-    if (needsFenceReconciliation() && poll.getReconciledInventoryId() == getFenceReconciliationId()) {
+    if (needsFenceReconciliation()
+        && poll.getReconciledInventoryId() == getFenceReconciliationId()) {
       history.markFenceReconciled();
     }
   }

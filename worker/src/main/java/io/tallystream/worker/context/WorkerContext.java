@@ -56,7 +56,8 @@ public record WorkerContext(
         cluster.getNodes(Role.WORKER).stream()
             .filter(worker -> isSameMachine(worker.host(), node.host()))
             .count();
-    HistoryWitness history = new HistoryWitness(environment, (int) hostWorkerCount, cluster.batchIntervalMillis());
+    HistoryWitness history =
+        new HistoryWitness(environment, (int) hostWorkerCount, cluster.batchIntervalMillis());
     return new WorkerContext(
         environment,
         cluster,

@@ -14,7 +14,8 @@ import java.util.TreeMap;
 /**
  * Chooses the replicas of a worker's blocks: its first unsuspected successors in other failure
  * domains, on a ring in which the domains alternate. With no failure and equal domains, every
- * worker holds the replicas of exactly two others. A degraded worker is the last choice, and a fenced one is never chosen.
+ * worker holds the replicas of exactly two others. A degraded worker is the last choice, and a
+ * fenced one is never chosen.
  */
 final class PeerSelector {
   private static final int PEER_COUNT = ClusterSpec.TARGET_COPY_COUNT - 1;

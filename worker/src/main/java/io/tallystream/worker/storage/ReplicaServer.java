@@ -49,7 +49,11 @@ final class ReplicaServer {
         ByteStrings.toSlice(message.getBlock()),
         () ->
             sendStatus(
-                sender, ReplicaStatus.newBuilder().setAvailable(true).setSyncedBlocks(interval).addAllFencedWorkers(context.history().getWorkerFence().getWorkerNamesList())));
+                sender,
+                ReplicaStatus.newBuilder()
+                    .setAvailable(true)
+                    .setSyncedBlocks(interval)
+                    .addAllFencedWorkers(context.history().getWorkerFence().getWorkerNamesList())));
   }
 
   void handleProbe(String sender) {

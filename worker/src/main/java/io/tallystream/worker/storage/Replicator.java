@@ -197,13 +197,16 @@ final class Replicator implements BlockLog {
   }
 
   private boolean isDurable(PendingBlock block) {
-    return context.roster().isDurable(
-        block.syncedLocally && !isFenced(context.node().name(), block),
-        block.syncedPeers.stream().filter(peer -> !isFenced(peer, block)).toList());
+    return context
+        .roster()
+        .isDurable(
+            block.syncedLocally && !isFenced(context.node().name(), block),
+            block.syncedPeers.stream().filter(peer -> !isFenced(peer, block)).toList());
   }
 
   private boolean isFenced(String workerName, PendingBlock block) {
-    return block.fencedWorkers.contains(workerName) || context.history().getWorkerFence().getWorkerNamesList().contains(workerName);
+    return block.fencedWorkers.contains(workerName)
+        || context.history().getWorkerFence().getWorkerNamesList().contains(workerName);
   }
 
   private void handleSyncedCopy(PendingBlock block) {

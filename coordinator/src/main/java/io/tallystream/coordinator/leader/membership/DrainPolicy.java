@@ -23,7 +23,8 @@ final class DrainPolicy {
       ClusterState state, Metadata metadata, Set<WorkerView> lostWorkers) {
     long version = metadata.getMembership().getVersion();
     Collection<WorkerView> workers = state.workers.getWorkers();
-    List<WorkerView> holders = new UnreportedInput(state, metadata.getWorkerFence()).listPossibleHolders();
+    List<WorkerView> holders =
+        new UnreportedInput(state, metadata.getWorkerFence()).listPossibleHolders();
     boolean lossAccepted =
         holders.stream().allMatch(worker -> worker.isLive() || lostWorkers.contains(worker));
     return workers.stream()

@@ -20,6 +20,8 @@ public final class BatchPlanner {
   /** Enough to keep every stage busy. Further batches would only repeat a batch's fixed costs. */
   private static final int LATE_WINDOW_BATCHES = 3;
 
+  private static final long IDLE_LOG_INTERVAL_MILLIS = 2_000;
+
   private final LeaderContext context;
   private final ClusterState state;
   private final AdmissionController admission;
@@ -115,6 +117,17 @@ public final class BatchPlanner {
             >= BatchLimits.computeLimits(state).windowRecordCount();
   }
 
+  /** The next leader continues from the logged expiry time. */
+  private void logIdleTimeIfDue(long expiryTimeMillis, Runnable onFinished) {
+    if (context.metadata.getPlannedBatch() > 0
+        && expiryTimeMillis - context.metadata.getExpiryTimeMillis() >= IDLE_LOG_INTERVAL_MILLIS) {
+      context.appendEntry(
+          MetadataEntry.newBuilder().setIdleExpiryTimeMillis(expiryTimeMillis), onFinished);
+    } else {
+      onFinished.run();
+    }
+  }
+
   private void commitAllocation(long startMillis, Runnable onFinished) {
     // The previous epoch of this term, before a fork's resolution, may have left an allocation in
     // the log.
@@ -152,7 +165,7 @@ public final class BatchPlanner {
         && !timePlanner.changesHeldJump(allocation)
         // Only a batch frees expired and final keys, and no input will cause one.
         && !context.alarms.isRaised(MemoryGuard.MEMORY_FULL)) {
-      onFinished.run();
+      logIdleTimeIfDue(allocation.getTimes().getExpiryTimeMillis(), onFinished);
       return;
     }
     allocation.getCommandsList().forEach(commands::markProposed);

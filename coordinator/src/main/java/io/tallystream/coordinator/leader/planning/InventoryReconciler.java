@@ -71,7 +71,8 @@ public final class InventoryReconciler {
     long nowMillis = context.getMonotonicMillis();
     reconcileNewMembers(nowMillis);
     fencer.updateFence();
-    List<WorkerView> holders = new UnreportedInput(state, context.metadata.getWorkerFence()).listPossibleHolders();
+    List<WorkerView> holders =
+        new UnreportedInput(state, context.metadata.getWorkerFence()).listPossibleHolders();
     if (holders.isEmpty()) {
       completeMillis = nowMillis;
       context.alarms.clearAlarm(INPUT_UNREPORTED, "");
@@ -107,8 +108,12 @@ public final class InventoryReconciler {
     OptionalLong reportedUntilMillis =
         reportTimes.findReportedUntilMillis(workers, state.cluster.getDurableDomainCount());
     // Without possible holders, the reports of all live workers suffice too.
-    OptionalLong liveReportMillis = reportTimes.findReportedUntilMillis(workers.stream().filter(WorkerView::isLive).toList(), 1);
-    if (Math.max(reportedUntilMillis.orElse(Long.MIN_VALUE), liveReportMillis.orElse(Long.MIN_VALUE)) < roundMillis
+    OptionalLong liveReportMillis =
+        reportTimes.findReportedUntilMillis(
+            workers.stream().filter(WorkerView::isLive).toList(), 1);
+    if (Math.max(
+                reportedUntilMillis.orElse(Long.MIN_VALUE), liveReportMillis.orElse(Long.MIN_VALUE))
+            < roundMillis
         // Its copies would count as durable, although it may fail again before the fence ends.
         || fencer.hasLiveFencedWorker()) {
       return;

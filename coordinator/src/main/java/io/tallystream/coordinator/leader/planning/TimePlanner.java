@@ -142,7 +142,7 @@ public final class TimePlanner {
           OptionalLong.of(
               previous.getBatch() == 0
                   ? reading.planTimeMillis()
-                  : BatchTimeRules.getExpiryTimeMillis(previous));
+                  : context.metadata.getExpiryTimeMillis());
     }
     boolean acceptClocks =
         reading.agreedMillis().isPresent()

@@ -10,7 +10,8 @@ import io.tallystream.protocol.proto.WorkerFence;
 import java.util.List;
 
 /**
- * Logs the {@link WorkerFence}. An unreachable worker may only be cut off from the leader, so without a fence, a worker that restarts may have acknowledged input with it.
+ * Logs the {@link WorkerFence}. An unreachable worker may only be cut off from the leader, so
+ * without a fence, a worker that restarts may have acknowledged input with it.
  */
 final class WorkerFencer {
   private final LeaderContext context;
@@ -47,7 +48,8 @@ final class WorkerFencer {
     long maxChangeMillis = context.getMonotonicMillis() - Timeouts.RESTART_MILLIS;
     return WorkerRegistry.countDomains(unreachable) < durableDomainCount
         && WorkerRegistry.countDomains(live) >= durableDomainCount
-        && unreachable.stream().allMatch(worker -> worker.getLivenessChangeMillis() <= maxChangeMillis)
+        && unreachable.stream()
+            .allMatch(worker -> worker.getLivenessChangeMillis() <= maxChangeMillis)
         && live.stream().allMatch(WorkerView::isReconciled);
   }
 

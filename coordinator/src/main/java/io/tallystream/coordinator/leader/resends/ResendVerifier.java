@@ -247,7 +247,11 @@ public final class ResendVerifier {
         excluded.getFreeRangeCount() > excluded.getPending().getRangeCount();
     long nowMillis = context.getMonotonicMillis();
     // After damage on another worker, an unreachable one may hold a recent original's only copy.
-    boolean mayHoldOnlyCopy = !new UnreportedInput(state, context.metadata.getWorkerFence()).listPossibleHolders().isEmpty() || context.alarms.isRaised(RepairPolicy.BLOCKS_MISSING);
+    boolean mayHoldOnlyCopy =
+        !new UnreportedInput(state, context.metadata.getWorkerFence())
+                .listPossibleHolders()
+                .isEmpty()
+            || context.alarms.isRaised(RepairPolicy.BLOCKS_MISSING);
     return current.exhaustive
         && state.workers.getWorkers().stream()
             .filter(
