@@ -9,3 +9,5 @@
 **Fix.** A command carries its sender's deadline in plan time, and the leader drops it then unless it is already in an appended entry. `job status` lists the commands that are still queued. Dropping a command when its connection closes was rejected: a paused leader reads requests whose sender left long ago.
 
 **Test.** `LeaderCommandsTest.dropsCommandThatAwaitsABatchPastItsDeadline`.
+
+**Dismissals.** A model-run review found that `ledger dismiss` had no deadline: it timed out while the workers were paused, and closed its reject when they resumed. It is now sent like the other commands, with one id for all attempts. `JobClientTest.sendsItsDeadlineWithADismissal` shows it.

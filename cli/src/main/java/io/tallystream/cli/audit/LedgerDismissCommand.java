@@ -6,7 +6,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.ExitCode;
-import io.tallystream.cluster.node.DismissalRoute;
+import io.tallystream.cluster.job.JobClient;
 import io.tallystream.protocol.proto.RejectFilter;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -53,12 +53,11 @@ final class LedgerDismissCommand extends ReadCommand {
     }
     long batch = lastBatch;
     if (count > 0) {
-      byte[] body = filter.toBuilder().setLastBatch(lastBatch).build().toByteArray();
       batch =
-          ledger
-              .postToLeader(DismissalRoute.PATH, DismissalRoute.MEDIA_TYPE, body)
-              .path("batch")
-              .asLong();
+          new JobClient(
+                  ledger.getConfig(),
+                  getTimeout().plusMillis(ledger.getConfig().spec().batchIntervalMillis()))
+              .dismissRejects(filter.toBuilder().setLastBatch(lastBatch).build());
       ledger.waitUntilVisible(batch);
     }
     Columns result =

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Loads a file of cycle days. Its rows without an {@code effective_date} go to {@link
@@ -43,6 +44,7 @@ public final class CycleDayUpload {
   private final TotalsReader totals;
   private final RowReader file;
   private final EffectiveDateCheck dateCheck;
+  private final LookupTableUpload upload;
   private final LookupTableUpload datedUpload;
   private final Columns undatedRow = new Columns(FILE_SCHEMA, 1);
   private final NavigableMap<Long, NavigableMap<Long, Integer>> changesBySubscriber =
@@ -53,10 +55,16 @@ public final class CycleDayUpload {
 
   /** Creates an upload of {@code file}, which has {@link #FILE_SCHEMA}. */
   public CycleDayUpload(JobClient client, TotalsReader totals, RowReader file) {
+    this(client, totals, file, System::nanoTime);
+  }
+
+  CycleDayUpload(
+      JobClient client, TotalsReader totals, RowReader file, LongSupplier monotonicNanos) {
     this.client = client;
     this.totals = totals;
     this.file = file;
     dateCheck = new EffectiveDateCheck(client);
+    upload = new LookupTableUpload(client, PeriodTotalsJob.CYCLE_DAYS.name(), monotonicNanos);
     datedUpload = new LookupTableUpload(client, CycleDayChanges.TABLE.name());
   }
 
@@ -73,10 +81,10 @@ public final class CycleDayUpload {
   public LookupTableUpload.Result uploadRows(LookupTableUpload.Mode mode, boolean retroactive)
       throws IOException {
     checksDates = !retroactive;
-    LookupTableUpload upload = new LookupTableUpload(client, PeriodTotalsJob.CYCLE_DAYS.name());
     LookupTableReader loadedChanges = client.openTable(CycleDayChanges.TABLE.name());
     CycleDayCheck check =
-        new CycleDayCheck(totals, loadedChanges, changesBySubscriber.keySet(), retroactive);
+        new CycleDayCheck(
+            this::readTotals, loadedChanges, changesBySubscriber.keySet(), retroactive);
     if (retroactive) {
       upload.expectVersion(loadedChanges);
     } else {
@@ -92,9 +100,17 @@ public final class CycleDayUpload {
       version = uploadDatedRows();
     }
     if (!retroactive) {
-      checkChangesApplied(upload, check, version);
+      checkChangesApplied(check, version);
     }
     return new LookupTableUpload.Result(upload.getTable().name(), rowCount, version);
+  }
+
+  private void readTotals(LookupTableReader.RowConsumer consumer) throws IOException {
+    totals.readTotals(
+        rows -> {
+          upload.renewLoadIfDue();
+          consumer.acceptRows(rows);
+        });
   }
 
   private long uploadDatedRows() throws IOException {
@@ -114,8 +130,7 @@ public final class CycleDayUpload {
     }
   }
 
-  private void checkChangesApplied(LookupTableUpload upload, CycleDayCheck check, long version)
-      throws IOException {
+  private void checkChangesApplied(CycleDayCheck check, long version) throws IOException {
     List<String> unchangedSubscribers =
         new ArrayList<>(dateCheck.listUnchangedSubscribers(version));
     if (check.hasChangedRows()) {
@@ -161,7 +176,7 @@ public final class CycleDayUpload {
       undatedRow.clear();
     }
     if (checksDates && !changesBySubscriber.isEmpty()) {
-      dateCheck.checkChanges(totals, changesBySubscriber);
+      dateCheck.checkChanges(this::readTotals, changesBySubscriber);
       datedUpload.guardKeys(dateCheck.computeGuards());
     }
   }

@@ -11,15 +11,18 @@ import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.node.DismissalRoute;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.io.InputStream;
@@ -135,6 +138,17 @@ public final class JobClient {
         encodeCommand(ControlCommand.newBuilder().setId(UUID.randomUUID().toString()).build()));
   }
 
+  /** Dismisses the rejects that match {@code filter}, and returns the batch that does so. */
+  public long dismissRejects(RejectFilter filter) {
+    ControlCommand dismissal = RejectFilters.createDismissal(UUID.randomUUID().toString(), filter);
+    return callLeader(
+            DismissalRoute.PATH,
+            encodeCommand(dismissal),
+            "it is cancelled, unless it is already in the metadata log; 'tally ledger rejects' shows the outcome once publication has caught up")
+        .path("batch")
+        .asLong();
+  }
+
   /** Returns once the ledger shows {@code batch}. */
   public void waitUntilVisible(long batch) {
     waitForChange(batch, () -> isVisible(batch));
@@ -213,6 +227,11 @@ public final class JobClient {
   }
 
   JsonNode callLeader(String path, byte @Nullable [] body) {
+    return callLeader(
+        path, body, "it is cancelled, unless 'tally job status' shows it or lists it as pending");
+  }
+
+  private JsonNode callLeader(String path, byte @Nullable [] body, String timeoutOutcome) {
     List<JsonNode> answers = new ArrayList<>();
     List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
     if (!Polling.waitUntil(
@@ -223,8 +242,8 @@ public final class JobClient {
       throw new ClusterException(
           body == null
               ? "no leader answered within %d s".formatted(timeout.toSeconds())
-              : "no leader confirmed the change within %d s; it is cancelled, unless 'tally job status' shows it or lists it as pending. See 'tally cluster status' for the cause"
-                  .formatted(timeout.toSeconds()));
+              : "no leader confirmed the change within %d s; %s. See 'tally cluster status' for the cause"
+                  .formatted(timeout.toSeconds(), timeoutOutcome));
     }
     return answers.get(0);
   }

@@ -15,6 +15,8 @@ import io.tallystream.protocol.proto.LookupTableState;
 import java.io.IOException;
 import java.util.NavigableMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +70,11 @@ public final class LookupTableUpload {
   /** Few enough rows that the longest strings keep a chunk below the payload limit. */
   private static final int ROWS_PER_READ = 8;
 
+  /** A tenth of the time after which the leader aborts a load that sends no chunk. */
+  private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final JobClient client;
+  private final LongSupplier monotonicNanos;
   private final long jobVersionNumber;
   private final LookupTable table;
   private final String loadId = UUID.randomUUID().toString();
@@ -76,10 +82,16 @@ public final class LookupTableUpload {
   private final DistinctKeys keys;
   private final Columns rows;
   private int chunkCount;
+  private long lastChunkNanos;
 
   /** Throws a configuration error unless the cluster's job joins a table of that name. */
   public LookupTableUpload(JobClient client, String tableName) {
+    this(client, tableName, System::nanoTime);
+  }
+
+  LookupTableUpload(JobClient client, String tableName, LongSupplier monotonicNanos) {
     this.client = client;
+    this.monotonicNanos = monotonicNanos;
     JobStatus status = client.getStatus();
     jobVersionNumber = status.version();
     table =
@@ -131,6 +143,13 @@ public final class LookupTableUpload {
     lastChunk.addAllGuardedKeys(minimumsByKey.keySet()).addAllGuardMinimums(minimumsByKey.values());
   }
 
+  /** Sends an empty chunk if the leader would otherwise take a started load for idle. */
+  void renewLoadIfDue() {
+    if (chunkCount > 0 && monotonicNanos.getAsLong() - lastChunkNanos >= RENEWAL_INTERVAL_NANOS) {
+      submitRows(new Columns(table.getSchema(), 0), LookupChunk.getDefaultInstance());
+    }
+  }
+
   /** Returns the index among the loaded rows of each key of {@code tableRows}, or -1. */
   int[] findLoadedKeys(Columns tableRows) {
     return keys.findKeys(tableRows);
@@ -159,7 +178,7 @@ public final class LookupTableUpload {
   private long stageRows(RowReader reader) throws IOException {
     long rowCount = 0;
     while (true) {
-      boolean last = readChunk(reader, rows);
+      boolean last = readChunk(reader);
       int repeatedRow = keys.addKeys(rows);
       if (repeatedRow >= 0) {
         throw new MalformedDataException(
@@ -178,8 +197,14 @@ public final class LookupTableUpload {
    * Sends and clears {@link #rows}, with the fields of {@code options}, and returns their batch.
    */
   private long submitChunk(LookupChunk options) {
+    long batch = submitRows(rows, options);
+    rows.clear();
+    return batch;
+  }
+
+  private long submitRows(Columns chunkRows, LookupChunk options) {
     LookupChunk chunk =
-        LookupChunks.encodeChunk(table, rows, client.getPartitionCount())
+        LookupChunks.encodeChunk(table, chunkRows, client.getPartitionCount())
             .mergeFrom(options)
             .setJobVersionNumber(jobVersionNumber)
             .setLoadId(loadId)
@@ -187,7 +212,7 @@ public final class LookupTableUpload {
             .build();
     long batch = client.submitCommand(JobCommands.createLookupChunk(chunk));
     chunkCount++;
-    rows.clear();
+    lastChunkNanos = monotonicNanos.getAsLong();
     return batch;
   }
 
@@ -204,6 +229,7 @@ public final class LookupTableUpload {
     expectVersion(present);
     present.readRows(
         presentRows -> {
+          renewLoadIfDue();
           int[] loadedIndexes = keys.findKeys(presentRows);
           for (int rowIndex = 0; rowIndex < loadedIndexes.length; rowIndex++) {
             if (loadedIndexes[rowIndex] < 0 && mode != Mode.MERGE) {
@@ -251,10 +277,11 @@ public final class LookupTableUpload {
   }
 
   /** Replaces {@code rows} by the next chunk, and returns whether the input has ended. */
-  private static boolean readChunk(RowReader reader, Columns rows) throws IOException {
+  private boolean readChunk(RowReader reader) throws IOException {
     rows.clear();
     long byteCount = 0;
     while (byteCount < TARGET_CHUNK_BYTES) {
+      renewLoadIfDue();
       int firstRow = rows.getRowCount();
       reader.readRows(rows, ROWS_PER_READ);
       if (rows.getRowCount() == firstRow) {

@@ -8,14 +8,18 @@ import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RejectFilters;
+import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.RejectFilter;
 
-/** {@code POST /v1/dismissals} on the leader, whose body is a {@link RejectFilter}. */
+/**
+ * {@code POST /v1/dismissals} on the leader, whose body is a {@link ControlCommand} with a {@link
+ * RejectFilter} and a deadline.
+ */
 public final class DismissalRoute {
   public static final String PATH = "/v1/dismissals";
 
   /** A browser cannot send this type to another origin without a preflight request. */
-  public static final String MEDIA_TYPE = "application/x-protobuf";
+  private static final String MEDIA_TYPE = "application/x-protobuf";
 
   /** Every checkpoint of the audit trail holds every dismissal. */
   private static final int MAX_BODY_BYTES = 8192;
@@ -30,31 +34,33 @@ public final class DismissalRoute {
             PATH,
             Access.ADMIN,
             (request, responder) -> {
-              RejectFilter filter = parseFilter(request);
+              ControlCommand dismissal = parseDismissal(request);
               context
                   .environment()
                   .getEventLoop()
-                  .execute(
-                      () -> {
-                        // A repeated dismissal changes nothing, so each request has its own id.
-                        String id = "dismissal-" + context.environment().getRandom().nextLong();
-                        submitDismissal(coordinator, id, filter, responder);
-                      });
+                  .execute(() -> submitDismissal(coordinator, dismissal, responder));
             });
   }
 
-  private static RejectFilter parseFilter(HttpRequest request) {
+  private static ControlCommand parseDismissal(HttpRequest request) {
     if (!request.getMediaType().equals(MEDIA_TYPE) || request.body().length() > MAX_BODY_BYTES) {
       throw new MalformedDataException(
           "the body must be %s of at most %d bytes".formatted(MEDIA_TYPE, MAX_BODY_BYTES));
     }
-    return ByteStrings.parseMessage(RejectFilter.parser(), request.body());
+    ControlCommand command = ByteStrings.parseMessage(ControlCommand.parser(), request.body());
+    if (command.getId().isEmpty() || !command.hasDeadlineMillis()) {
+      throw new MalformedDataException("a dismissal needs an id and deadline_millis");
+    }
+    return RejectFilters.createDismissal(command.getId(), RejectFilters.parseDismissal(command))
+        .toBuilder()
+        .setDeadlineMillis(command.getDeadlineMillis())
+        .build();
   }
 
   private static void submitDismissal(
-      Coordinator coordinator, String id, RejectFilter filter, HttpResponder responder) {
+      Coordinator coordinator, ControlCommand dismissal, HttpResponder responder) {
     coordinator.submitCommand(
-        RejectFilters.createDismissal(id, filter),
+        dismissal,
         batch ->
             responder.sendResponse(
                 batch.isPresent()
