@@ -28,7 +28,7 @@ final class AuditRecordCommand extends ReadCommand {
   @Override
   int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
     LedgerConnection.Table record =
-        ledger.readTable("/v1/audit/records/" + siteId + "/" + streamId + "/" + sequence);
+        ledger.readTable(LedgerConnection.RECORDS_PATH + siteId + "/" + streamId + "/" + sequence);
     printTable(record.batch(), record.rows());
     return ExitCode.SUCCESS;
   }

@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads from a cluster over HTTP, and tries other nodes of the role while one is unavailable. */
 final class LedgerConnection {
+  static final String RECORDS_PATH = "/v1/audit/records/";
+
   private static final int READ_TIMEOUT_MILLIS = 30_000;
-  private static final int COMMAND_SLACK_MILLIS = 3000;
   private static final long RETRY_DELAY_MILLIS = 200;
 
   /** All rows of a response, as of {@code batch}. */
@@ -139,23 +140,6 @@ final class LedgerConnection {
         .asLong();
   }
 
-  /** Sends an admin request, which may be repeated, and returns the leader's answer. */
-  JsonNode postToLeader(String path, String mediaType, byte[] body) throws InterruptedException {
-    NodeHttpClient admin = new NodeHttpClient(config, Principal.Kind.ADMIN);
-    return retryRequest(
-        Role.COORDINATOR,
-        node -> {
-          HttpURLConnection request = admin.openRequest(node, path);
-          request.setReadTimeout(
-              Math.toIntExact(config.spec().batchIntervalMillis() + COMMAND_SLACK_MILLIS));
-          request.setRequestProperty("Content-Type", mediaType);
-          request.setDoOutput(true);
-          request.getOutputStream().write(body);
-          return request;
-        },
-        response -> parseBody(response.getInputStream()));
-  }
-
   /** Waits for the batch in which a command is planned. */
   void waitUntilVisible(long batch) throws InterruptedException {
     long startNanos = System.nanoTime();
@@ -192,7 +176,7 @@ final class LedgerConnection {
         if (role == Role.LEDGER) {
           response.setReadTimeout(READ_TIMEOUT_MILLIS);
         }
-        if (response.getResponseCode() == HttpURLConnection.HTTP_OK) {
+        if (waitForStatusCode(node, response) == HttpURLConnection.HTTP_OK) {
           return reader.readResponse(response);
         }
         problem =
@@ -244,6 +228,19 @@ final class LedgerConnection {
 
   private static String selectBinaryFormat(String path) {
     return path + (path.contains("?") ? "&" : "?") + "read.format=binary";
+  }
+
+  /** The report of a record may scan all stored rejects before its first byte. */
+  private int waitForStatusCode(NodeSpec node, HttpURLConnection response)
+      throws IOException, InterruptedException {
+    if (!response.getURL().getPath().startsWith(RECORDS_PATH)) {
+      return response.getResponseCode();
+    }
+    response.setReadTimeout(0);
+    return MonitoredRead.runRead(
+        response::getResponseCode,
+        READ_TIMEOUT_MILLIS,
+        () -> client.fetchText(node, "/health").isPresent());
   }
 
   private static RowSource createSource(HttpURLConnection response) throws IOException {
