@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,6 +39,10 @@ public final class RecordReader {
   /** Rows with their id fields in input order, and the line on which each starts. */
   public record Lines(Columns rows, LongList lineNumbers) {}
 
+  /** The ids of a row of a reject export: its own, and the one under which it was rejected. */
+  public record Correction(
+      long siteId, long streamId, long sequence, long rejectedStreamId, long rejectedSequence) {}
+
   private final Schema inputSchema;
   private final FieldNames names;
   private final RowReader reader;
@@ -47,6 +52,7 @@ public final class RecordReader {
   private final int sequenceField;
   private final int[] stringFields;
   private @Nullable ContentHash contentHash;
+  private Consumer<Correction> correctionListener = correction -> {};
   private long nextAssignedSequence;
   private long skippedRejectCount;
   private int previousRowCount;
@@ -76,6 +82,10 @@ public final class RecordReader {
   public ContentHash allowMissingIds(LongSet knownSiteIds) {
     contentHash = new ContentHash(knownSiteIds, reader);
     return contentHash;
+  }
+
+  public void setCorrectionListener(Consumer<Correction> listener) {
+    correctionListener = listener;
   }
 
   /** Returns how many rows were left out because they are rejects under their own ids. */
@@ -108,6 +118,15 @@ public final class RecordReader {
         && stringBytes < MAX_CHUNK_STRING_BYTES
         && reader.readRow(rows)) {
       int rowIndex = rows.getRowCount() - 1;
+      if (names.isRejectExport()) {
+        names
+            .getRejectedId()
+            .findCorrection(
+                rows.getLong(siteField, rowIndex),
+                rows.getLong(streamField, rowIndex),
+                rows.getLong(sequenceField, rowIndex))
+            .ifPresent(correctionListener);
+      }
       if (names.isRejectExport()
           && names
               .getRejectedId()

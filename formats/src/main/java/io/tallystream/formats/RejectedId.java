@@ -1,6 +1,7 @@
 package io.tallystream.formats;
 
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -26,6 +27,22 @@ final class RejectedId {
       streamId = value.strip();
     } else {
       sequence = value.strip();
+    }
+  }
+
+  /** Returns nothing if the current row, which has the given id, names no valid rejected id. */
+  Optional<RecordReader.Correction> findCorrection(
+      long siteId, long rowStreamId, long rowSequence) {
+    try {
+      return Optional.of(
+          new RecordReader.Correction(
+              siteId,
+              rowStreamId,
+              rowSequence,
+              Long.parseLong(streamId),
+              Long.parseLong(sequence)));
+    } catch (NumberFormatException absentOrEdited) {
+      return Optional.empty();
     }
   }
 

@@ -133,7 +133,8 @@ public final class SendCommand implements Callable<Integer> {
     try (ChunkSpool spool = new ChunkSpool(schema)) {
       OptionalLong duplicateCount = OptionalLong.empty();
       if (checkOnly) {
-        checkFile(file, schema, spool, LongSet.of());
+        checkFile(
+            file, schema, spool, LongSet.of(), new CorrectionCheck(ids -> OptionalLong.empty()));
       } else {
         duplicateCount = sendFile(file, config, pipeline, spool);
         if (!keepHold && RecordExporter.isRecordsFile(file)) {
@@ -173,13 +174,18 @@ public final class SendCommand implements Callable<Integer> {
 
   /** Parses the file into {@code spool}, and returns the hash of its records without an id. */
   private @Nullable ContentHash checkFile(
-      Path path, Schema schema, ChunkSpool spool, LongSet hashedSiteIds)
+      Path path,
+      Schema schema,
+      ChunkSpool spool,
+      LongSet hashedSiteIds,
+      CorrectionCheck corrections)
       throws IOException, InterruptedException {
     try (InputFile input = new InputFile(path);
         ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking");
         SpoolWriter writer = new SpoolWriter(spool, schema, RecordExporter.isConflictsFile(path))) {
       RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
       ContentHash hash = assignIds ? reader.allowMissingIds(hashedSiteIds) : null;
+      reader.setCorrectionListener(corrections::addCorrection);
       long recordCount = 0;
       for (Lines lines = reader.readLines(CHUNK_ROW_COUNT);
           lines.rows().getRowCount() > 0;
@@ -189,6 +195,7 @@ public final class SendCommand implements Callable<Integer> {
         progress.updateProgress(input.getReadBytes(), input.getSizeBytes(), recordCount);
       }
       writer.awaitWrite();
+      corrections.checkAddedCorrections();
       if (reader.getSkippedRejectCount() > 0) {
         command
             .commandLine()
@@ -220,7 +227,13 @@ public final class SendCommand implements Callable<Integer> {
         assignIds
             ? acceptedIds.readHashedSiteIds(timeout).orElseThrow(this::createLeaderError)
             : LongSet.of();
-    ContentHash hash = checkFile(path, pipeline.getSchemas().inputSchema(), spool, hashedSiteIds);
+    ContentHash hash =
+        checkFile(
+            path,
+            pipeline.getSchemas().inputSchema(),
+            spool,
+            hashedSiteIds,
+            new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
     if (RecordExporter.isConflictsFile(path)) {
       // A conflict that preceded its original would be billed instead of it.
       EarlierInput.waitUntilPlanned(config, timeout, acceptedIds::readPlanningDelayMillis);

@@ -75,6 +75,7 @@ final class AuditState {
   private final List<RejectFilter> dismissals = new ArrayList<>();
   private StreamDictionary dictionary;
   private @Nullable Set<StreamKey> sharedCorrectionStreams;
+  private long sharedStreamsBatch;
   private long batch;
   private long processedCount;
   private long unverifiedCount;
@@ -193,9 +194,11 @@ final class AuditState {
 
   /**
    * Returns whether two streams of the site have this correction stream in batches of release 0.1.
+   * It considers at least the streams up to {@code rejectBatch}.
    */
-  boolean isSharedCorrectionStream(long siteId, long streamId) {
-    if (sharedCorrectionStreams == null) {
+  boolean isSharedCorrectionStream(long siteId, long streamId, long rejectBatch) {
+    if (sharedCorrectionStreams == null || rejectBatch > sharedStreamsBatch) {
+      sharedStreamsBatch = batch;
       sharedCorrectionStreams = CorrectionCollisions.findSharedStreams(streams, dictionary, packed);
     }
     return sharedCorrectionStreams.contains(new StreamKey(siteId, streamId));

@@ -53,15 +53,25 @@ final class RejectRows {
     return CorrectionIds.deriveId(rows, row, entry.getPlanVersion());
   }
 
+  /**
+   * A fork may have abandoned a batch of release 0.1 with this reject, whose export is still valid.
+   */
+  private boolean isCorrected(int row) {
+    return hasCorrection(row, entry.getPlanVersion())
+        || (entry.getPlanVersion() != 0 && hasCorrection(row, 0));
+  }
+
+  private boolean hasCorrection(int row, int planVersion) {
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(rows, row, planVersion);
+    // A record under a shared id may correct the other reject, so both stay open until dismissed.
+    return state.containsRecord(getSiteId(row), id.streamId(), id.sequence())
+        && !(planVersion == 0
+            && state.isSharedCorrectionStream(getSiteId(row), id.streamId(), entry.getBatch()));
+  }
+
   Resolution getResolution(int row) {
-    if (state.hasCorrections(getSiteId(row))) {
-      CorrectionIds.CorrectionId id = deriveCorrectionId(row);
-      // A record under a shared id may correct the other reject, so both stay open until dismissed.
-      if (state.containsRecord(getSiteId(row), id.streamId(), id.sequence())
-          && !(entry.getPlanVersion() == 0
-              && state.isSharedCorrectionStream(getSiteId(row), id.streamId()))) {
-        return Resolution.CORRECTED;
-      }
+    if (state.hasCorrections(getSiteId(row)) && isCorrected(row)) {
+      return Resolution.CORRECTED;
     }
     for (int index = 0; index < dismissals.size(); index++) {
       if (RejectFilters.matchesRow(dismissals.get(index), rows, row)) {

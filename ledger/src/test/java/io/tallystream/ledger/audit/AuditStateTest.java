@@ -66,6 +66,36 @@ class AuditStateTest {
         .containsExactly("open", "corrected", "open");
   }
 
+  @Test
+  void closesReplannedRejectByItsCorrectionIdOfVersionOne() {
+    AuditState state = new AuditState(1, 100);
+    Schema schema =
+        Schema.of(
+            Field.ofInteger("site_id"),
+            Field.ofInteger("stream_id"),
+            Field.ofInteger("sequence"),
+            Field.ofString("reason"));
+    acceptRecord(state, 0, CorrectionIds.deriveId(17_081, 0, 0).streamId(), 0);
+
+    // The second stream shares that correction id, and arrives after the first lookup.
+    List<String> resolutions = new ArrayList<>();
+    for (long streamId : new long[] {17_081, 826_130}) {
+      acceptRecord(state, 0, streamId, 0);
+      Columns rejects = new Columns(schema, 1);
+      rejects.setLong(1, rejects.addRows(1), streamId);
+      rejects.setString(3, 0, "late");
+      PartitionRows entry =
+          PartitionRows.newBuilder()
+              .setBatch(state.getBatch())
+              .setPlanVersion(3)
+              .setRows(RowCodec.encodeRows(rejects))
+              .build();
+      resolutions.add(new RejectRows(entry, schema, state).getResolution(0).label);
+    }
+
+    assertThat(resolutions).containsExactly("corrected", "open");
+  }
+
   private void acceptRecord(AuditState state, long siteId, long streamId, long sequence) {
     RunList runs = new RunList();
     runs.addRun(siteId, streamId, sequence, 1, 0);
