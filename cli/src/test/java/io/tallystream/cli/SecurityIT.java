@@ -136,6 +136,17 @@ class SecurityIT {
   }
 
   @Test
+  void onlyAGatewayReportsASourceBacklog() throws Exception {
+    HttpRequest.Builder report =
+        createRequest("coordinator-0", "/v1/time/sources/test")
+            .PUT(HttpRequest.BodyPublishers.ofString("finished"));
+
+    assertThat(sendRequest("site/1", report)).isEqualTo(403);
+    // A follower answers 503.
+    assertThat(sendRequest("gateway/default", report)).isIn(200, 503);
+  }
+
+  @Test
   void everyHttpPortRefusesPlaintextAndAnotherClustersCredential() throws Exception {
     Path otherDirectory = directory.resolveSibling("other");
     runTally("cluster", "init", "-d", otherDirectory).requireSuccess();

@@ -17,6 +17,8 @@ public enum Access {
   READ,
   /** Sending records. The handler also checks {@link Principal#maySendForSite}. */
   INGEST,
+  /** Reporting a source's backlog, which holds the watermark of every site. */
+  GATEWAY,
   /** Changing the cluster. Without TLS, the request must also carry the {@link AdminSecret}. */
   ADMIN;
 
@@ -30,6 +32,7 @@ public enum Access {
           case MONITOR -> kind == Kind.MONITOR || kind == Kind.READER || kind == Kind.ADMIN;
           case READ -> kind == Kind.READER;
           case INGEST -> kind == Kind.SITE || kind == Kind.GATEWAY;
+          case GATEWAY -> kind == Kind.GATEWAY;
           case ADMIN -> kind == Kind.ADMIN;
         };
   }

@@ -52,7 +52,7 @@ public final class TimeRoutes {
         .addRoute(
             "PUT",
             SOURCES_PATH + "{id}",
-            Access.INGEST,
+            Access.GATEWAY,
             routes.runOnLeader(routes::recordSourceBacklog));
   }
 

@@ -3,6 +3,8 @@ package io.tallystream.cluster.security;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.http.HttpRequest;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Principal;
@@ -50,6 +52,14 @@ public record CredentialStore(Path directory) {
   private static final String TLS_NAMES_FILE_NAME = "tls-names.txt";
   private static final String AUTHORITY_FILE_NAME = "authority.pem";
   private static final String REVOCATIONS_FILE_NAME = "revocations.txt";
+
+  /**
+   * The list never shrinks and must fit one HTTP body, so most of that is kept for later
+   * revocations.
+   */
+  private static final int MAX_BULK_LIST_BYTES = HttpRequest.MAX_BODY_BYTES / 4;
+
+  private static final int MAX_UNCHECKED_REVOCATION_COUNT = 1_000;
 
   public static Principal getPrincipal(NodeSpec node) {
     return new Principal(Kind.valueOf(node.role().name()), node.name());
@@ -237,6 +247,16 @@ public record CredentialStore(Path directory) {
       RevocationList list =
           authority.revokePrincipals(
               readRevocations(authority.credential().certificate()), principals);
+      if (principals.size() > MAX_UNCHECKED_REVOCATION_COUNT
+          && list.getText().length() > MAX_BULK_LIST_BYTES) {
+        throw new ConfigurationException(
+            "nothing was revoked, because %d holders would grow the revocation list to %d bytes; past %d bytes, a command may revoke at most %d"
+                .formatted(
+                    principals.size(),
+                    list.getText().length(),
+                    MAX_BULK_LIST_BYTES,
+                    MAX_UNCHECKED_REVOCATION_COUNT));
+      }
       OwnerOnlyFiles.rewriteText(directory.resolve(REVOCATIONS_FILE_NAME), list.getText());
       return list;
     } catch (GeneralSecurityException failure) {

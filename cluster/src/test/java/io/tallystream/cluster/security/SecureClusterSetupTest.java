@@ -1,6 +1,7 @@
 package io.tallystream.cluster.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +110,27 @@ class SecureClusterSetupTest {
     peers.recordUse(site, expiry.toEpochMilli());
     peers.recordUse(site, now.plus(Duration.ofDays(31)).toEpochMilli());
     assertThat(monitor.listAlarms(now)).hasSize(1);
+  }
+
+  @Test
+  void refusesARevocationThatWouldPreventLaterOnes() throws IOException {
+    CredentialStore store = ClusterConfig.readFile(file).getCredentialStore();
+    List<Principal> sites =
+        LongStream.range(0, 200_000)
+            .mapToObj(
+                index -> new Principal(Principal.Kind.SITE, Long.toString(Long.MAX_VALUE - index)))
+            .toList();
+
+    assertThatThrownBy(() -> store.revokePrincipals(sites))
+        .hasMessageContaining("nothing was revoked");
+    assertThat(
+            store
+                .revokePrincipals(sites.subList(0, 40_000))
+                .getText()
+                .lines()
+                .filter(line -> line.startsWith("SITE:"))
+                .count())
+        .isEqualTo(40_000);
   }
 
   private void writeBundles() throws IOException {
