@@ -5,8 +5,12 @@ import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.OutageTracker;
+import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.Heartbeat;
@@ -28,8 +32,14 @@ import org.slf4j.LoggerFactory;
  */
 final class HostedShard {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedShard.class);
+  private static final int MERGE_HEAP_DIVISOR = 8;
+  private static final AlarmType STORAGE_FAILING =
+      new AlarmType(
+          "ledger_storage_failing",
+          "Repair or replace the node's disk, or its sink. The node then catches up.");
 
   private final NodeContext node;
+  private final OutageTracker outages;
   private final NodeEnvironment environment;
   private final SinkSpec spec;
   private final LongConsumer onPublished;
@@ -56,6 +66,7 @@ final class HostedShard {
     this.spec = spec;
     this.onPublished = onPublished;
     environment = node.environment();
+    outages = new OutageTracker(environment.getEventLoop()::getMonotonicMillis);
     sharesSink = node.externalSinks() != null && spec.shardCount() > 1;
     boolean ownIndex =
         node.cluster().getNodes(Role.LEDGER).indexOf(node.node()) == spec.shardIndex();
@@ -167,7 +178,8 @@ final class HostedShard {
         new FileSink.Options(
             node.cluster().getSetting(LedgerSettings.COMPACTION_RATIO_PERCENT),
             node.cluster().getSetting(LedgerSettings.COMPACTION_MIN_BYTES),
-            sinkPrefix);
+            sinkPrefix,
+            environment.getMaxHeapBytes() / MERGE_HEAP_DIVISOR);
     return sinkSpec -> FileSink.openSink(sinkSpec, store, options);
   }
 
@@ -213,6 +225,16 @@ final class HostedShard {
     openIfHosted();
   }
 
+  private void sendStorageAlarm(String cause) {
+    String nodeName = node.node().name();
+    Alarm alarm =
+        STORAGE_FAILING.createAlarm(
+            nodeName, "The storage of %s keeps failing: %s".formatted(nodeName, cause));
+    for (NodeSpec coordinator : node.cluster().getNodes(Role.COORDINATOR)) {
+      node.messenger().sendMessage(coordinator.name(), Envelope.newBuilder().setNodeAlarm(alarm));
+    }
+  }
+
   private void scheduleReopen(Throwable failure) {
     if (!(failure instanceof IOException)) {
       throw new IllegalStateException("Cannot open the ledger: " + failure.getMessage(), failure);
@@ -223,6 +245,8 @@ final class HostedShard {
         .getMetric(
             "ledger_storage_failures_total", "Times that the shard had to open its storage again.")
         .increment();
+    outages.recordFailure(failure);
+    outages.findLastingCause().ifPresent(this::sendStorageAlarm);
     // Another node may have taken over a shared sink, so the next fence decides.
     hosted &= !sharesSink;
     environment.getEventLoop().schedule(Timeouts.RETRY_MILLIS, this::finishClosing);

@@ -38,10 +38,7 @@ class ScanMemoryTest {
 
   @Test
   void refusesScansWhileSlowOnesHoldTheirShareOfTheHeap() {
-    ledger.getHost("ledger-0").killProcess();
-    ledger.getHost("ledger-0").setMaxHeapBytes(128 << 20);
-    ledger.getHost("ledger-0").restartProcess();
-    ledger.fenceShards();
+    restartWithHeap(128 << 20);
     publishLongRows();
 
     List<RowScan<List<PackedRows>>> scans = new ArrayList<>();
@@ -56,6 +53,22 @@ class ScanMemoryTest {
           .isEqualTo(LedgerFixture.PARTITION_COUNT * ROWS_PER_PARTITION);
     }
     assertThat(openScan(RowQuery.selectTotals()).value()).isPresent();
+  }
+
+  @Test
+  void readsEveryKeyRangeOfAPartitionOnce() {
+    restartWithHeap(32 << 20);
+    publishLongRows();
+
+    assertThat(countRows(readPages(openScan(RowQuery.selectTotals()).value().orElseThrow())))
+        .isEqualTo(LedgerFixture.PARTITION_COUNT * ROWS_PER_PARTITION);
+  }
+
+  private void restartWithHeap(long maxHeapBytes) {
+    ledger.getHost("ledger-0").killProcess();
+    ledger.getHost("ledger-0").setMaxHeapBytes(maxHeapBytes);
+    ledger.getHost("ledger-0").restartProcess();
+    ledger.fenceShards();
   }
 
   private void publishLongRows() {

@@ -267,6 +267,16 @@ class LedgerFailoverTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void raisesAlarmWhileEveryWriteOfALedgerNodeFails(long seed) {
+    startProtectedCluster(seed, 3);
+    ActiveFault failure = faults.failDisks(List.of(getLedgerNode(0)), 1, 1);
+
+    assertThat(waitForAlarm("keeps failing")).contains("ledger-0");
+    failure.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
   void answersReadsOnOneSideOfABrokenLinkBetweenLedgerNodes(long seed) {
     startProtectedCluster(seed, 2);
     ActiveFault partition =

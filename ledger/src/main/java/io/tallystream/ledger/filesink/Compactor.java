@@ -2,6 +2,7 @@ package io.tallystream.ledger.filesink;
 
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.Retention;
+import io.tallystream.ledger.store.KeyRange;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.proto.HistoryEntry;
@@ -158,12 +159,16 @@ final class Compactor {
     long checkedRowCount = merge.snapshot().getCheckedRowCount();
     boolean rewritesAll = version.state().isEmpty() || cleaner.pinsSnapshotFile(merge.snapshot());
     if (rewritesAll || rowCount >= 2 * checkedRowCount) {
-      List<PackedRows> merged = reader.mergeKeyedRows(version);
-      long mergedRowCount = merged.stream().mapToLong(PackedRows::rowCount).sum();
+      KeyRange range = reader.selectRange(version, 0);
+      List<PackedRows> merged = reader.mergeKeyedRows(version, range);
+      // The first range is a random sample of the keys.
+      long mergedRowCount =
+          Math.round(
+              (double) merged.stream().mapToLong(PackedRows::rowCount).sum() / range.getFraction());
       // Rows that are merged without a state may be superseded by one later.
       checkedRowCount = version.state().isEmpty() ? 0 : mergedRowCount;
       if (rewritesAll || chunks.isEmpty() || 4 * mergedRowCount <= 3 * rowCount) {
-        return files.writeSnapshot(version.partition(), merge.batch(), merged).toBuilder()
+        return writeRanges(version, merge.batch(), range, merged)
             .setCheckedRowCount(checkedRowCount)
             .build();
       }
@@ -173,13 +178,30 @@ final class Compactor {
             .takeWhile(chunk -> chunk.rows.getRowCount() < RowMerger.MIN_CHUNK_ROW_COUNT)
             .toList();
     LayerStack.Layers newRows = new LayerStack.Layers(smallChunks, version.keyed().deltas());
-    List<PackedRows> merged =
-        reader.mergeKeyedRows(
-            new PartitionIndex.Version(version.partition(), newRows, LayerStack.Layers.NONE));
-    return files.writeSnapshot(version.partition(), merge.batch(), merged).toBuilder()
+    PartitionIndex.Version newVersion =
+        new PartitionIndex.Version(version.partition(), newRows, LayerStack.Layers.NONE);
+    KeyRange range = reader.selectRange(newVersion, 0);
+    return writeRanges(newVersion, merge.batch(), range, reader.mergeKeyedRows(newVersion, range))
         .addAllChunks(merge.snapshot().getChunksList().subList(smallChunks.size(), chunks.size()))
         .setCheckedRowCount(checkedRowCount)
         .build();
+  }
+
+  /** Writes {@code firstRows}, which are those of {@code firstRange}, and then each later range. */
+  private StoredSnapshot.Builder writeRanges(
+      PartitionIndex.Version version, long batch, KeyRange firstRange, List<PackedRows> firstRows)
+      throws IOException {
+    StoredSnapshot.Builder snapshot =
+        files.writeSnapshot(version.partition(), batch, firstRows).toBuilder();
+    KeyRange range = firstRange;
+    while (range.getNextPosition() != 0) {
+      range = reader.selectRange(version, range.getNextPosition());
+      snapshot.addAllChunks(
+          files
+              .writeSnapshot(version.partition(), batch, reader.mergeKeyedRows(version, range))
+              .getChunksList());
+    }
+    return snapshot;
   }
 
   private @Nullable Merge findDueMerge(long batch) {

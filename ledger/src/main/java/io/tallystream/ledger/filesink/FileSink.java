@@ -14,6 +14,7 @@ import io.tallystream.api.sink.SinkState;
 import io.tallystream.api.sink.StaleTokenException;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.store.DataLog;
+import io.tallystream.ledger.store.KeyRange;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
@@ -48,10 +49,14 @@ public final class FileSink implements StateSink {
   /** Starts the file names of the shard whose index is that of its node. */
   public static final String DEFAULT_PREFIX = "sink";
 
-  /** When a partition's deltas are merged into its snapshot, and how the file names start. */
-  public record Options(long compactionRatioPercent, long compactionMinBytes, String filePrefix) {
+  /**
+   * When a partition's deltas are merged into its snapshot, how the file names start, and the heap
+   * for one merge of keyed rows.
+   */
+  public record Options(
+      long compactionRatioPercent, long compactionMinBytes, String filePrefix, long maxMergeBytes) {
     public Options(long compactionRatioPercent, long compactionMinBytes) {
-      this(compactionRatioPercent, compactionMinBytes, DEFAULT_PREFIX);
+      this(compactionRatioPercent, compactionMinBytes, DEFAULT_PREFIX, Long.MAX_VALUE);
     }
   }
 
@@ -87,7 +92,7 @@ public final class FileSink implements StateSink {
     files = new SinkFiles(spec, context, options.filePrefix(), resources);
     index = files.index;
     commitLog = files.commitLog;
-    reader = new VersionReader(spec.schemas(), files, context.metrics());
+    reader = new VersionReader(spec.schemas(), files, context.metrics(), options.maxMergeBytes());
     omittedRows = new OmittedRowReader(spec, index, reader);
     minOmittedRowCount =
         (int) Math.max(1, options.compactionMinBytes() / MIN_COMPACTION_BYTES_PER_OMITTED_ROW);
@@ -273,7 +278,21 @@ public final class FileSink implements StateSink {
   @Override
   public Optional<List<PackedRows>> readTotals(long batch, int partition, KeyFilter filter)
       throws IOException {
-    return readPartition(batch, partition, version -> reader.readTotals(version, filter));
+    return readPartition(
+        batch, partition, version -> reader.readTotals(version, filter, KeyRange.ALL));
+  }
+
+  @Override
+  public Optional<TotalsPage> readTotalsPage(
+      long batch, int partition, KeyFilter filter, long keyPosition) throws IOException {
+    boolean isLookup = filter.bindsPrefix(spec.schemas().partitionFieldCount());
+    return readPartition(
+        batch,
+        partition,
+        version -> {
+          KeyRange range = isLookup ? KeyRange.ALL : reader.selectRange(version, keyPosition);
+          return new TotalsPage(reader.readTotals(version, filter, range), range.getNextPosition());
+        });
   }
 
   @Override
@@ -308,7 +327,7 @@ public final class FileSink implements StateSink {
         batch,
         partition,
         version ->
-            new PartitionImage(reader.mergeKeyedRows(version), reader.mergeState(version.state())));
+            new PartitionImage(reader.readSeedRows(version), reader.mergeState(version.state())));
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.filesink.LayerStack.Layers;
+import io.tallystream.ledger.store.KeyRange;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.protocol.changelog.StateContent;
 import io.tallystream.protocol.changelog.StateReplica;
@@ -31,16 +32,21 @@ final class VersionReader {
   /** Below this share of an image, changes are cheaper to send as they are than to merge. */
   private static final int UNMERGED_DELTA_DIVISOR = 4;
 
+  /** A merged key's share of the hash table, beside its fields. */
+  private static final int KEY_OVERHEAD_BYTES = 24;
+
   private interface StateDecoder<T> {
     T decodeState() throws IOException;
   }
 
   private final JobSchemas schemas;
   private final SinkFiles files;
+  private final long maxMergeBytes;
   private final KeyFilter everyKey;
   private final Metrics.Metric invalidChangelogs;
 
-  VersionReader(JobSchemas schemas, SinkFiles files, Metrics metrics) {
+  VersionReader(JobSchemas schemas, SinkFiles files, Metrics metrics, long maxMergeBytes) {
+    this.maxMergeBytes = maxMergeBytes;
     invalidChangelogs =
         metrics.getMetric(
             "ledger_invalid_changelogs_total",
@@ -50,31 +56,64 @@ final class VersionReader {
     everyKey = new KeyFilter(List.of(), new Columns(schemas.outputSchema(), 0));
   }
 
-  /** Returns the total of every key of {@code version} that passes {@code filter}. */
-  List<PackedRows> readTotals(PartitionIndex.Version version, KeyFilter filter) throws IOException {
+  /**
+   * Returns the range from {@code position} whose keyed rows can be merged in {@code
+   * maxMergeBytes}.
+   */
+  KeyRange selectRange(PartitionIndex.Version version, long position) {
+    Layers keyed = version.keyed();
+    long rowCount = Layer.countRows(keyed.chunks()) + Layer.countRows(keyed.deltas());
+    long storedBytes = Layer.sumLengths(keyed.chunks()) + Layer.sumLengths(keyed.deltas());
+    long heapBytes =
+        rowCount * (KEY_OVERHEAD_BYTES + (long) Long.BYTES * schemas.keyFieldCount())
+            + 3 * storedBytes;
+    return KeyRange.createPart(position, 1 + heapBytes / maxMergeBytes);
+  }
+
+  /**
+   * Returns the total of every key of {@code version} in {@code range} that passes {@code filter}.
+   */
+  List<PackedRows> readTotals(PartitionIndex.Version version, KeyFilter filter, KeyRange range)
+      throws IOException {
     boolean unfiltered = filter.fieldIndexes().isEmpty();
-    if (unfiltered && version.keyed().isEmpty()) {
+    if (unfiltered && version.keyed().isEmpty() && range.equals(KeyRange.ALL)) {
       List<PackedRows> chunks = new ArrayList<>();
       readStateRows(version.state(), filter, rows -> chunks.add(PackedRows.encodeRows(rows)));
       return chunks;
     }
-    RowMerger merger = new RowMerger(schemas, unfiltered ? estimateKeyCount(version.keyed()) : 0);
+    RowMerger merger =
+        new RowMerger(schemas, unfiltered ? estimateKeyCount(version.keyed(), range) : 0, range);
     readStateRows(version.state(), filter, rows -> merger.addOlderRows(rows, filter));
     addKeyedRows(version.keyed(), filter, merger);
     return merger.encodeChunks();
   }
 
-  /**
-   * Returns the latest keyed row of every key of {@code version} whose total is not in its state.
-   */
-  List<PackedRows> mergeKeyedRows(PartitionIndex.Version version) throws IOException {
+  /** Returns the latest keyed row of every key in {@code range} whose total is not in the state. */
+  List<PackedRows> mergeKeyedRows(PartitionIndex.Version version, KeyRange range)
+      throws IOException {
     if (version.keyed().isEmpty()) {
       return List.of();
     }
-    RowMerger merger = new RowMerger(schemas, estimateKeyCount(version.keyed()));
-    readStateRows(version.state(), everyKey, merger::excludeKeys);
+    RowMerger merger = new RowMerger(schemas, estimateKeyCount(version.keyed(), range), range);
+    readStateRows(version.state(), everyKey, rows -> merger.excludeKeys(rows, everyKey));
     addKeyedRows(version.keyed(), everyKey, merger);
     return merger.encodeChunks();
+  }
+
+  /** Returns the keyed rows for a copy's snapshot, in which the first row of a key counts. */
+  List<PackedRows> readSeedRows(PartitionIndex.Version version) throws IOException {
+    if (version.state().isEmpty() || selectRange(version, 0).equals(KeyRange.ALL)) {
+      return mergeKeyedRows(version, KeyRange.ALL);
+    }
+    // Final rows seldom repeat a key, and take far less heap than the keys of a merge.
+    List<PackedRows> rows = new ArrayList<>();
+    for (Layer delta : version.keyed().deltas()) {
+      rows.add(0, files.commitLog.readRows(delta.rows));
+    }
+    for (Layer chunk : version.keyed().chunks()) {
+      rows.add(files.snapshotLog.readRows(chunk.rows));
+    }
+    return rows;
   }
 
   /** Returns an image of a state; none if {@code layers} hold no state. */
@@ -219,9 +258,9 @@ final class VersionReader {
   }
 
   /** Before the first snapshot, most rows of the deltas are new keys. */
-  private static int estimateKeyCount(Layers layers) {
+  private static int estimateKeyCount(Layers layers, KeyRange range) {
     return layers.chunks().isEmpty()
         ? (int) Math.min(MAX_FIRST_MERGE_KEY_ESTIMATE, Layer.countRows(layers.deltas()))
-        : Math.toIntExact(Layer.countRows(layers.chunks()));
+        : (int) (range.getFraction() * (double) Layer.countRows(layers.chunks()));
   }
 }

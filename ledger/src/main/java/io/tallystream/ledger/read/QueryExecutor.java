@@ -188,13 +188,24 @@ public final class QueryExecutor {
         result.addUnreadPartitions(partition);
         continue;
       }
-      Optional<List<PackedRows>> chunks =
-          sources.sink().readTotals(query.getBatch(), partition, filter);
-      if (chunks.isEmpty()) {
+      Optional<StateSink.TotalsPage> page =
+          sources.sink() instanceof StateSink sink
+              ? sink.readTotalsPage(
+                  query.getBatch(), partition, filter, query.getKeyPositionsOrDefault(partition, 0))
+              : sources
+                  .sink()
+                  .readTotals(query.getBatch(), partition, filter)
+                  .map(rows -> new StateSink.TotalsPage(rows, 0));
+      if (page.isEmpty()) {
         return GONE;
       }
-      addRows(result, chunks.get());
-      byteCount += chunks.get().stream().mapToLong(chunk -> chunk.bytes().length()).sum();
+      addRows(result, page.get().rows());
+      byteCount += page.get().rows().stream().mapToLong(chunk -> chunk.bytes().length()).sum();
+      if (page.get().nextKeyPosition() != 0) {
+        result
+            .addUnreadPartitions(partition)
+            .putNextKeyPositions(partition, page.get().nextKeyPosition());
+      }
     }
     return result.build();
   }

@@ -63,12 +63,13 @@ public final class RowScan<T> {
   private final Plan plan;
   private final PageEncoder<T> encoder;
   private final ScanBudget budget;
-  private final EventLoop.@Nullable Timer pinTimer;
+  private EventLoop.@Nullable Timer pinTimer;
   private final ChunkQueue chunks;
   private final Deque<Page<T>> pages = new ArrayDeque<>();
   private final Set<Integer> unansweredShards;
   private final Deque<Integer> unqueriedShards;
   private final Map<Integer, ShardQuery> nextQueriesByShard = new HashMap<>();
+  private final Map<Integer, Long> keyPositionsByPartition = new HashMap<>();
 
   /** The heap that the next query is expected to take while it runs. */
   private long queryBytes;
@@ -102,14 +103,8 @@ public final class RowScan<T> {
     boolean pins =
         plan.query().getKind() == ShardQuery.Kind.TOTALS
             && plan.partitionsByShard().values().stream().mapToInt(Deque::size).sum() > 1;
-    pinTimer =
-        pins
-            ? environment
-                .getEventLoop()
-                .scheduleRepeating(OldestReadableVersion.PIN_MILLIS / 8, this::pinBatch)
-            : null;
     if (pins) {
-      pinBatch();
+      startPinning();
     }
     unansweredShards = new TreeSet<>(plan.partitionsByShard().keySet());
     unqueriedShards = new ArrayDeque<>(unansweredShards);
@@ -236,7 +231,12 @@ public final class RowScan<T> {
     ShardQuery.Builder query =
         nextQueriesByShard.getOrDefault(shardIndex, plan.query()).toBuilder();
     while (!partitions.isEmpty() && query.getPartitionsCount() < partitionsPerQuery) {
-      query.addPartitions(partitions.removeFirst());
+      int partition = partitions.removeFirst();
+      query.addPartitions(partition);
+      Long keyPosition = keyPositionsByPartition.remove(partition);
+      if (keyPosition != null) {
+        query.putKeyPositions(partition, keyPosition);
+      }
     }
     if (partitions.isEmpty()) {
       plan.partitionsByShard().remove(shardIndex);
@@ -259,6 +259,10 @@ public final class RowScan<T> {
     List<PackedRows> rows = result.getRowsList().stream().map(EncodedRowsCodec::toPacked).toList();
     chunks.addChunks(rows);
     reserveBytes(rows);
+    if (result.getNextKeyPositionsCount() > 0) {
+      keyPositionsByPartition.putAll(result.getNextKeyPositionsMap());
+      startPinning();
+    }
     for (int partition : result.getUnreadPartitionsList()) {
       plan.partitionsByShard()
           .computeIfAbsent(shardIndex, key -> new ArrayDeque<>())
@@ -337,6 +341,16 @@ public final class RowScan<T> {
                   new ReadFailure(ReadFailure.Kind.UNAVAILABLE, "cannot encode a page: " + cause);
               finishTask(taskBytes);
             });
+  }
+
+  private void startPinning() {
+    if (pinTimer == null && !closed) {
+      pinTimer =
+          environment
+              .getEventLoop()
+              .scheduleRepeating(OldestReadableVersion.PIN_MILLIS / 8, this::pinBatch);
+      pinBatch();
+    }
   }
 
   private void pinBatch() {

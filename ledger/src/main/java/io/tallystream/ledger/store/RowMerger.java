@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Keeps the first row of each key. Rows are offered newest first, so a superseded row costs one
@@ -18,6 +19,7 @@ public final class RowMerger {
   /** Every chunk but the last has at least this many rows, and fewer than twice as many. */
   public static final int MIN_CHUNK_ROW_COUNT = 2048;
 
+  private final KeyRange range;
   private final KeySet seenKeys;
   private final Columns keys;
   private final Columns pendingRows;
@@ -25,6 +27,12 @@ public final class RowMerger {
   private int[] newRows = new int[0];
 
   public RowMerger(JobSchemas schemas, int expectedRowCount) {
+    this(schemas, expectedRowCount, KeyRange.ALL);
+  }
+
+  /** Creates a merger that drops the rows outside {@code range}. */
+  public RowMerger(JobSchemas schemas, int expectedRowCount, KeyRange range) {
+    this.range = range;
     seenKeys = KeySet.createSet(schemas, expectedRowCount);
     keys = new Columns(schemas.getKeySchema(), 0);
     pendingRows = new Columns(schemas.outputSchema(), 0);
@@ -75,8 +83,8 @@ public final class RowMerger {
   }
 
   /** Drops the rows with the keys of {@code source} that are added later. */
-  public void excludeKeys(Columns source) {
-    addKeys(source);
+  public void excludeKeys(Columns source, KeyFilter filter) {
+    selectNewRows(source, filter);
   }
 
   public List<PackedRows> encodeChunks() {
@@ -101,14 +109,17 @@ public final class RowMerger {
    * Stores in {@code newRows} the rows with a new key that pass the filter; returns their count.
    */
   private int selectNewRows(Columns source, KeyFilter filter) {
-    if (filter.fieldIndexes().isEmpty()) {
+    if (filter.fieldIndexes().isEmpty() && range.equals(KeyRange.ALL)) {
       return addKeys(source);
     }
     Columns matches = new Columns(source.getSchema(), 0);
+    IntPredicate isInRange = range.createRowFilter(source, keys.getSchema().getFieldCount());
     IntList matchRows = new IntArrayList();
     for (int row = filter.findMatch(source, 0); row >= 0; row = filter.findMatch(source, row + 1)) {
-      matches.appendRow(source, row);
-      matchRows.add(row);
+      if (isInRange.test(row)) {
+        matches.appendRow(source, row);
+        matchRows.add(row);
+      }
     }
     int newCount = addKeys(matches);
     for (int index = 0; index < newCount; index++) {

@@ -1,6 +1,7 @@
 package io.tallystream.ledger.store;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.Sink;
@@ -24,6 +25,15 @@ public interface StateSink extends Sink {
 
   /** Encoded {@code StateChanges} that build a partition's state, and the hash of its outputs. */
   record PublishedState(long outputHash, List<ByteSlice> chunks) {}
+
+  /** Some totals of a partition; {@code nextKeyPosition} is 0 if they are the last. */
+  record TotalsPage(List<PackedRows> rows, long nextKeyPosition) {}
+
+  /**
+   * As {@link #readTotals}, for a {@link KeyRange} from {@code keyPosition} that fits in memory.
+   */
+  Optional<TotalsPage> readTotalsPage(long batch, int partition, KeyFilter filter, long keyPosition)
+      throws IOException;
 
   /** As {@link #commitPartitions}. */
   void commitStates(WriteToken token, List<StateCommit> commits) throws IOException;

@@ -18,6 +18,7 @@ import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.StateCommit;
+import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.changelog.TableLayouts;
 import io.tallystream.protocol.proto.StateChanges;
@@ -28,11 +29,16 @@ import io.tallystream.runtime.process.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Final rows beside a state, in a sink without row history, which merges after every batch. */
 class FinalRowStorageTest {
@@ -43,6 +49,9 @@ class FinalRowStorageTest {
 
   @TempDir private Path directory;
   private final Random random = new Random(1);
+  private final Map<Long, Long> expectedTotals = new HashMap<>();
+  private final List<Integer> pageRowCounts = new ArrayList<>();
+  private long maxMergeBytes = Long.MAX_VALUE;
   private long batchBytes;
 
   @Test
@@ -58,6 +67,15 @@ class FinalRowStorageTest {
     assertThat(publishFinalRows(/* distinct= */ false)).isEqualTo(ROWS_PER_BATCH);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void mergesAndScansOneKeyRangeAtATime(boolean distinct) throws IOException {
+    maxMergeBytes = 100_000;
+
+    assertThat(publishFinalRows(distinct)).isEqualTo(expectedTotals.size());
+    assertThat(pageRowCounts).allMatch(rowCount -> rowCount < 2_500);
+  }
+
   /** Returns the number of totals at the end. */
   private int publishFinalRows(boolean distinct) throws IOException {
     SinkSpec spec = new SinkSpec("cluster", 0, 1, 1, new JobSchemas(SCHEMA, SCHEMA, 1, 1));
@@ -67,7 +85,7 @@ class FinalRowStorageTest {
             FileSink.openSink(
                 spec,
                 new StoreContext(disk, new Metrics(), 1 << 30, 1),
-                new FileSink.Options(600, 1 << 20))) {
+                new FileSink.Options(600, 1 << 20, FileSink.DEFAULT_PREFIX, maxMergeBytes))) {
       for (long batch = 1; batch <= BATCH_COUNT; batch++) {
         sink.commitStates(
             TOKEN, List.of(createCommit(batch, distinct ? batch * ROWS_PER_BATCH : 0)));
@@ -78,19 +96,39 @@ class FinalRowStorageTest {
             new SinkManifest(ByteSlice.EMPTY, 0, PackedRows.EMPTY, 0, 0, 0, 0));
         while (sink.compactStorage(new Retention(batch, batch, batch, 0))) {}
       }
-      return sink
-          .readTotals(BATCH_COUNT, 0, new KeyFilter(List.of(), new Columns(SCHEMA, 0)))
-          .orElseThrow()
-          .stream()
-          .mapToInt(PackedRows::rowCount)
-          .sum();
+      List<PackedRows> chunks = new ArrayList<>();
+      long keyPosition = 0;
+      do {
+        StateSink.TotalsPage page =
+            sink.readTotalsPage(
+                    BATCH_COUNT, 0, new KeyFilter(List.of(), new Columns(SCHEMA, 0)), keyPosition)
+                .orElseThrow();
+        chunks.addAll(page.rows());
+        pageRowCounts.add(page.rows().stream().mapToInt(PackedRows::rowCount).sum());
+        keyPosition = page.nextKeyPosition();
+      } while (keyPosition != 0);
+      assertThat(collectFirstTotals(chunks)).isEqualTo(expectedTotals);
+      assertThat(collectFirstTotals(sink.readImage(BATCH_COUNT, 0).orElseThrow().rows()))
+          .isEqualTo(expectedTotals);
+      return chunks.stream().mapToInt(PackedRows::rowCount).sum();
     }
+  }
+
+  private static Map<Long, Long> collectFirstTotals(List<PackedRows> chunks) {
+    Columns rows = new Columns(SCHEMA, 0);
+    chunks.forEach(chunk -> chunk.appendTo(rows));
+    Map<Long, Long> totals = new HashMap<>();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      totals.putIfAbsent(rows.getLong(0, row), rows.getLong(1, row));
+    }
+    return totals;
   }
 
   private StateCommit createCommit(long batch, long firstKey) {
     Columns rows = new Columns(SCHEMA, 0);
     for (int index = 0; index < ROWS_PER_BATCH; index++) {
       EncodedRowsCodec.appendValues(rows, firstKey + index, random.nextLong(1L << 40));
+      expectedTotals.put(firstKey + index, rows.getLong(1, index));
     }
     PackedRows finalRows = PackedRows.encodeRows(rows);
     batchBytes = finalRows.bytes().length();

@@ -71,6 +71,12 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
                   alarm.startsWith("The disk of %s ".formatted(node.getSpec().name()))
                       && node.getHost().getDisk().wasSlowed());
     }
+    if (alarm.startsWith("The storage of")) {
+      return hasOccurred(List.of("write_failure", "sync_failure", "read_failure"))
+          || !cluster.getDamagedDomains().isEmpty()
+          || cluster.listNodes(Role.LEDGER).stream()
+              .anyMatch(node -> node.getHost().getDisk().wasCapacityLimited());
+    }
     if (alarm.startsWith("Reads fail on")) {
       return hasOccurred(List.of("read_failure"));
     }

@@ -1,0 +1,9 @@
+# A ledger node whose every write failed raised no alarm
+
+An independent, model-run test of deployments saw it. With three ledger nodes, one failed 201 times in 50 s, while the cluster was fully replicated and had no alarm.
+
+Its shards moved to the others, and only a missing copy had an alarm.
+
+A node whose storage keeps failing for 10 s now raises `ledger_storage_failing`. A PostgreSQL outage can raise it beside `ledger_database_unavailable`.
+
+`LedgerFailoverTest.raisesAlarmWhileEveryWriteOfALedgerNodeFails` shows it.
