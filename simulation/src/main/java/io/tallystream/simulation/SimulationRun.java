@@ -41,6 +41,10 @@ public final class SimulationRun {
   private static final double LEDGER_LOSS_PROBABILITY = 0.3;
   private static final double FORK_PROBABILITY = 0.1;
 
+  /** A fault at any earlier time justifies these alarms, so they must also end without one. */
+  private static final List<String> FAULT_ALARM_CODES =
+      List.of("blocks_missing", "checkpoint_missing", "disk_unreadable", "history_forked", "history_unverified", "input_unreported", "ledger_copy_missing", "ledger_link_broken", "release_stalled", "slow_disk", "slow_link", "worker_disk_full");
+
   private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final Workload workload;
@@ -113,8 +117,9 @@ public final class SimulationRun {
     finishRun();
     simulator.schedule(
         0,
-        () -> new WatermarkFollowsSenders(cluster, history).checkBatchAfterPause(batchAfterPause));
+        () -> new WatermarkFollowsSenders(history).checkBatchAfterPause(batchAfterPause));
     simulator.runFor(0);
+    waitUntil("the end of the alarms about faults", () -> !hasFaultAlarm());
   }
 
   /**
@@ -191,6 +196,12 @@ public final class SimulationRun {
     coverage.put("published_batches", getPublishedBatch());
     coverage.put("unfinished_sweep", history.countUnfinishedSweeps());
     return coverage;
+  }
+
+  private boolean hasFaultAlarm() {
+    return cluster.findLeader().stream()
+        .flatMap(leader -> leader.status().alarmDetails().stream())
+        .anyMatch(alarm -> FAULT_ALARM_CODES.contains(alarm.code()));
   }
 
   private void stopInput() {

@@ -44,6 +44,7 @@ public final class SimulatedNode {
   private boolean startedWithFileError;
   private boolean member = true;
   private boolean retired;
+  private boolean lossAccepted;
   private int downCount;
   private int damageCount;
   private boolean hasLatentDamage;
@@ -138,6 +139,15 @@ public final class SimulatedNode {
 
   public boolean isRetired() {
     return retired;
+  }
+
+  /** Notes that an operator has asked to remove this worker with {@code --accept-loss}. */
+  public void recordAcceptedLoss() {
+    lossAccepted = true;
+  }
+
+  public boolean isLossAccepted() {
+    return lossAccepted;
   }
 
   public long getStartMillis() {

@@ -61,6 +61,7 @@ public final class Resizer {
 
   /** Like {@link #removeWorker}, and accepts the loss of what only {@code worker} holds. */
   public void removeLostWorker(SimulatedNode worker, Runnable onRemoved) {
+    worker.recordAcceptedLoss();
     repeatRequest(
         (coordinator, onResult) -> coordinator.removeLostWorker(worker.getSpec().name(), onResult),
         onRemoved);

@@ -71,15 +71,11 @@ final class OnlySendersMakeRecordsLate implements Invariant {
     activeStreams.forEach((id, stream) -> checkStream(header, id, stream));
     long earlierTimeMillis = latestEventTimeMillis;
     expiryTimesByPlanTime.put(header.getCutTimeMillis(), header.getTimes().getExpiryTimeMillis());
-    boolean checksBacklog = !hasLostCopies();
-    removedHolders.readRemovals();
     checkRunTimes(plan);
     BatchHistory.visitIds(
         plan.getManifest().getAcceptedRuns(),
         (id, timeMillis) -> {
-          if (checksBacklog) {
-            checkAcknowledgement(header, id);
-          }
+          checkAcknowledgement(header, id);
           latestEventTimeMillis = Math.max(latestEventTimeMillis, timeMillis);
           if (nowMillis - timeMillis < IDLE_TIMEOUT_MILLIS) {
             activeStreams.merge(
@@ -138,8 +134,8 @@ final class OnlySendersMakeRecordsLate implements Invariant {
   }
 
   /**
-   * No event time is after true time, so a later watermark comes from later records. Removing
-   * unreachable workers ends the wait for the input that only they have acknowledged.
+   * No event time is after true time, so a later watermark comes from later records. Accepting the
+   * loss of workers ends the wait for the input that only they have acknowledged.
    */
   private void checkAcknowledgement(BatchHeader header, SentRecord.Id id) {
     Long acknowledgedMillis = acknowledgementTimes.get(id);
@@ -182,11 +178,5 @@ final class OnlySendersMakeRecordsLate implements Invariant {
           "state from planTimeMillis=%d has ageMillis=%d in batch=%d, but %s has waited since acknowledgedMillis=%d"
               .formatted(update.getKey(), ageMillis, header.getBatch(), id, acknowledgedMillis));
     }
-  }
-
-  /** The leader cannot know of a block whose only reachable holder has lost it. */
-  private boolean hasLostCopies() {
-    return cluster.listNodes(Role.WORKER).stream()
-        .anyMatch(node -> node.getDamageCount() > 0 || node.hasLatentDamage());
   }
 }

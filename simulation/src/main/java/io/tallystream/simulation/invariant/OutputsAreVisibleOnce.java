@@ -1,5 +1,8 @@
 package io.tallystream.simulation.invariant;
 
+import java.util.Set;
+import java.util.HashSet;
+import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.CommitResult;
 import io.tallystream.protocol.proto.CommitStatus;
@@ -22,10 +25,13 @@ final class OutputsAreVisibleOnce implements Invariant {
 
   private record ShardCopy(String node, int shardIndex) {}
 
+  private record DropRequest(ShardCopy copy, long requestNumber) {}
+
   private final SimulatedCluster cluster;
   private final BatchHistory history;
   private final Map<String, Long> generationsByAttempt = new HashMap<>();
   private final Map<CommitKey, Long> winningAttempts = new HashMap<>();
+  private final Set<DropRequest> dropRequests = new HashSet<>();
 
   /** A node deletes a dropped copy with its commits, and its generation starts again. */
   private final Map<ShardCopy, Integer> dropCounts = new HashMap<>();
@@ -39,13 +45,14 @@ final class OutputsAreVisibleOnce implements Invariant {
   public void checkDeliveredMessage(Message message) {
     Fence fence = message.envelope().getFence();
     if (fence.getRole() == Fence.Role.DROPPED_COPY) {
-      dropCounts.merge(
-          new ShardCopy(message.recipient(), fence.getHolder().getShardIndex()), 1, Integer::sum);
+      dropRequests.add(
+          new DropRequest(new ShardCopy(message.recipient(), fence.getHolder().getShardIndex()), fence.getRequestNumber()));
     }
   }
 
   @Override
   public void checkSentMessage(Message message) {
+    countConfirmedDrop(message);
     for (PartitionCommit commit : message.envelope().getCommitRequest().getCommitsList()) {
       generationsByAttempt.put(
           commit.getAttempt() + "@" + message.recipient(),
@@ -68,6 +75,17 @@ final class OutputsAreVisibleOnce implements Invariant {
           throw createViolation(
               "attempts %d and %d both won %s".formatted(winner, result.getAttempt(), key));
         }
+      }
+    }
+  }
+
+  /** A node ignores a stale request to drop its copy, which then excuses no second winner. */
+  private void countConfirmedDrop(Message message) {
+    ShardStatus status = message.envelope().getShardStatus();
+    if (status.hasHeartbeat() && !status.getHeartbeat().getHosted()) {
+      ShardCopy copy = new ShardCopy(message.sender(), status.getShardIndex());
+      if (dropRequests.remove(new DropRequest(copy, status.getRequestNumber()))) {
+        dropCounts.merge(copy, 1, Integer::sum);
       }
     }
   }

@@ -1,11 +1,8 @@
 package io.tallystream.simulation.invariant;
 
-import io.tallystream.coordinator.Coordinator;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ReplicateBlock;
-import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.model.BatchHistory;
@@ -16,21 +13,16 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Finds the records whose acknowledgement may rest on removed workers alone. */
+/** Finds the records whose acknowledgement may rest only on workers removed with --accept-loss. */
 final class RemovedHolders {
   private final SimulatedCluster cluster;
   private final Map<ReplicateBlock, Set<String>> holdersByBlock = new HashMap<>();
-  private final Set<String> removedWorkers = new HashSet<>();
 
   RemovedHolders(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
   void handleDeliveredMessage(Message message) {
-    if (message.envelope().hasMembershipRequest()) {
-      // It may make a removed worker a member again before any plan has shown the removal.
-      readRemovals();
-    }
     if (message.envelope().getStorage().hasReplicateBlock()) {
       Set<String> holders =
           holdersByBlock.computeIfAbsent(
@@ -43,23 +35,12 @@ final class RemovedHolders {
     }
   }
 
-  void readRemovals() {
-    for (SimulatedNode node : cluster.listNodes(Role.COORDINATOR)) {
-      Coordinator coordinator = node.findCoordinator();
-      if (coordinator != null) {
-        coordinator.getMetadata().getMembership().getWorkersList().stream()
-            .filter(member -> member.getState() == WorkerMember.State.REMOVED)
-            .forEach(member -> removedWorkers.add(member.getName()));
-      }
-    }
-  }
-
-  /** Returns whether two removed workers hold the same block with the record {@code id}. */
+  /** Returns whether two such workers hold the same block with the record {@code id}. */
   boolean isHeldByRemovedPair(SentRecord.Id id) {
     Set<SentRecord.Id> heldIds = new HashSet<>();
     holdersByBlock.forEach(
         (message, holders) -> {
-          if (holders.stream().filter(removedWorkers::contains).count() > 1) {
+          if (holders.stream().map(cluster::getNode).filter(SimulatedNode::isLossAccepted).count() > 1) {
             Block block = Block.decodeBlock(ByteStrings.toSlice(message.getBlock()));
             BatchHistory.visitIds(
                 ByteStrings.wrapSlice(block.encodedRuns()),

@@ -1,42 +1,51 @@
 package io.tallystream.simulation.invariant;
 
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.time.EventTimeLimits;
-import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.workload.SentRecord;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 
-/** After a pause without faults or input, the watermark has reached the slowest stream. */
-public record WatermarkFollowsSenders(SimulatedCluster cluster, BatchHistory history)
-    implements Invariant {
-  /**
-   * Checks {@code batch}, the first after such a pause, against the records that the sites sent.
-   */
+/** Without faults or a backlog, the watermark reaches the slowest stream. */
+public record WatermarkFollowsSenders(BatchHistory history) implements Invariant {
+  /** Checks {@code batch}, the first after a pause of the input, against all earlier records. */
   public void checkBatchAfterPause(long batch) {
-    if (cluster.listNodes(Role.COORDINATOR).stream()
-        .anyMatch(node -> node.getHost().getMaxClockErrorMillis() > 0)) {
-      return;
-    }
+    checkBatch(batch, batch - 1);
+  }
+
+  /**
+   * Checks that the watermark of {@code batch} has reached the least time that the slowest stream
+   * had after any batch from {@code referenceBatch} on.
+   */
+  public void checkBatch(long batch, long referenceBatch) {
     Map<List<Long>, Long> timesByStream = new HashMap<>();
+    long expectedMillis = Long.MAX_VALUE;
     for (long earlier = 1; earlier < batch; earlier++) {
       addStreamTimes(history.getPlan(earlier).getManifest(), timesByStream);
+      if (earlier >= referenceBatch) {
+        expectedMillis =
+            Math.min(expectedMillis, timesByStream.values().stream().min(Long::compare).orElse(0L));
+      }
     }
     BatchHeader header = history.getPlan(batch).getManifest().getHeader();
-    if (!timesByStream.isEmpty()
-        && header.getWatermarkMillis() < Collections.min(timesByStream.values())) {
+    if (header.getWatermarkMillis() < expectedMillis) {
       throw createViolation(
-          "watermarkMillis=%d of batch=%d is behind every stream: %s"
-              .formatted(header.getWatermarkMillis(), batch, timesByStream));
+          "watermarkMillis=%d of batch=%d is behind expectedMillis=%d, which every stream has had since batch=%d: %s"
+              .formatted(header.getWatermarkMillis(), batch, expectedMillis, referenceBatch, timesByStream));
     }
+  }
+
+  /** Returns 0 for a time that is in the future by the coordinators' clocks, which may be wrong. */
+  private static long getProvenTimeMillis(long eventTimeMillis, BatchHeader header) {
+    return eventTimeMillis > header.getTimes().getLatestArrivalMillis() + EventTimeLimits.CLOCK_TOLERANCE_MILLIS
+        ? 0
+        : Math.min(eventTimeMillis, header.getCutTimeMillis());
   }
 
   /** Keeps for each stream a time that it has certainly reached. */
@@ -53,9 +62,10 @@ public record WatermarkFollowsSenders(SimulatedCluster cluster, BatchHistory his
           .map(id -> Objects.requireNonNull(history.getRecords().findOriginal(id)))
           .mapToLong(record -> record.getUsage().eventTime())
           .filter(timeMillis -> EventTimeLimits.isValid(timeMillis, header.getTimes()))
-          .map(timeMillis -> Math.min(timeMillis, header.getCutTimeMillis()))
           .max()
-          .ifPresent(
+          .stream()
+          .map(timeMillis -> getProvenTimeMillis(timeMillis, header))
+          .forEach(
               timeMillis ->
                   timesByStream.merge(
                       List.of(siteId, streamId),

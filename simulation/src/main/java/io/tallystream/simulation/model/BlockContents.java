@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 
 /** The records of every block that was seen, identified by their ids and values. */
 public final class BlockContents {
+  /** A record at {@code recordIndex} of one block. Equal resends are distinct copies. */
+  record StoredCopy(SegmentId segment, long blockIndex, int recordIndex, SentRecord record) {}
+
   private record BlockKey(SegmentId segment, long index) {}
 
   private final RecordHistory records;
@@ -49,9 +52,9 @@ public final class BlockContents {
   }
 
   /** Returns the records of {@code blocks} in order. */
-  List<SentRecord> listRecords(BlockInterval blocks) {
+  List<StoredCopy> listCopies(BlockInterval blocks) {
     SegmentId segment = SegmentId.fromProto(blocks.getSegment());
-    List<SentRecord> result = new ArrayList<>();
+    List<StoredCopy> result = new ArrayList<>();
     for (long index = blocks.getStart(); index < blocks.getEnd(); index++) {
       BlockKey key = new BlockKey(segment, index);
       if (!blocksByKey.containsKey(key)) {
@@ -65,8 +68,12 @@ public final class BlockContents {
       Block block = Block.decodeBlock(encoded);
       RunList runs = RunList.decodeRuns(ByteStrings.wrapSlice(block.encodedRuns()));
       ByteReader bodies = new ByteReader(block.frameBodies());
+      List<SentRecord> blockRecords = new ArrayList<>();
       for (int run = 0; run < runs.getRunCount(); run++) {
-        addFrame(runs, run, bodies, result);
+        addFrame(runs, run, bodies, blockRecords);
+      }
+      for (int recordIndex = 0; recordIndex < blockRecords.size(); recordIndex++) {
+        result.add(new StoredCopy(segment, index, recordIndex, blockRecords.get(recordIndex)));
       }
     }
     return result;

@@ -1,6 +1,7 @@
 package io.tallystream.simulation.model;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.simulation.model.BlockContents.StoredCopy;
 import io.tallystream.api.data.Columns;
 import io.tallystream.metering.UsageRecord;
 import io.tallystream.protocol.RowCodec;
@@ -40,6 +41,8 @@ public final class ExclusionModel {
   /** The copies that were taken as duplicates. A manifest names only their ids. */
   private final List<SentRecord> assumedDuplicates = new ArrayList<>();
 
+  private final ExcludedCopies excludedCopies = new ExcludedCopies(this::isDuplicate);
+
   ExclusionModel(RecordHistory records, BlockContents blocks, BooleanSupplier mayLackOriginals) {
     this.records = records;
     this.blocks = blocks;
@@ -61,8 +64,10 @@ public final class ExclusionModel {
       if (range.getRejectsOnly()) {
         continue;
       }
-      for (SentRecord record : blocks.listRecords(range.getBlocks())) {
+      for (StoredCopy copy : blocks.listCopies(range.getBlocks())) {
+        SentRecord record = copy.record();
         if (getOriginal(record).isPlanned()) {
+          excludedCopies.addExclusion(copy, batch);
           pendingById.computeIfAbsent(record.getId(), id -> new ArrayList<>()).add(record);
         } else {
           records.setOriginal(record);
@@ -91,11 +96,12 @@ public final class ExclusionModel {
       if (!range.getRejectsOnly()) {
         continue;
       }
-      List<SentRecord> stored = blocks.listRecords(range.getBlocks());
+      List<StoredCopy> stored = blocks.listCopies(range.getBlocks());
       for (Exclusion exclusion : range.getExclusionsList()) {
         int start = exclusion.getFirstRecordIndex();
         boolean conflict = exclusion.getOutcome() == Outcome.SEQUENCE_CONFLICT;
-        for (SentRecord record : stored.subList(start, start + exclusion.getRecordCount())) {
+        for (StoredCopy rejected : stored.subList(start, start + exclusion.getRecordCount())) {
+          SentRecord record = rejected.record();
           check(
               duplicateIds.remove(record.getId())
                   && (conflict
@@ -104,6 +110,7 @@ public final class ExclusionModel {
               () ->
                   "batch=%d wrongly rejects %s as %s"
                       .formatted(batch, record, exclusion.getOutcome().name()));
+          excludedCopies.addReject(rejected, batch);
           correctAssumedDuplicate(record, batch);
           removePending(record.getId(), copy -> copy == record, batch);
           output.addReject(record, conflict ? "sequence_conflict" : "unverified_duplicate");
@@ -115,6 +122,7 @@ public final class ExclusionModel {
         }
       }
     }
+    duplicateIds.forEach(id -> excludedCopies.addDuplicate(id, batch));
     duplicateIds.forEach(id -> assumedDuplicates.add(removePending(id, this::isDuplicate, batch)));
     check(
         manifest.getConflictCount() == conflicts.size()
