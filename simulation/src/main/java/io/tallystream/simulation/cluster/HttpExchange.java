@@ -1,5 +1,6 @@
 package io.tallystream.simulation.cluster;
 
+import java.util.function.BooleanSupplier;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.http.HttpRequest;
@@ -32,10 +33,13 @@ public final class HttpExchange implements HttpResponder {
     this.startMillis = node.getStartMillis();
   }
 
-  /** Sends a GET request. {@code onResponse} does not run unless a complete response arrives. */
-  public static void getResource(
+  /**
+   * Sends a GET request, and returns a test of whether it is still in progress. {@code onResponse}
+   * does not run unless a complete response arrives.
+   */
+  public static BooleanSupplier getResource(
       SimulatedNode node, String path, Consumer<HttpResponse> onResponse) {
-    sendRequest(node, "GET", path, "", onResponse);
+    return sendRequest(node, "GET", path, "", onResponse);
   }
 
   /** Like {@link #getResource}, for a POST request. */
@@ -44,7 +48,7 @@ public final class HttpExchange implements HttpResponder {
     sendRequest(node, "POST", path, body, onResponse);
   }
 
-  private static void sendRequest(
+  private static BooleanSupplier sendRequest(
       SimulatedNode node,
       String method,
       String path,
@@ -67,12 +71,18 @@ public final class HttpExchange implements HttpResponder {
               Principal.LOCAL);
       HttpExchange exchange = new HttpExchange(node, onResponse);
       exchange.httpLoop.execute(() -> route.handler().handleRequest(request, exchange));
+      return exchange::isOpen;
     }
+    return () -> false;
+  }
+
+  private boolean isOpen() {
+    return !closed && node.getHost().isRunning() && node.getStartMillis() == startMillis;
   }
 
   @Override
   public void sendResponse(HttpResponse response) {
-    if (!closed && node.getHost().isRunning() && node.getStartMillis() == startMillis) {
+    if (isOpen()) {
       onResponse.accept(response);
     }
     abortStream();

@@ -2,6 +2,8 @@ package io.tallystream.simulation.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.function.BooleanSupplier;
+import java.util.LinkedHashMap;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
@@ -40,6 +42,7 @@ public final class LedgerReader {
   private final Simulator simulator;
   private final Consumer<LedgerRead> listener;
   private final Set<Query> pendingFinalQueries = new LinkedHashSet<>();
+  private final Map<Query, BooleanSupplier> openFinalQueries = new LinkedHashMap<>();
   private final Map<String, JsonNode> winnersByPlan = new HashMap<>();
   private long visibleBatch;
 
@@ -66,7 +69,10 @@ public final class LedgerReader {
   }
 
   private void sendFinalQueries() {
-    pendingFinalQueries.stream().limit(FINAL_READS_PER_ROUND).toList().forEach(this::sendQuery);
+    openFinalQueries.values().removeIf(isOpen -> !isOpen.getAsBoolean());
+    for (Query query : pendingFinalQueries.stream().limit(FINAL_READS_PER_ROUND).toList()) {
+      openFinalQueries.computeIfAbsent(query, this::sendQuery);
+    }
     if (!hasFinishedFinalReads()) {
       simulator.schedule(50, this::sendFinalQueries);
     }
@@ -84,7 +90,7 @@ public final class LedgerReader {
         simulator.getRandom().nextLong(MAX_READ_INTERVAL_MILLIS), this::sendRandomQuery);
   }
 
-  private void sendQuery(Query query) {
+  private BooleanSupplier sendQuery(Query query) {
     String path =
         switch (query.kind) {
           case TOTALS -> "/v1/totals";
@@ -93,7 +99,7 @@ public final class LedgerReader {
           case REJECTS -> "/v1/batches/" + query.batch + "/rejects";
         };
     long previouslyVisibleBatch = visibleBatch;
-    HttpExchange.getResource(
+    return HttpExchange.getResource(
         query.shard, path, response -> handleResponse(query, previouslyVisibleBatch, response));
   }
 
