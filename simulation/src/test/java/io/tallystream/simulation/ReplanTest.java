@@ -2,6 +2,10 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.simulation.model.FaultyJobModel;
 import io.tallystream.simulation.runtime.MessageFaults.Interceptor;
@@ -9,7 +13,7 @@ import io.tallystream.simulation.runtime.MessageFaults.Message;
 import java.util.ArrayList;
 import java.util.List;
 
-/** An order of events around a replan that random seeds do not check. */
+/** Orders of events around replans that random seeds rarely reach. */
 class ReplanTest extends ScenarioTestBase {
   private static final long ROUND_MILLIS = 2_000;
 
@@ -33,6 +37,26 @@ class ReplanTest extends ScenarioTestBase {
             });
     run.waitUntil("a replan of a batch with an image", this::dropPollsDuringStall);
     run.finishRun();
+  }
+
+  /** Nearly every batch of the backlog has a poison record, and only one batch runs at a time. */
+  @SeededTest
+  void drainsBacklogOfPoisonedBatchesWithLongPollInterval(long seed) {
+    model = new FaultyJobModel();
+    traffic = new TrafficProfile(4, 18, 23, 54, 0, 0, 0, 0, false);
+    shape
+        .setBatchIntervalMillis(117)
+        .putSetting(CoordinatorSettings.POLL_INTERVAL, 400)
+        .putSetting(CoordinatorSettings.MAX_UNPUBLISHED_BATCHES, 1)
+        .putSetting(CoordinatorSettings.MAX_BATCH_RECORDS, 263);
+    createCluster(seed);
+    run.stopCommands();
+    run.waitForBatches(1);
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    run.waitUntil("the backlog", () -> getAcknowledgedCount() > 55_000);
+    outage.endFault();
+    run.finishRun();
+    assertThat(getCount("replans_total")).isGreaterThan(50);
   }
 
   /** Returns whether the stalled batch was replanned while the worker received no polls. */

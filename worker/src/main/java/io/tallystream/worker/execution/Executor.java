@@ -75,7 +75,7 @@ public final class Executor {
     this.context = context;
     incarnation = context.environment().getRandom().nextLong();
     attempts = new AttemptSet(context);
-    screener = new TaskScreener(context, this::scheduleAdvance);
+    screener = new TaskScreener(context, this::scheduleAdvance, () -> context.environment().getEventLoop().execute(this::sendUnaskedReport));
     mapRunner = new MapRunner(context, screener);
     stageTimer = new StageTimer(context);
     loadReporter = new LoadReporter(context, worker);

@@ -57,6 +57,7 @@ final class TaskScreener {
 
   private final ExecutorContext context;
   private final Runnable onProgress;
+  private final Runnable reportSender;
   private final TaskExecutor executor;
   private final Map<TaskId, Entry> entries = new LinkedHashMap<>();
   private final Deque<Screening> queue = new ArrayDeque<>();
@@ -65,9 +66,11 @@ final class TaskScreener {
   private long tolerantVersionNumber = -1;
   private boolean running;
 
-  TaskScreener(ExecutorContext context, Runnable onProgress) {
+  /** {@code reportSender} tells the leader of a failure or a result before its next poll. */
+  TaskScreener(ExecutorContext context, Runnable onProgress, Runnable reportSender) {
     this.context = context;
     this.onProgress = onProgress;
+    this.reportSender = reportSender;
     executor = context.environment().createSerialExecutor("screening");
   }
 
@@ -126,6 +129,7 @@ final class TaskScreener {
   /** Records the failure of a task, unless something else than the job's code caused it. */
   void recordFailure(TaskId task, Throwable failure) {
     if (failure instanceof Error && task.getBatch() > intentBatch) {
+      boolean isFirstFailure = entries.isEmpty();
       Entry entry = entries.computeIfAbsent(task, Entry::new);
       entry.status.setFailed(true);
       if (entry.status.getResult().getRecordsCount() == 0
@@ -133,6 +137,9 @@ final class TaskScreener {
         entry.status.clearResult();
       }
       entry.updateMillis = context.getMonotonicMillis();
+      if (isFirstFailure) {
+        reportSender.run();
+      }
     }
   }
 
@@ -250,5 +257,8 @@ final class TaskScreener {
     screening.onFinished().run();
     startNextScreening();
     onProgress.run();
+    if (!running) {
+      reportSender.run();
+    }
   }
 }
