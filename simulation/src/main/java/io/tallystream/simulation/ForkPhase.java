@@ -46,7 +46,7 @@ record ForkPhase(SimulationRun run) {
    */
   private Map<SimulatedNode, SimulatedDisk.Image> copyPrefixOfHistory() {
     while (true) {
-      run.waitUntil("fully_replicated", run.getCluster()::isFullyReplicated);
+      run.waitForFullReplication();
       long epoch = getLeaderEpoch();
       Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks();
       run.waitForBatches(5);

@@ -36,6 +36,7 @@ public final class SimulationRun {
 
   private static final long MAX_FAULT_PHASE_MILLIS = 90_000;
   private static final long LIVENESS_TIMEOUT_MILLIS = 120_000;
+  private static final long REPAIR_TIMEOUT_MILLIS = 10_000;
   private static final long WATERMARK_PAUSE_MILLIS = 1_500;
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final double LEDGER_LOSS_PROBABILITY = 0.3;
@@ -160,6 +161,36 @@ public final class SimulationRun {
     waitUntil("publishedBatch=" + expectedBatch, () -> getPublishedBatch() >= expectedBatch);
   }
 
+  /** From now on, the operator submits only the upgrades that end a stall. */
+  void stopCommands() {
+    operator.stopCommands();
+  }
+
+  /**
+   * Requires {@code fully_replicated} under load. A block that a replica refuses awaits repair, so
+   * the status may stay false if replicas refuse blocks continuously up to the timeout. Releases
+   * must then have continued, and the status must follow the end of the input within seconds.
+   */
+  void waitForFullReplication() {
+    long plannedBatch = history.getPlannedBatch();
+    long deadlineMillis = simulator.getNowMillis() + LIVENESS_TIMEOUT_MILLIS;
+    ReplicaRefusals refusals = new ReplicaRefusals(cluster);
+    waitUntil(
+        "fully_replicated",
+        () ->
+            cluster.isFullyReplicated()
+                || (simulator.getNowMillis() > deadlineMillis
+                    && refusals.isContinuous()
+                    && history.getReleasedBatch() > plannedBatch));
+    if (simulator.getNowMillis() > deadlineMillis) {
+      simulator.countOccurrence("input_paused_for_repair");
+      workload.setProducing(false);
+      waitUntilAcknowledged();
+      simulator.runUntil("fully_replicated without input", REPAIR_TIMEOUT_MILLIS, cluster::isFullyReplicated);
+      workload.setProducing(true);
+    }
+  }
+
   /** Checks now what the workers' disks would hold after a power loss. */
   public void auditDurableState() {
     checker.auditDurableState();
@@ -220,10 +251,14 @@ public final class SimulationRun {
     return history.getPlannedBatch() == plannedBatch && unplannedRuns.isEmpty();
   }
 
-  private void waitUntilDrained() {
+  private void waitUntilAcknowledged() {
     waitUntil(
         "all records to be acknowledged",
         () -> workload.getHistory().getUnacknowledgedCount() == 0);
+  }
+
+  private void waitUntilDrained() {
+    waitUntilAcknowledged();
     waitUntil("all acknowledged records to be planned", () -> countUnplannedRecords() == 0);
     waitUntil(
         "all resends to be compared and all batches to be published",

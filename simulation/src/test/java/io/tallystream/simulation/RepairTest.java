@@ -111,6 +111,22 @@ class RepairTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  /** One seed only, since the load may last for the whole liveness timeout. */
+  @Test
+  void repairsBlocksThatReplicasKeepRefusing() {
+    traffic = new TrafficProfile(4, 2, 14, 36, 0, 0, 0, 0, false);
+    shape
+        .setWorkerCount(3)
+        .putSetting(StorageSettings.MAX_UNSYNCED_BYTES, 1_257)
+        .putSetting(StorageSettings.LOG_FILE_BYTES, 372)
+        .putSetting(StorageSettings.SYNC_DELAY_MILLIS, 46);
+    startCluster(2);
+    run.waitForFullReplication();
+    assertThat(getCount("replica_refusals_total")).isPositive();
+    wipeNodes(List.of(getWorker(0)));
+    run.finishRun();
+  }
+
   /** Random slowdowns end within 10 s, so no random seed blocks a recovery for this long. */
   @SeededTest
   void resumesAfterDiskBlocksRecoveryForMinutes(long seed) {

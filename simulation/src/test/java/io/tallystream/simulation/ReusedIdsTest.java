@@ -51,6 +51,32 @@ class ReusedIdsTest extends ScenarioTestBase {
         });
   }
 
+  @SeededTest
+  void provesEveryResendAfterOneOfTwoDisksWasWipedAndTheOtherCorrupted(long seed) {
+    shape.setWorkerCount(2);
+    startCluster(seed);
+    Faults.ActiveFault outage =
+        faults.withholdMessages(message -> message.envelope().hasCopyQuery());
+    run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() >= 30);
+    run.getWorkload().setProducing(false);
+    wipeNodes(List.of(getWorker(0)));
+    simulator.runFor(2_500);
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    cluster.getDamagedDomains().clear();
+
+    SimulatedNode corrupted = getWorker(1);
+    recordDamage(corrupted);
+    corrupted.recordLatentDamage();
+    for (int count = 0; count < 100; count++) {
+      corrupted.getHost().getDisk().flipRandomBit(name -> name.contains("block"));
+    }
+    outage.endFault();
+    run.finishRun();
+
+    assertThat(run.getHistory().listRejectReasons()).doesNotContain("unverified_duplicate");
+    assertThat(getCount("block_log_damage_total")).isPositive();
+  }
+
   /** Keeps resends pending until every worker that first stored their originals is replaced. */
   private void checkResendsAfterReplacements(long seed, Consumer<SimulatedNode> replaceWorker) {
     startCluster(seed);
