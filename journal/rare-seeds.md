@@ -50,24 +50,24 @@ Status 413 would have refused requests that 0.1 accepted when the logs had room.
 - The check that the watermark waits for acknowledged records was off for the rest of a run once two removed workers ran. Now only the records of a block that two removed workers held are exempt.
 - A third check had been changed to excuse an expired manifest after any full disk. It is as strict as before, and the product was fixed instead.
 
-## Not fixed
+## Settled later
 
 Seed 70500583 at `ee3cb0e` misses the liveness timeout while it makes steady progress. It has a poison record in almost every batch, a window of one batch and polls
-400 ms apart, so each of its 150 replans costs about two polls, 0.9 s. Workers could report a failed task and a finished screening at once instead of at the next poll.
+400 ms apart, so each of its 150 replans costs about two polls, 0.9 s. Workers now [report at once](bug-replans-wait-for-polls.md).
 
 Three of 10,000 seeds then failed at `8c86b7e`:
 
 - **100600071 lost an acknowledged record.** One copy's disk was wiped. Before repair, the other holder was refused for its configuration file and was removed. A new leader had no
   inventory of it, so the removal finished, and its disk was deleted. Its membership requests list its blocks, so the leader now holds the removal until members have them, and the seed passes.
   `LeaderOperationsTest` fails without that rule. A holder that sends nothing can still be removed with the only copy; the manual says to keep its disk.
-- **100600013 is an error of the check.** It has two workers. The original was accepted in batch 3 and released before one worker was wiped, and released blocks are
-  [not repaired](../docs/duplicates.md#how-long-originals-are-retained). Bit flips then damaged that block on the other worker, which dropped it. A later record with the same id and other values
-  was rightly rejected as `unverified_duplicate`, so nothing was lost or counted twice. `SimulatedCluster.mayLackOriginals` does not count bit flips under a running node.
-  In an experiment that counted them, the seed passed every check. The check is unchanged.
+- **100600013 was taken for an error of the check, but the check was right.** It has two workers. The original was accepted in batch 3 and released before one worker was wiped, and released blocks were
+  not repaired. Bit flips then damaged that block on the other worker, which dropped it. A later record with the same id and other values
+  was rejected as `unverified_duplicate`, so nothing was lost or counted twice.
+  Originals are [now repaired](bug-088-equal-resends-unverified.md). `ReusedIdsTest` repeats these faults, and fails without that repair.
 - **100600501 is an error of the check.** `ForkPhase` waits for `fully_replicated` while input continues. The seed has three workers, `max_unsynced_block_bytes=1257` (the default is 96 MiB)
   and `block_sync_delay_millis=46`, so replicas keep refusing blocks: in a run with 40 s of that load, 409 of 411 refusals were at this limit. New blocks get two copies, and repair adds the third later.
   In each of the last 482 repair rounds some block lacked its third copy and repair found none without its second, so the status was right. With input stopped after those 40 s, `fully_replicated` followed in 3.3 s,
-  and the rest of the run, without the fork, passed every check: nothing was lost or counted twice. The check is unchanged. An operator whose replicas keep refusing blocks would wait in the same way.
+  and the rest of the run, without the fork, passed every check: nothing was lost or counted twice. The check was [replaced](loosened-checks.md#three-checks-that-were-wrong). An operator whose replicas keep refusing blocks would wait in the same way.
 
 ## Rules that random seeds do not test
 

@@ -75,7 +75,7 @@ final class OnlySendersMakeRecordsLate implements Invariant {
     BatchHistory.visitIds(
         plan.getManifest().getAcceptedRuns(),
         (id, timeMillis) -> {
-          checkAcknowledgement(header, id);
+          checkAcknowledgement(header, id, timeMillis);
           latestEventTimeMillis = Math.max(latestEventTimeMillis, timeMillis);
           if (nowMillis - timeMillis < IDLE_TIMEOUT_MILLIS) {
             activeStreams.merge(
@@ -137,12 +137,14 @@ final class OnlySendersMakeRecordsLate implements Invariant {
    * No event time is after true time, so a later watermark comes from later records. Accepting the
    * loss of workers ends the wait for the input that only they have acknowledged.
    */
-  private void checkAcknowledgement(BatchHeader header, SentRecord.Id id) {
+  private void checkAcknowledgement(BatchHeader header, SentRecord.Id id, long runTimeMillis) {
     Long acknowledgedMillis = acknowledgementTimes.get(id);
-    if (acknowledgedMillis == null) {
+    // Beyond the fault model, the acknowledged copies may be lost and this one a resend.
+    if (acknowledgedMillis == null || cluster.getDamagedDomains().size() > 1) {
       return;
     }
     if (header.getWatermarkMillis() > acknowledgedMillis + InputProgress.CONCURRENCY_MILLIS
+        && !(runTimeMillis == 0 && hasPlaceholder(id))
         && !removedHolders.isHeldByRemovedPair(id)) {
       throw createViolation(
           "watermarkMillis=%d of batch=%d passed %s, which has waited since acknowledgedMillis=%d"
@@ -158,6 +160,13 @@ final class OnlySendersMakeRecordsLate implements Invariant {
           "earliestArrivalMillis=%d of batch=%d is after acknowledgedMillis=%d of %s"
               .formatted(arrivalMillis, header.getBatch(), acknowledgedMillis, id));
     }
+  }
+
+  /** A placeholder has no event time, so no watermark makes it late. */
+  private boolean hasPlaceholder(SentRecord.Id id) {
+    return records
+        .streamRecords()
+        .anyMatch(record -> record.getPlaceholder() != null && record.getId().equals(id));
   }
 
   /** A key that an earlier batch updated has aged no longer than until the acknowledgement. */

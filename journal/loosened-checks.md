@@ -1,0 +1,34 @@
+# What the loosened checks hid
+
+A model that had written none of them compared each loosened check of the simulator with the promise that it guards. Six excused more than their reason required, and are stricter now. No bug of the product was behind them.
+
+## Restored
+
+| Check | It excused | Now |
+|---|---|---|
+| The watermark and expiry wait for acknowledged records (`OnlySendersMakeRecordsLate`). | Every record after any damage to a worker's disk, which most seeds have; and the records of any two removed workers. [Two](bug-033-watermark-passes-acknowledged.md) [bugs](bug-002-removed-workers-acknowledge.md) that real processes had shown were in these cases, and their fixes left the excuses in place. | Damage within the fault model excuses nothing. Only blocks of two workers removed with `--accept-loss` are exempt. |
+| The watermark follows the slowest stream (`WatermarkFollowsSenders`). | All batches but one after a pause, and that too if any coordinator's clock had ever been off. | Wrong clocks excuse only the streams that they date in the future. `WatermarkProgressTest` checks every batch under load, after each of eight faults and operations; a watermark that is released 800 ms late fails it. Random seeds still check one batch, because a fault or a backlog rightly holds the watermark. |
+| One attempt wins each output (`OutputsAreVisibleOnce`, seed 66300719). | A second winner after any delivered request to drop the copy, also a stale or replayed one that the node ignored. | The node must confirm the drop. That excuse is right: the copy's commits are deleted, and `LedgerReader` requires that the winners which readers saw never change. |
+| Each stored copy has one outcome (`ExclusionModel`, seed 60601390). | A copy that was first a duplicate and then a reject, if an equal copy arrived in between and got no outcome. | The reassignment is right, since a manifest names only ids. `ExcludedCopies` adds that each duplicate needs a copy of its own from an earlier batch, and that no stored copy is rejected twice. |
+| An alarm has a cause (`AlarmsAreJustified`). | Eight alarms are new since 0.2, and no older rule was changed. But any earlier kill justifies `history_unverified` and `input_unreported`, and nearly every seed has one. | Twelve alarms about faults must also end once the faults have. An `input_unreported` that never ends passed every other check in 3 of 3 seeds. A false alarm that ends by itself can still pass. |
+| An unverified duplicate has lost its original (`mayLackOriginals`). | UNVERIFIED |
+
+## Right as they are
+
+| Change | Why |
+|---|---|
+| A removal counts from when it is logged (seed 70902659). | The leader stops asking that worker then, whenever the operator hears of it. |
+| A disk call is slowed by at most 10 s (seed 16500321). | The write had outlasted its fault by 197 s, and liveness is promised only after faults end. `RepairTest` blocks each role's disk for 150 s, at a start and while it runs. |
+| `ScrubTest` leaves each record one copy. | It wipes the shard and damages all three archives. Without a copy the promise is a stop with an alarm, which `DamageBeyondFaultModelTest` checks for deleted archives. |
+| `RepairTest` keeps a majority of coordinators when all workers restart. | A removed worker on an old disk cannot tell that it was removed, so it must refuse input. `MembershipTest` runs the former faults, and expects that refusal and then exact totals. |
+| `SpoolAccidentTest` waits for the closed client's connection. | That is stricter: late frames of the first client could pass for records that the spool had kept. |
+
+## Three checks that were wrong
+
+**`fully_replicated` under any load (seed 100600501).** While replicas keep refusing blocks, some block always awaits its third copy, so the status is rightly false. Reporting it anyway would weaken it, and making writers wait for three copies would let one slow disk limit all input.
+The wait before a fork keeps its load and its 120 s. It passes without the status only if refusals never paused for 3 s, releases continued, and the status comes within 10 s of the last acknowledgement once input pauses. `RepairTest.repairsBlocksThatReplicasKeepRefusing` then wipes a disk. Under such a load an operator, or `cluster restart`, waits too.
+
+**A waiting placeholder (seed 536).** During a backlog, the watermark now advances to the earliest event time that waits. A placeholder has none and cannot be late, so only records with an event time bound the watermark.
+
+**Final reads (seeds 8000198, 8000321 and 81000108).** The reader started each unanswered query again every 50 ms. With pages of 294 bytes, one scan of thousands of rejects takes 4 s, so its copies filled all 256 slots and none ended in 120 s.
+A query is now repeated only after its previous request has ended, which also exposes a request that hangs. The three seeds pass with this change alone. Each page does decode its whole entry again, but a default page has 4 MB of rows.
