@@ -15,7 +15,9 @@ final class ReplicaRefusals {
   ReplicaRefusals(SimulatedCluster cluster) {
     simulator = cluster.getSimulator();
     lastRefusalMillis = simulator.getNowMillis();
-    cluster.getMessageFaults().addSendListener(message -> handleMessage(message.envelope().getStorage()));
+    cluster
+        .getMessageFaults()
+        .addSendListener(message -> handleMessage(message.envelope().getStorage()));
   }
 
   /** Returns whether no gap between refusals has exceeded {@link #MAX_GAP_MILLIS}. */
@@ -24,7 +26,9 @@ final class ReplicaRefusals {
   }
 
   private void handleMessage(StorageMessage message) {
-    if (message.hasReplicaStatus() && !message.getReplicaStatus().getAvailable() && isContinuous()) {
+    if (message.hasReplicaStatus()
+        && !message.getReplicaStatus().getAvailable()
+        && isContinuous()) {
       lastRefusalMillis = simulator.getNowMillis();
     }
   }

@@ -44,7 +44,19 @@ public final class SimulationRun {
 
   /** A fault at any earlier time justifies these alarms, so they must also end without one. */
   private static final List<String> FAULT_ALARM_CODES =
-      List.of("blocks_missing", "checkpoint_missing", "disk_unreadable", "history_forked", "history_unverified", "input_unreported", "ledger_copy_missing", "ledger_link_broken", "release_stalled", "slow_disk", "slow_link", "worker_disk_full");
+      List.of(
+          "blocks_missing",
+          "checkpoint_missing",
+          "disk_unreadable",
+          "history_forked",
+          "history_unverified",
+          "input_unreported",
+          "ledger_copy_missing",
+          "ledger_link_broken",
+          "release_stalled",
+          "slow_disk",
+          "slow_link",
+          "worker_disk_full");
 
   private final Simulator simulator;
   private final SimulatedCluster cluster;
@@ -117,8 +129,7 @@ public final class SimulationRun {
     long batchAfterPause = history.getPlannedBatch() + 1;
     finishRun();
     simulator.schedule(
-        0,
-        () -> new WatermarkFollowsSenders(history).checkBatchAfterPause(batchAfterPause));
+        0, () -> new WatermarkFollowsSenders(history).checkBatchAfterPause(batchAfterPause));
     simulator.runFor(0);
     waitUntil("the end of the alarms about faults", () -> !hasFaultAlarm());
   }
@@ -186,7 +197,8 @@ public final class SimulationRun {
       simulator.countOccurrence("input_paused_for_repair");
       workload.setProducing(false);
       waitUntilAcknowledged();
-      simulator.runUntil("fully_replicated without input", REPAIR_TIMEOUT_MILLIS, cluster::isFullyReplicated);
+      simulator.runUntil(
+          "fully_replicated without input", REPAIR_TIMEOUT_MILLIS, cluster::isFullyReplicated);
       workload.setProducing(true);
     }
   }

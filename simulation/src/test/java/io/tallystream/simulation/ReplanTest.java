@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.simulation.fault.Faults.ActiveFault;
-import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.model.FaultyJobModel;
 import io.tallystream.simulation.runtime.MessageFaults.Interceptor;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
+import io.tallystream.simulation.workload.TrafficProfile;
 import java.util.ArrayList;
 import java.util.List;
 

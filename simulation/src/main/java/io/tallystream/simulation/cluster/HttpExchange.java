@@ -1,6 +1,5 @@
 package io.tallystream.simulation.cluster;
 
-import java.util.function.BooleanSupplier;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.http.HttpRequest;
@@ -12,6 +11,7 @@ import io.tallystream.runtime.Principal;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,19 +1,19 @@
 package io.tallystream.simulation.invariant;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.CommitResult;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.PartitionCommit;
+import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Promise 2: one attempt wins each (batch, partition), and a reader of a batch sees all of its rows
@@ -46,7 +46,9 @@ final class OutputsAreVisibleOnce implements Invariant {
     Fence fence = message.envelope().getFence();
     if (fence.getRole() == Fence.Role.DROPPED_COPY) {
       dropRequests.add(
-          new DropRequest(new ShardCopy(message.recipient(), fence.getHolder().getShardIndex()), fence.getRequestNumber()));
+          new DropRequest(
+              new ShardCopy(message.recipient(), fence.getHolder().getShardIndex()),
+              fence.getRequestNumber()));
     }
   }
 

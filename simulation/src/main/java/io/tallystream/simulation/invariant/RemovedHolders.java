@@ -40,7 +40,8 @@ final class RemovedHolders {
     Set<SentRecord.Id> heldIds = new HashSet<>();
     holdersByBlock.forEach(
         (message, holders) -> {
-          if (holders.stream().map(cluster::getNode).filter(SimulatedNode::isLossAccepted).count() > 1) {
+          if (holders.stream().map(cluster::getNode).filter(SimulatedNode::isLossAccepted).count()
+              > 1) {
             Block block = Block.decodeBlock(ByteStrings.toSlice(message.getBlock()));
             BatchHistory.visitIds(
                 ByteStrings.wrapSlice(block.encodedRuns()),

@@ -37,13 +37,19 @@ public record WatermarkFollowsSenders(BatchHistory history) implements Invariant
     if (header.getWatermarkMillis() < expectedMillis) {
       throw createViolation(
           "watermarkMillis=%d of batch=%d is behind expectedMillis=%d, which every stream has had since batch=%d: %s"
-              .formatted(header.getWatermarkMillis(), batch, expectedMillis, referenceBatch, timesByStream));
+              .formatted(
+                  header.getWatermarkMillis(),
+                  batch,
+                  expectedMillis,
+                  referenceBatch,
+                  timesByStream));
     }
   }
 
   /** Returns 0 for a time that is in the future by the coordinators' clocks, which may be wrong. */
   private static long getProvenTimeMillis(long eventTimeMillis, BatchHeader header) {
-    return eventTimeMillis > header.getTimes().getLatestArrivalMillis() + EventTimeLimits.CLOCK_TOLERANCE_MILLIS
+    return eventTimeMillis
+            > header.getTimes().getLatestArrivalMillis() + EventTimeLimits.CLOCK_TOLERANCE_MILLIS
         ? 0
         : Math.min(eventTimeMillis, header.getCutTimeMillis());
   }

@@ -1,6 +1,5 @@
 package io.tallystream.simulation.model;
 
-import java.util.stream.IntStream;
 import io.tallystream.simulation.model.BlockContents.StoredCopy;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Checks that no stored copy gets two outcomes. A duplicate outcome names only an id, so each needs
@@ -38,7 +38,8 @@ final class ExcludedCopies {
     SentRecord.Id id = copy.record().getId();
     if (getExclusionBatches(id).remove(copy) == null || !hasCopyPerDuplicate(id)) {
       throw new AssertionError(
-          "ExclusionModel: batch=%d rejects %s, which already has an outcome".formatted(batch, copy));
+          "ExclusionModel: batch=%d rejects %s, which already has an outcome"
+              .formatted(batch, copy));
     }
   }
 

@@ -1,7 +1,6 @@
 package io.tallystream.simulation.model;
 
 import com.google.protobuf.ByteString;
-import io.tallystream.simulation.model.BlockContents.StoredCopy;
 import io.tallystream.api.data.Columns;
 import io.tallystream.metering.UsageRecord;
 import io.tallystream.protocol.RowCodec;
@@ -12,6 +11,7 @@ import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.site.Placeholder;
+import io.tallystream.simulation.model.BlockContents.StoredCopy;
 import io.tallystream.simulation.workload.RecordHistory;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.ArrayList;

@@ -75,7 +75,11 @@ public final class Executor {
     this.context = context;
     incarnation = context.environment().getRandom().nextLong();
     attempts = new AttemptSet(context);
-    screener = new TaskScreener(context, this::scheduleAdvance, () -> context.environment().getEventLoop().execute(this::sendUnaskedReport));
+    screener =
+        new TaskScreener(
+            context,
+            this::scheduleAdvance,
+            () -> context.environment().getEventLoop().execute(this::sendUnaskedReport));
     mapRunner = new MapRunner(context, screener);
     stageTimer = new StageTimer(context);
     loadReporter = new LoadReporter(context, worker);
