@@ -8,6 +8,10 @@
 
 **Fix.** During a backlog, the watermark may advance to the earliest event time of the unplanned blocks (`AwaitedBlocks`), which still passes no acknowledged record.
 
-**What remains.** One old record near the end of the backlog holds the watermark as before, and so does a backlog with more runs than the leader fetches. Planning such a block first was rejected, because it would reorder a site's records. Ordering by arrival needs times that a new leader lacks.
+One old record near the end of the backlog still stopped billing, at 9.35 million. If memory is full and the watermark has stood for 2 s, `BacklogGuard` now plans the blocks that hold it first. Together they may exceed the limit on state by one small step. The cost is that their records overtake earlier ones of their site, as those that go to another worker can.
 
-**Test.** `InputProgressTest.releasesWatermarkUpToEarliestRecordOfTheBacklog`.
+With more runs than the leader fetches (shown with a lowered `max_batch_runs`), the limit on state did not apply at all, because it counted only fetched records, and workers failed. It now applies to any unfetched backlog. During a shortage, the leader also scans that backlog and keeps the earliest time of each page (`ScannedPages`), so that the watermark can advance.
+
+**What remains.** If the blocks with old records exceed that step, the backlog still waits for more heap or workers. Planning more of them would exhaust the heaps, and a watermark that passed them would make acknowledged records `late`. `known-bugs/old_records_block_backlog.py` shows it.
+
+**Tests.** `InputProgressTest.releasesWatermarkUpToEarliestRecordOfTheBacklog` and `BacklogGuardTest`.

@@ -3,7 +3,6 @@ package io.tallystream.coordinator.leader.planning;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.state.ClusterState;
-import io.tallystream.coordinator.leader.state.RunCollector.PendingBlock;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
@@ -60,19 +59,16 @@ final class AwaitedBlocks {
     return bounds;
   }
 
-  /** Returns the earliest event time of these blocks, if the leader has the runs of each. */
+  /** Returns the earliest event time of these blocks, if the leader has seen the runs of each. */
   OptionalLong findMinEventTimeMillis() {
     long minMillis = Long.MAX_VALUE;
     for (Map.Entry<SegmentId, List<Span>> segment : spansBySegment.entrySet()) {
       for (Span span : segment.getValue()) {
-        List<PendingBlock> blocks =
-            state.runs.listPending(segment.getKey(), span.start(), span.end());
-        if (blocks.size() < span.end() - span.start()) {
-          return OptionalLong.empty();
+        OptionalLong spanMillis = state.runs.findMinEventTimeMillis(segment.getKey(), span);
+        if (spanMillis.isEmpty()) {
+          return spanMillis;
         }
-        for (PendingBlock block : blocks) {
-          minMillis = Math.min(minMillis, block.minEventTimeMillis());
-        }
+        minMillis = Math.min(minMillis, spanMillis.getAsLong());
       }
     }
     return OptionalLong.of(minMillis);

@@ -29,6 +29,7 @@ public final class BatchPlanner {
   private final ControlCommandQueue commands;
   private final ResendVerifier verifier;
   private final TimePlanner timePlanner;
+  private final BacklogGuard backlogGuard;
   private long intervalStartBatch;
   private boolean batchDue = true;
   private boolean allocating;
@@ -48,6 +49,7 @@ public final class BatchPlanner {
     this.commands = commands;
     this.verifier = verifier;
     this.timePlanner = timePlanner;
+    backlogGuard = new BacklogGuard(state, context.metadata);
     intervalStartBatch = context.metadata.getPlannedBatch();
   }
 
@@ -142,6 +144,8 @@ public final class BatchPlanner {
             : 0;
     BlockSelector.Selection selection =
         new BlockSelector(state, context.metadata).selectBlocks(maxRecordCount, limits.byteCount());
+    selection =
+        backlogGuard.addOldestBlocks(selection, maxRecordCount, context.getMonotonicMillis());
     admission.recordSelection(selection.capped());
     VerdictQueue.Selection verdicts = verifier.selectVerdicts();
     BatchAllocation.Builder started =

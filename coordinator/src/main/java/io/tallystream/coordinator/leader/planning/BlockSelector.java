@@ -19,9 +19,13 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.AllocatedRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** Selects the durable, unplanned blocks of one batch and groups them into ranges. */
@@ -32,6 +36,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
    * @param capped whether a limit left a backlog for the next batch
    */
   record Selection(List<AllocatedRange> ranges, boolean capped) {}
+
+  record OldestBlocks(List<AllocatedRange> ranges, long recordCount) {}
 
   private record SelectedRange(AllocatedRange.Builder builder, long recordCount) {}
 
@@ -57,17 +63,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
   private static final long MAX_INDEX_INTERVALS = 45_000;
 
   Selection selectBlocks(long maxRecordCount, long maxByteCount) {
-    List<Candidates> segments =
-        new ArrayList<>(state.blocks.getSegments().stream().map(this::findCandidates).toList());
-    removeHeldBlocks(segments);
-    removeCorrectedResends(segments);
-    segments.removeIf(candidates -> candidates.blocks.isEmpty());
-    Optional<MapOutputLimits> outputLimits =
-        MapOutputLimits.computeLimits(
-            state.workers.getWorkers().stream()
-                .filter(WorkerView::isLive)
-                .map(WorkerView::getReport)
-                .toList());
+    List<Candidates> segments = listCandidates();
+    Optional<MapOutputLimits> outputLimits = computeOutputLimits();
     long recordBudget =
         Math.min(
             Math.min(
@@ -75,10 +72,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
                 StateMemoryPolicy.getMaxBatchRecords(
                     state, metadata, BatchLimits.computeLimits(state).windowRecordCount())),
             outputLimits.map(MapOutputLimits::getMaxBatchRecords).orElse(Long.MAX_VALUE));
-    long runBudget =
-        Math.min(
-            state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_RUNS),
-            metadata.getExcludedRecords().getFreeRangeCount());
+    long runBudget = getRunBudget();
     long byteBudget = maxByteCount;
     long intervalBudget = MAX_INDEX_INTERVALS;
     ToLongFunction<RunList> workEstimator = metadata.getSequenceIndex().createWorkEstimator();
@@ -104,6 +98,69 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     }
     return new Selection(
         createRanges(segments, outputLimits), !rotation.isEmpty() || state.runs.hasBacklog());
+  }
+
+  /**
+   * Selects the block with the earliest event time if the watermark has reached it, and then up to
+   * {@code maxRecordCount} records of blocks that are older than the next block of every segment.
+   */
+  OldestBlocks selectOldestBlocks(long maxRecordCount) {
+    List<Candidates> segments = listCandidates();
+    List<PendingBlock> blocks =
+        segments.stream()
+            .flatMap(candidates -> candidates.blocks.stream())
+            .sorted(Comparator.comparingLong(PendingBlock::minEventTimeMillis))
+            .toList();
+    if (blocks.isEmpty()
+        || blocks.get(0).minEventTimeMillis() > metadata.getLastHeader().getWatermarkMillis()) {
+      return new OldestBlocks(List.of(), 0);
+    }
+    long nextMillis =
+        segments.stream()
+            .mapToLong(candidates -> candidates.blocks.get(0).minEventTimeMillis())
+            .min()
+            .orElseThrow();
+    Set<PendingBlock> selected = Collections.newSetFromMap(new IdentityHashMap<>());
+    long recordCount = 0;
+    long runBudget = Math.min(MAX_INDEX_INTERVALS, getRunBudget());
+    for (PendingBlock block : blocks) {
+      if (recordCount >= maxRecordCount
+          || runBudget <= 0
+          || (!selected.isEmpty() && block.minEventTimeMillis() >= nextMillis)) {
+        break;
+      }
+      selected.add(block);
+      recordCount += block.recordCount();
+      runBudget -= block.runCount();
+    }
+    for (Candidates candidates : segments) {
+      candidates.blocks.removeIf(block -> !selected.contains(block));
+      candidates.selectedCount = candidates.blocks.size();
+    }
+    return new OldestBlocks(createRanges(segments, computeOutputLimits()), recordCount);
+  }
+
+  private long getRunBudget() {
+    return Math.min(
+        state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_RUNS),
+        metadata.getExcludedRecords().getFreeRangeCount());
+  }
+
+  private List<Candidates> listCandidates() {
+    List<Candidates> segments =
+        new ArrayList<>(state.blocks.getSegments().stream().map(this::findCandidates).toList());
+    removeHeldBlocks(segments);
+    removeCorrectedResends(segments);
+    segments.removeIf(candidates -> candidates.blocks.isEmpty());
+    return segments;
+  }
+
+  private Optional<MapOutputLimits> computeOutputLimits() {
+    return MapOutputLimits.computeLimits(
+        state.workers.getWorkers().stream()
+            .filter(WorkerView::isLive)
+            .map(WorkerView::getReport)
+            .toList());
   }
 
   private Candidates findCandidates(SegmentView segment) {

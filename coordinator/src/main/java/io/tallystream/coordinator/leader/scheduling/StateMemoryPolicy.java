@@ -42,17 +42,26 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
    */
   public static long getMaxBatchRecords(
       ClusterState state, Metadata metadata, long windowRecordCount) {
-    List<Shortage> shortages =
-        state.runs.getPendingRecordCount() > windowRecordCount
-            ? listHeapShortages(state)
-            : List.of();
+    List<Shortage> shortages = listBacklogShortages(state, windowRecordCount);
     if (shortages.isEmpty()) {
       return Long.MAX_VALUE;
     }
     return shortages.stream().anyMatch(Shortage::refusesInput)
             || state.publication.getPublishedBatch() < metadata.getPlannedBatch()
         ? 0
-        : Math.max(1, windowRecordCount / BATCHES_PER_WINDOW);
+        : getStepRecordCount(windowRecordCount);
+  }
+
+  /** Returns the records of one small step of {@link #getMaxBatchRecords}. */
+  public static long getStepRecordCount(long windowRecordCount) {
+    return Math.max(1, windowRecordCount / BATCHES_PER_WINDOW);
+  }
+
+  /** Returns the shortages that limit the planning of a backlog. */
+  public static List<Shortage> listBacklogShortages(ClusterState state, long windowRecordCount) {
+    return state.runs.getPendingRecordCount() > windowRecordCount || state.runs.hasBacklog()
+        ? listHeapShortages(state)
+        : List.of();
   }
 
   private static List<Shortage> listHeapShortages(ClusterState state) {

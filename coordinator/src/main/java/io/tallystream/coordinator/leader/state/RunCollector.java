@@ -14,10 +14,15 @@ import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.RunPage;
 import io.tallystream.protocol.proto.StorageInventory;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -47,6 +52,12 @@ public final class RunCollector {
   private final BlockDirectory blocks;
   private final Map<SegmentId, TreeMap<Long, PendingBlock>> pendingBySegment = new TreeMap<>();
   private final LostBlocks lostBlocks = new LostBlocks();
+  private final ScannedPages scannedPages = new ScannedPages();
+
+  /** The segments whose pages are summarized instead of kept, as of the latest requests. */
+  private final Set<SegmentId> scannedSegments = new HashSet<>();
+
+  private boolean scansBacklog;
   private long pendingRecordCount;
 
   RunCollector(ClusterSpec cluster, Metadata metadata, BlockDirectory blocks) {
@@ -77,39 +88,66 @@ public final class RunCollector {
     return pending == null ? List.of() : new ArrayList<>(pending.subMap(start, end).values());
   }
 
+  /** Sets whether to find the event times of the blocks beyond the limit of fetched runs too. */
+  public void setScansBacklog(boolean scans) {
+    scansBacklog = scans;
+  }
+
+  /**
+   * Returns a lower bound of the event times in {@code span}, if each block is fetched or scanned.
+   */
+  public OptionalLong findMinEventTimeMillis(SegmentId segment, Span span) {
+    IntervalSet covered = new IntervalSet();
+    long minMillis = Long.MAX_VALUE;
+    for (PendingBlock block : listPending(segment, span.start(), span.end())) {
+      covered.addInterval(block.index(), block.index() + 1);
+      minMillis = Math.min(minMillis, block.minEventTimeMillis());
+    }
+    for (ScannedPages.Page page : scannedPages.listPages(segment)) {
+      covered.addInterval(page.start(), page.end());
+      minMillis = Math.min(minMillis, page.minEventTimeMillis());
+    }
+    return covered.containsInterval(span.start(), span.end())
+        ? OptionalLong.of(minMillis)
+        : OptionalLong.empty();
+  }
+
   void addPage(RunPage page) {
     SegmentId segment = SegmentId.fromProto(page.getBlocks().getSegment());
     IntervalSet planned = metadata.getPlannedBlocks().getBlocks(segment);
     TreeMap<Long, PendingBlock> pending =
         pendingBySegment.computeIfAbsent(segment, key -> new TreeMap<>());
-    long index = page.getBlocks().getStart();
-    for (ByteString encodedRuns : page.getBlockRunsList()) {
+    List<PendingBlock> newBlocks = new ArrayList<>();
+    for (int offset = 0; offset < page.getBlockRunsCount(); offset++) {
+      long index = page.getBlocks().getStart() + offset;
       if (!planned.containsInterval(index, index + 1) && !pending.containsKey(index)) {
-        RunList runs = new RunList();
-        runs.readBlockRuns(encodedRuns);
-        long recordCount = 0;
-        long minEventTimeMillis = Long.MAX_VALUE;
-        for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
-          recordCount += runs.getCount(runIndex);
-          if (runs.getMaxEventTime(runIndex) != 0) {
-            minEventTimeMillis = Math.min(minEventTimeMillis, runs.getMinEventTime(runIndex));
-          }
-        }
-        int byteCount = page.getBlockBytes((int) (index - page.getBlocks().getStart()));
-        pending.put(
-            index,
-            new PendingBlock(
-                index,
-                encodedRuns,
-                runs.getRunCount(),
-                recordCount,
-                byteCount,
-                minEventTimeMillis));
-        pendingRecordCount += recordCount;
-        lostBlocks.recordListedBlock(segment, index);
+        newBlocks.add(decodeBlock(index, page.getBlockRuns(offset), page.getBlockBytes(offset)));
       }
-      index++;
     }
+    if (scannedSegments.contains(segment)) {
+      scannedPages.addPage(segment, newBlocks);
+      return;
+    }
+    for (PendingBlock block : newBlocks) {
+      pending.put(block.index(), block);
+      pendingRecordCount += block.recordCount();
+      lostBlocks.recordListedBlock(segment, block.index());
+    }
+  }
+
+  private static PendingBlock decodeBlock(long index, ByteString encodedRuns, int byteCount) {
+    RunList runs = new RunList();
+    runs.readBlockRuns(encodedRuns);
+    long recordCount = 0;
+    long minEventTimeMillis = Long.MAX_VALUE;
+    for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
+      recordCount += runs.getCount(runIndex);
+      if (runs.getMaxEventTime(runIndex) != 0) {
+        minEventTimeMillis = Math.min(minEventTimeMillis, runs.getMinEventTime(runIndex));
+      }
+    }
+    return new PendingBlock(
+        index, encodedRuns, runs.getRunCount(), recordCount, byteCount, minEventTimeMillis);
   }
 
   public void removePlanned() {
@@ -123,6 +161,7 @@ public final class RunCollector {
           }
         });
     pendingBySegment.values().removeIf(Map::isEmpty);
+    scannedPages.removePlanned(metadata.getPlannedBlocks());
   }
 
   /** Forgets the fetched blocks that an inventory has lost, unless another one lists them. */
@@ -156,9 +195,12 @@ public final class RunCollector {
         4
             * cluster.getSetting(CoordinatorSettings.MAX_BATCH_RUNS)
             / Math.max(1, pendingBySegment.size());
+    scannedSegments.clear();
     for (SegmentView segment : blocks.getSegments()) {
       if (countPlannableRuns(segment) <= runLimit) {
         addRequests(segment, requests);
+      } else if (scansBacklog) {
+        addScanRequest(segment, requests);
       }
     }
     return requests;
@@ -180,16 +222,50 @@ public final class RunCollector {
   private void addRequests(SegmentView segment, List<RunRequest> requests) {
     IntervalSet known = getKnownBlocks(segment);
     long knownEnd = known.listIntervals().stream().mapToLong(Interval::end).max().orElse(0);
-    WorkerView writer = segment.findLiveWriter();
+    Optional<Span> unfetched = findUnfetched(segment, known);
+    if (unfetched.isEmpty()) {
+      scannedPages.removeSegment(segment.id);
+    }
+    // A scan may have moved knownEnd far ahead, and the blocks before it must be fetched first.
+    WorkerView writer =
+        scannedPages.listPages(segment.id).isEmpty() ? segment.findLiveWriter() : null;
     if (writer != null) {
       requests.add(createRequest(writer, segment, knownEnd, Long.MAX_VALUE));
     }
-    findUnfetched(segment, known)
+    unfetched
         .filter(span -> span.start() != knownEnd || !listSources(span).contains(writer))
         .ifPresent(
             span ->
                 requests.add(
                     createRequest(listSources(span).get(0), segment, span.start(), span.end())));
+  }
+
+  /** Requests the next page to scan and, after the last, the block with the oldest record. */
+  private void addScanRequest(SegmentView segment, List<RunRequest> requests) {
+    IntervalSet known = getKnownBlocks(segment);
+    Collection<ScannedPages.Page> pages = scannedPages.listPages(segment.id);
+    pages.forEach(page -> known.addInterval(page.start(), page.end()));
+    Span span = findUnfetched(segment, known).orElse(null);
+    if (span != null) {
+      scannedSegments.add(segment.id);
+      requests.add(createRequest(listSources(span).get(0), segment, span.start(), span.end()));
+      return;
+    }
+    long fetchedMillis =
+        listPending(segment.id, 0, Long.MAX_VALUE).stream()
+            .mapToLong(PendingBlock::minEventTimeMillis)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    pages.stream()
+        .filter(page -> page.minEventTimeMillis() < fetchedMillis)
+        .min(Comparator.comparingLong(ScannedPages.Page::minEventTimeMillis))
+        .map(ScannedPages.Page::oldestIndex)
+        .flatMap(
+            index ->
+                segment.listLiveReplicas(index, index + 1).stream()
+                    .findFirst()
+                    .map(replica -> createRequest(replica, segment, index, index + 1)))
+        .ifPresent(requests::add);
   }
 
   /** A degraded worker may have to read the runs from a disk that hangs. */
