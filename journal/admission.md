@@ -124,3 +124,4 @@ So the highest rate is 9 to 25% below 0.1's best 20 s, and it does not collapse.
 - TCP memory still reached 1.3 GB with 3,000 waiting sites on the nodes' host. Many more may need a higher `net.ipv4.tcp_mem`.
 - With 40,000 TLS sites on six machines, one hung disk gave a stall of 3.4 s, but an acknowledgement p99 of 18 s and about 6,500 dropped connections, against 171 in a run before admission. The cause was not isolated.
 - The map retry timeouts remain for connections that close. [transport.md](transport.md) has the credits that replaced the dropping of messages.
+- With 0.7 s per sync of the ledger, 400,000 records/s were limited to 30,000, and no alarm appeared in 90 s; `max_backlog_millis` 30,000 lifted the limit. Pausing the alarm's delay while publication counts as blocked did not make it appear either.
