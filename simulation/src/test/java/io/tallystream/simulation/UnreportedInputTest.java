@@ -185,10 +185,14 @@ class UnreportedInputTest extends ScenarioTestBase {
     startIdleCluster(seed);
     BatchHeader earlier = getLastHeader();
     simulator.runFor(60_000);
-    faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault();
+    long faultMillis = SimulatedHost.START_WALL_CLOCK_MILLIS + simulator.getNowMillis();
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
     run.getWorkload().setProducing(true);
+    simulator.runFor(10_000);
+    outage.endFault();
     run.waitUntil("a new plan", () -> getLastHeader().getBatch() > earlier.getBatch());
 
+    assertThat(getLastHeader().getTimes().getEarliestArrivalMillis()).isLessThan(faultMillis);
     assertThat(
             getLastHeader().getTimes().getExpiryTimeMillis()
                 - earlier.getTimes().getExpiryTimeMillis())

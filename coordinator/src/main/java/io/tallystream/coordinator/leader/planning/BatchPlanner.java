@@ -121,7 +121,7 @@ public final class BatchPlanner {
 
   /** The next leader continues from the logged expiry time. */
   private void logIdleTimeIfDue(long expiryTimeMillis, Runnable onFinished) {
-    if (context.metadata.getPlannedBatch() > 0
+    if (context.metadata.getLastHeader().hasTimes()
         && expiryTimeMillis - context.metadata.getExpiryTimeMillis() >= IDLE_LOG_INTERVAL_MILLIS) {
       context.appendEntry(
           MetadataEntry.newBuilder().setIdleExpiryTimeMillis(expiryTimeMillis), onFinished);

@@ -153,7 +153,7 @@ public final class TimePlanner {
     TimeOptions options = parseOptions(parameters);
     BatchAllocation.Builder allocation =
         BatchTimeRules.createAllocation(
-            previous,
+            skipEarlierIdleTime(previous),
             reading,
             firstExpiryTimeMillis.getAsLong() + progress.getRunningMillis(),
             progress.findWaitMillis(nowMillis),
@@ -281,6 +281,16 @@ public final class TimePlanner {
             || released.getAsLong() > allocation.getWatermarkMillis())) {
       allocation.setWatermarkMillis(released.getAsLong());
     }
+  }
+
+  /** The idle time of an earlier leader preceded this one's outage, so it must not shorten that. */
+  private BatchHeader skipEarlierIdleTime(BatchHeader previous) {
+    long startMillis = firstExpiryTimeMillis.orElseThrow();
+    return previous.hasTimes() && previous.getTimes().getExpiryTimeMillis() < startMillis
+        ? previous.toBuilder()
+            .setTimes(previous.getTimes().toBuilder().setExpiryTimeMillis(startMillis))
+            .build()
+        : previous;
   }
 
   private boolean awaitsHeldInput(long nowMillis) {
