@@ -218,6 +218,29 @@ class LedgerFailoverTest extends ScenarioTestBase {
     finishWithCompleteChanges();
   }
 
+  @SeededTest
+  void lateCopyServesItsRowHistoryAfterRebuildOfHolder(long seed) {
+    startProtectedCluster(seed, 2);
+    run.getWorkload().setProducing(false);
+    simulator.runFor(5_000);
+    run.waitUntil(
+        "a full release", () -> run.getHistory().getReleasedBatch() == run.getPublishedBatch());
+    ActiveFault outage = faults.killNodes(List.of(getLedgerNode(1)));
+    wipeNodes(List.of(getLedgerNode(0)));
+    run.getWorkload().setProducing(true);
+    simulator.runFor(50_000);
+    assertThat(getCount("ledger_reseeds_total")).isPositive();
+    outage.endFault();
+    simulator.runFor(30_000);
+
+    List<Integer> statuses = new ArrayList<>();
+    HttpExchange.getResource(
+        getLedgerNode(1), "/v1/batches/1/rows", response -> statuses.add(response.status()));
+    run.waitUntil("a response", () -> !statuses.isEmpty());
+    assertThat(statuses).containsExactly(200);
+    run.finishRun();
+  }
+
   /** The replacement is scripted, since a simulated host runs one process of a name. */
   @SeededTest
   void replacedProcessAnswersNoReadAndHalts(long seed) {

@@ -94,6 +94,10 @@ final class AuditReconcileCommand extends ReadCommand {
       printNote(
           "NOT BALANCED as of batch %d: %d records are unaccounted for, and %d sites have a negative count."
               .formatted(batch, difference, negativeSiteCount));
+      if (negativeSiteCount > 0) {
+        printNote(
+            "If release 0.1.0 ran a job with a flatMap here, billed and rejected are unreliable: it counted a record once for each partition that rejected it. The totals are not affected by that.");
+      }
       return ExitCode.FAILURE;
     }
     printNote("Balanced as of batch " + batch + ".");

@@ -405,7 +405,8 @@ public final class ContractEnforcer {
         metrics.retries().increment();
         return COMMIT_STATUS_RETRY;
       }
-      StateCommit commit = validator.createStateCommit(token.epoch(), request);
+      StateCommit commit =
+          validator.createStateCommit(token.epoch(), request, chain.endsWithSeed());
       if (commit.rowsOmitted()) {
         checkStoresState();
       }
@@ -458,7 +459,7 @@ public final class ContractEnforcer {
     } else {
       sink.seedPartition(token, head, chunks.get());
     }
-    chain.setBase(head, 0);
+    chain.setSeed(head);
     metrics.seeds().increment();
     return Optional.of(COMMIT_STATUS_COMMITTED);
   }

@@ -37,7 +37,7 @@ final class RowValidator {
   }
 
   /** As {@link #createCommit}, with the state's changes. */
-  StateCommit createStateCommit(long epoch, PartitionCommit commit) {
+  StateCommit createStateCommit(long epoch, PartitionCommit commit, boolean followsSeed) {
     PartitionOutput output = commit.getOutput();
     ByteSlice changes = ByteStrings.toSlice(output.getStateChanges());
     boolean hasSteps = ByteStrings.parseMessage(StateChanges.parser(), changes).getStepsCount() > 0;
@@ -47,10 +47,11 @@ final class RowValidator {
           "omitted_row_count=%d requires state_changes and no rows"
               .formatted(output.getOmittedRowCount()));
     }
-    return new StateCommit(createCommit(epoch, commit), changes, output.getOmittedRowCount() > 0);
+    return new StateCommit(
+        createCommit(epoch, commit, followsSeed), changes, output.getOmittedRowCount() > 0);
   }
 
-  Commit createCommit(long epoch, PartitionCommit commit) {
+  Commit createCommit(long epoch, PartitionCommit commit, boolean followsSeed) {
     PartitionOutput output = commit.getOutput();
     PackedRows changedRows = checkRows(output.getRows());
     PackedRows finalRows = checkRows(output.getFinalRows());
@@ -75,6 +76,9 @@ final class RowValidator {
             .setPlanHash(output.getPlanHash())
             .addAllFilteredSiteIds(output.getFilteredSiteIdsList())
             .addAllFilteredCounts(output.getFilteredCountsList());
+    if (followsSeed) {
+      details.setSeedHash(output.getPreviousHash());
+    }
     if (output.hasSplitRecords()) {
       Columns parts = new Columns(SplitRecords.SCHEMA, 0);
       EncodedRowsCodec.toPacked(output.getSplitRecords()).decodeInto(parts);

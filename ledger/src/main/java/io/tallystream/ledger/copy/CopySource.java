@@ -8,6 +8,7 @@ import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.CommitDetails;
 import io.tallystream.protocol.proto.CopyPage;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.ShardQuery;
@@ -51,7 +52,10 @@ public record CopySource(SinkSpec spec, StateSink sink) {
       return Optional.empty();
     }
     PublishedBatch published = sink.readBatch(batch).orElse(null);
-    if (published == null || (batch > 1 && !hasDigest(batch - 1, query.getPreviousDigest()))) {
+    if (published == null
+        || (batch > 1
+            && !hasDigest(batch - 1, query.getPreviousDigest())
+            && !followsSeed(published, query.getPreviousDigest()))) {
       return Optional.empty();
     }
     List<StateCommit> commits =
@@ -98,6 +102,18 @@ public record CopySource(SinkSpec spec, StateSink sink) {
         .setStateChanges(ByteStrings.wrapSlice(stored.changes()))
         .setRowsOmitted(stored.rowsOmitted())
         .build();
+  }
+
+  /** Returns whether {@code published} follows a seed of this holder that has {@code digest}. */
+  private static boolean followsSeed(PublishedBatch published, long digest) {
+    List<CommitDetails> details =
+        published.commits().stream()
+            .map(commit -> ByteStrings.parseMessage(CommitDetails.parser(), commit.details()))
+            .toList();
+    return details.stream().allMatch(CommitDetails::hasSeedHash)
+        && DurableShardState.computeDigest(
+                details.stream().map(CommitDetails::getSeedHash).toList())
+            == digest;
   }
 
   private boolean hasDigest(long batch, long digest) throws IOException {

@@ -131,6 +131,8 @@ public final class ShardReplicas {
     holder = getView(next.getNode());
     holder.viewNumber = next.getViewNumber();
     holder.requestedBatch = -1;
+    // Only a rebuild during its own term makes a holder hand over for the row history.
+    holder.seeded = false;
     missedStatusCount = 0;
     missedHeartbeatCount = 0;
     for (ShardView view : getViews()) {
@@ -212,6 +214,7 @@ public final class ShardReplicas {
             .filter(view -> view.uptimeMillis >= MIN_UPTIME_MILLIS)
             .max(
                 Comparator.comparing(this::isCurrent)
+                    .thenComparing(view -> isCurrent(view) && !view.seeded)
                     .thenComparingLong(view -> view.status.getPublishedBatch()));
     boolean failed =
         best.filter(view -> view.sharesSink).isPresent()
@@ -228,7 +231,16 @@ public final class ShardReplicas {
     return findView(nodes.get(0).name())
         .filter(first -> first != holder)
         .filter(first -> isHandoverDue(first, intentBatch))
-        .or(() -> best.filter(copy -> holder.slow && isHandoverDue(copy, intentBatch)));
+        .or(
+            () ->
+                best.filter(
+                    copy ->
+                        (holder.slow || hasLongerHistory(copy))
+                            && isHandoverDue(copy, intentBatch)));
+  }
+
+  private boolean hasLongerHistory(ShardView copy) {
+    return holder.seeded && !copy.seeded && !copy.sharesSink;
   }
 
   /** Returns the holder and then the copies, without those that have not answered lately. */
