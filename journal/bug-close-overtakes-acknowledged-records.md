@@ -8,6 +8,8 @@
 
 **Fix.** The command first waits until the leader's planning delay is shorter than the time since the command began, as `send --assign-ids` does (`EarlierInput`). If that takes longer than `--timeout`, it closes nothing. It does not wait during the hold after `resolve-fork`, where input must follow the repeated commands.
 
+An independent, model-run test of this fix showed that the wait never ends if the backlog needs the memory that the close would free. The error therefore names `--skip-pending`.
+
 **Cost.** A close takes two or three batch intervals longer, and fails while workers of two failure domains are silent.
 
 **Test.** `PeriodTotalsIT.closeIncludesEveryAcknowledgedRecord`.

@@ -8,6 +8,8 @@
 
 **Fix.** `StreamTimes.addResends` refreshes the stream of an excluded run, or adds it at that run's time, and never advances it.
 
-**Cost.** A sender that repeats old records holds the watermark, up to `watermark_max_lag`.
+An independent, model-run test of the first version showed that a future-dated resend put its stream at plan time, and that a finished request, sent again and again, held the watermark. Future-dated runs are now ignored, and so is a stream whose resends reach its last id in that batch.
 
-**Test.** `StreamTimesTest.resendsKeepAStreamActiveWithoutAdvancingIt`.
+**Cost.** A sender that repeats old records over several batches holds the watermark, up to `watermark_max_lag`.
+
+**Test.** `StreamTimesTest.resendsKeepAStreamActiveWithoutAdvancingIt`, `futureDatedResendAddsNoStream` and `PlanBuilderTest`.

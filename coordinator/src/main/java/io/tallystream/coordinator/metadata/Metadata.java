@@ -420,8 +420,8 @@ public final class Metadata {
   }
 
   private void indexAllocation(BatchAllocation allocation, int formatVersion, PlanBuilder builder) {
-    synchronized (sequenceIndex) {
-      builder.planRanges(allocation);
+    RunList rewindRuns; synchronized (sequenceIndex) {
+      builder.planRanges(allocation); rewindRuns = builder.listRewindRuns();
       if (formatVersion > 1) {
         sequenceIndex.packIdsIfDue();
       }
@@ -430,7 +430,7 @@ public final class Metadata {
       streamTimes.addBatch(
           allocation.getCutTimeMillis(), allocation.getTimes(), builder.getAcceptedRuns());
       streamTimes.addResends(
-          allocation.getCutTimeMillis(), allocation.getTimes(), builder.getExcludedRuns());
+          allocation.getCutTimeMillis(), allocation.getTimes(), rewindRuns);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.metadata;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
@@ -51,9 +53,23 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     return acceptedRuns;
   }
 
-  RunList getExcludedRuns() {
-    return excludedRuns;
+  /** Returns the excluded runs of the streams whose resends have not reached the end of their ids. */
+RunList listRewindRuns() {
+ Set<List<Long>> finishedStreams = new HashSet<>();
+ for (int run = 0; run < excludedRuns.getRunCount(); run++) {
+  long nextSequence = excludedRuns.getFirstSequence(run) + excludedRuns.getCount(run);
+  if (nextSequence < 0 || index.countIds(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run), nextSequence, 1) == 0) {
+    finishedStreams.add(List.of(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run)));
   }
+ }
+ RunList runs = new RunList();
+ for (int run = 0; run < excludedRuns.getRunCount(); run++) {
+  if (!finishedStreams.contains(List.of(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run)))) {
+   runs.addRun(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run), excludedRuns.getFirstSequence(run), excludedRuns.getCount(run), excludedRuns.getMaxEventTime(run));
+  }
+ }
+ return runs;
+}
 
   void planRanges(BatchAllocation allocation) {
     for (AllocatedRange allocatedRange : allocation.getRangesList()) {

@@ -83,9 +83,7 @@ public final class StreamTimes {
     removeStreams(cutTimeMillis, times);
     updates.clear();
     long currentMillis =
-        Math.min(
-            times.getLatestArrivalMillis() + EventTimeLimits.CLOCK_TOLERANCE_MILLIS,
-            times.getMaxEventTimeMillis());
+        computeCurrentMillis(times);
     int futureRunCount = 0;
     for (int runIndex = 0; runIndex < acceptedRuns.getRunCount(); runIndex++) {
       long timeMillis = acceptedRuns.getMaxEventTime(runIndex);
@@ -127,7 +125,8 @@ public final class StreamTimes {
     updates.clear();
     for (int runIndex = 0; runIndex < excludedRuns.getRunCount(); runIndex++) {
       long timeMillis = excludedRuns.getMaxEventTime(runIndex);
-      if (timeMillis != 0 && EventTimeLimits.isValid(timeMillis, times)) {
+      // A future-dated run would add its stream at a time that no record has reached.
+if (timeMillis != 0 && timeMillis <= computeCurrentMillis(times) && EventTimeLimits.isValid(timeMillis, times)) {
         addUpdate(
             excludedRuns.getSiteId(runIndex),
             excludedRuns.getStreamId(runIndex),
@@ -324,4 +323,7 @@ public final class StreamTimes {
       }
     }
   }
+
+/** Returns the latest event time that does not count as future-dated. */
+private static long computeCurrentMillis(BatchTimes times) { return Math.min( times.getLatestArrivalMillis() + EventTimeLimits.CLOCK_TOLERANCE_MILLIS, times.getMaxEventTimeMillis());}
 }
