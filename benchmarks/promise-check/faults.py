@@ -145,7 +145,7 @@ class FaultInjector:
             with path.open("r+b") as file:
                 file.seek(quarter_size)
                 file.write(b"\xa5" * 2 * quarter_size)
-            self.history.worker_damages.append((name, time.monotonic()))
+            self.history.worker_damages.append((name, time.monotonic(), True))
             self.cluster.start_nodes("--node", name)
             self.cluster.wait_for_replication()
 
@@ -172,8 +172,8 @@ class FaultInjector:
             shutil.copytree(self.backup_root / name, directory)
         if is_shard:
             self.history.last_lost_batch = MAX_INT64
-        elif state == "corrupted" and name in self.cluster.list_names("worker"):
-            self.history.worker_damages.append((name, time.monotonic()))
+        elif name in self.cluster.list_names("worker"):
+            self.history.worker_damages.append((name, time.monotonic(), state == "corrupted"))
         self.cluster.start_nodes("--node", name)
         self.cluster.wait_for_replication()
         if is_shard:

@@ -113,8 +113,8 @@ class History:
     attempt_counts: Counter[Record] = field(default_factory=Counter)
     acknowledged_counts: Counter[Record] = field(default_factory=Counter)
     first_send_times: dict[RecordId, float] = field(default_factory=dict)
-    # The name of a worker, and the time at which its files were corrupted.
-    worker_damages: list[tuple[str, float]] = field(default_factory=list)
+    # The name of a worker, when its disk was damaged, and whether by corruption.
+    worker_damages: list[tuple[str, float, bool]] = field(default_factory=list)
     visibility_reads: list[VisibilityRead] = field(default_factory=list)
     totals_reads: list[TotalsRead] = field(default_factory=list)
     # Every distinct answer for each batch.

@@ -17,6 +17,7 @@ from history import (
 
 # Retained blocks are not scrubbed, so the third copy can be lost before two damaged ones are read.
 MIN_CORRUPTED_COPY_COUNT = 2
+RETAINED_COPY_COUNT = 3
 
 
 def list_manifest_ids(manifest: dict) -> list[RecordId]:
@@ -89,10 +90,14 @@ def check_unverified_resends(history: History) -> Iterator[str]:
         visible_time = min(r.end_time for r in history.visibility_reads if r.min_batch >= batch)
         for record in records:
             send_time = history.first_send_times.get(record.get_id(), visible_time)
-            names = {
-                name for name, time in history.worker_damages if send_time < time < visible_time
-            }
-            if len(names) < MIN_CORRUPTED_COPY_COUNT:
+            damages = [
+                (name, is_corruption)
+                for name, time, is_corruption in history.worker_damages
+                if send_time < time < visible_time
+            ]
+            names = {name for name, _ in damages}
+            corrupted_names = {name for name, is_corruption in damages if is_corruption}
+            if len(names) < RETAINED_COPY_COUNT or len(corrupted_names) < MIN_CORRUPTED_COPY_COUNT:
                 yield f"unverified: batch={batch} skipped {record}; damaged workers={sorted(names)}"
 
 
