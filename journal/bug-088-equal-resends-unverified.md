@@ -16,3 +16,5 @@ Two suspicions of the same test of the core were fixed with it. A dip of the fre
 Repair copied one span per segment and round, and now queues them all; before that, a removal in `ReusedIdsTest` timed out.
 
 The simulator no longer adds up losses that were repaired in between, and the promise check no longer excuses emptied or old disks.
+
+An independent, model-run test of this fix showed that a drain finds no target once the other workers are at their retention limit, and then loses recent originals (`known-bugs/drain_at_retention_limit.py`). Letting it displace the target's oldest blocks has not been tried.
