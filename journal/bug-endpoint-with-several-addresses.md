@@ -6,6 +6,6 @@
 
 **Cause.** The lookup returned one address.
 
-**Fix.** `AddressCache` keeps all of them, and a site's `AddressSelector` takes the next one after a connection that got no message. Plain rotation was rejected, because `localhost` would then fail on every second connection to a worker that listens only on IPv4.
+**Fix.** `AddressCache` keeps all of them, and a site's `AddressSelector` takes the next one after a connection that got no message. Plain rotation was rejected, because `localhost` would then fail on every second connection to a worker that listens only on IPv4. The first version waited for that connection to close; an independent, model-run test showed that a paused worker then kept the client.
 
 **Test.** `SiteAgentIT.siteUsesAnotherAddressOfItsEndpointsHost`.

@@ -41,8 +41,11 @@ final class PeriodCommand {
     @Option(names = "--before-end", description = "Close the period although it has not ended.")
     private boolean beforeEnd;
 
-@Option(names = "--skip-pending", description = "Do not wait for acknowledged records that have no batch yet; they become adjustments.")
-private boolean skipPending;
+    @Option(
+        names = "--skip-pending",
+        description =
+            "Do not wait for acknowledged records that have no batch yet; they become adjustments.")
+    private boolean skipPending;
 
     @Override
     public Integer call() {
@@ -60,7 +63,10 @@ private boolean skipPending;
         if (!beforeEnd) {
           checkEnded(period, PeriodTotalsJob.getTimeZone(parameters), client.getTimeStatus());
         }
-        if (!skipPending) { client.waitForEarlierInput(); } lastClosedDay = period.toEpochDay();
+        if (!skipPending) {
+          client.waitForEarlierInput();
+        }
+        lastClosedDay = period.toEpochDay();
         batch = client.closePeriods(status, period);
       }
       if (status.version() > 0 || batch != status.firstBatch()) {

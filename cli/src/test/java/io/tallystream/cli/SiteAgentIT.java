@@ -5,6 +5,7 @@ import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.util.NetUtil;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.client.RecordBatch;
 import io.tallystream.client.SpoolOptions;
@@ -14,6 +15,8 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.security.Credential;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +27,8 @@ import java.util.Map;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs sites with spools against real clusters. */
 class SiteAgentIT {
@@ -91,8 +96,9 @@ class SiteAgentIT {
     }
   }
 
-  @Test
-  void siteUsesAnotherAddressOfItsEndpointsHost() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void siteUsesAnotherAddressOfItsEndpointsHost(boolean firstAddressListens) throws Exception {
     Path hostsFile =
         Files.writeString(directory.resolve("hosts"), "127.0.0.2 workers\n127.0.0.1 workers\n");
     Path input = Files.createDirectory(directory.resolve("input"));
@@ -102,18 +108,26 @@ class SiteAgentIT {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       cluster.createCluster();
 
-      Tally.runProcess(
-              new ProcessBuilder(
-                  System.getProperty("java.home") + "/bin/java",
-                  "-Djdk.net.hosts.file=" + hostsFile,
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  "../examples/agent/FileAgent.java",
-                  "7",
-                  input.toString(),
-                  directory.resolve("spool").toString(),
-                  "workers:" + listReceivers(cluster).get(0).port()))
-          .requireSuccess();
+      int port = listReceivers(cluster).get(0).port();
+      try (ServerSocket silentSocket = new ServerSocket()) {
+        if (firstAddressListens) {
+          silentSocket.bind(
+              new InetSocketAddress(
+                  NetUtil.createInetAddressFromIpAddressString("127.0.0.2"), port));
+        }
+        Tally.runProcess(
+                new ProcessBuilder(
+                    System.getProperty("java.home") + "/bin/java",
+                    "-Djdk.net.hosts.file=" + hostsFile,
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    "../examples/agent/FileAgent.java",
+                    "7",
+                    input.toString(),
+                    directory.resolve("spool").toString(),
+                    "workers:" + port))
+            .requireSuccess();
+      }
 
       cluster.waitForTotals("0012", 1, 2, 1);
     }

@@ -97,16 +97,17 @@ public final class JobClient {
     return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build()));
   }
 
-/** Returns once all input that is acknowledged by now is planned. */
-public void waitForEarlierInput() {    if (!EarlierInput.waitUntilPlanned(config, timeout, this::readPlanningDelayMillis)) {
+  /** Returns once all input that is acknowledged by now is planned. */
+  public void waitForEarlierInput() {
+    if (!EarlierInput.waitUntilPlanned(config, timeout, this::readPlanningDelayMillis)) {
       throw new ClusterException(
           "acknowledged records may still be without a batch after %d s, and the final totals would lack them; see 'tally cluster status', raise --timeout, or make them adjustments with --skip-pending (nothing was closed)"
               .formatted(timeout.toSeconds()));
     }
-}
+  }
 
-/** Closes the periods that start on or before {@code lastStart}, and returns the batch. */
-public long closePeriods(JobStatus current, LocalDate lastStart) {
+  /** Closes the periods that start on or before {@code lastStart}, and returns the batch. */
+  public long closePeriods(JobStatus current, LocalDate lastStart) {
     JobParameters parameters =
         new JobParameters(current.parameters())
             .withChanges(Map.of(PeriodTotalsJob.CLOSED_THROUGH, lastStart.toString()));

@@ -420,8 +420,10 @@ public final class Metadata {
   }
 
   private void indexAllocation(BatchAllocation allocation, int formatVersion, PlanBuilder builder) {
-    RunList rewindRuns; synchronized (sequenceIndex) {
-      builder.planRanges(allocation); rewindRuns = builder.listRewindRuns();
+    RunList rewindRuns;
+    synchronized (sequenceIndex) {
+      builder.planRanges(allocation);
+      rewindRuns = builder.listRewindRuns();
       if (formatVersion > 1) {
         sequenceIndex.packIdsIfDue();
       }
@@ -429,8 +431,7 @@ public final class Metadata {
     if (allocation.hasTimes()) {
       streamTimes.addBatch(
           allocation.getCutTimeMillis(), allocation.getTimes(), builder.getAcceptedRuns());
-      streamTimes.addResends(
-          allocation.getCutTimeMillis(), allocation.getTimes(), rewindRuns);
+      streamTimes.addResends(allocation.getCutTimeMillis(), allocation.getTimes(), rewindRuns);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.tallystream.coordinator.metadata;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
@@ -14,7 +12,9 @@ import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PlanRange;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Derives one plan from an allocation. The first step adds its runs to the sequence index and
@@ -53,23 +53,34 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     return acceptedRuns;
   }
 
-  /** Returns the excluded runs of the streams whose resends have not reached the end of their ids. */
-RunList listRewindRuns() {
- Set<List<Long>> finishedStreams = new HashSet<>();
- for (int run = 0; run < excludedRuns.getRunCount(); run++) {
-  long nextSequence = excludedRuns.getFirstSequence(run) + excludedRuns.getCount(run);
-  if (nextSequence < 0 || index.countIds(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run), nextSequence, 1) == 0) {
-    finishedStreams.add(List.of(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run)));
+  /**
+   * Returns the excluded runs of the streams whose resends have not reached the end of their ids.
+   */
+  RunList listRewindRuns() {
+    Set<List<Long>> finishedStreams = new HashSet<>();
+    for (int run = 0; run < excludedRuns.getRunCount(); run++) {
+      long nextSequence = excludedRuns.getFirstSequence(run) + excludedRuns.getCount(run);
+      if (nextSequence < 0
+          || index.countIds(
+                  excludedRuns.getSiteId(run), excludedRuns.getStreamId(run), nextSequence, 1)
+              == 0) {
+        finishedStreams.add(List.of(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run)));
+      }
+    }
+    RunList runs = new RunList();
+    for (int run = 0; run < excludedRuns.getRunCount(); run++) {
+      if (!finishedStreams.contains(
+          List.of(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run)))) {
+        runs.addRun(
+            excludedRuns.getSiteId(run),
+            excludedRuns.getStreamId(run),
+            excludedRuns.getFirstSequence(run),
+            excludedRuns.getCount(run),
+            excludedRuns.getMaxEventTime(run));
+      }
+    }
+    return runs;
   }
- }
- RunList runs = new RunList();
- for (int run = 0; run < excludedRuns.getRunCount(); run++) {
-  if (!finishedStreams.contains(List.of(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run)))) {
-   runs.addRun(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run), excludedRuns.getFirstSequence(run), excludedRuns.getCount(run), excludedRuns.getMaxEventTime(run));
-  }
- }
- return runs;
-}
 
   void planRanges(BatchAllocation allocation) {
     for (AllocatedRange allocatedRange : allocation.getRangesList()) {

@@ -82,8 +82,7 @@ public final class StreamTimes {
   public void addBatch(long cutTimeMillis, BatchTimes times, RunList acceptedRuns) {
     removeStreams(cutTimeMillis, times);
     updates.clear();
-    long currentMillis =
-        computeCurrentMillis(times);
+    long currentMillis = computeCurrentMillis(times);
     int futureRunCount = 0;
     for (int runIndex = 0; runIndex < acceptedRuns.getRunCount(); runIndex++) {
       long timeMillis = acceptedRuns.getMaxEventTime(runIndex);
@@ -126,7 +125,9 @@ public final class StreamTimes {
     for (int runIndex = 0; runIndex < excludedRuns.getRunCount(); runIndex++) {
       long timeMillis = excludedRuns.getMaxEventTime(runIndex);
       // A future-dated run would add its stream at a time that no record has reached.
-if (timeMillis != 0 && timeMillis <= computeCurrentMillis(times) && EventTimeLimits.isValid(timeMillis, times)) {
+      if (timeMillis != 0
+          && timeMillis <= computeCurrentMillis(times)
+          && EventTimeLimits.isValid(timeMillis, times)) {
         addUpdate(
             excludedRuns.getSiteId(runIndex),
             excludedRuns.getStreamId(runIndex),
@@ -324,6 +325,10 @@ if (timeMillis != 0 && timeMillis <= computeCurrentMillis(times) && EventTimeLim
     }
   }
 
-/** Returns the latest event time that does not count as future-dated. */
-private static long computeCurrentMillis(BatchTimes times) { return Math.min( times.getLatestArrivalMillis() + EventTimeLimits.CLOCK_TOLERANCE_MILLIS, times.getMaxEventTimeMillis());}
+  /** Returns the latest event time that does not count as future-dated. */
+  private static long computeCurrentMillis(BatchTimes times) {
+    return Math.min(
+        times.getLatestArrivalMillis() + EventTimeLimits.CLOCK_TOLERANCE_MILLIS,
+        times.getMaxEventTimeMillis());
+  }
 }

@@ -197,14 +197,16 @@ class StreamTimesTest {
     assertThat(computeWatermark(streams, 2 * MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS);
   }
 
-  @Test void futureDatedResendAddsNoStream() {
-  streams.addResends(NOW_MILLIS, createTimes(0, NOW_MILLIS), createRuns(NOW_MILLIS + HOUR_MILLIS));
-  addBatch(NOW_MILLIS, NOW_MILLIS - 9, NOW_MILLIS);
+  @Test
+  void futureDatedResendAddsNoStream() {
+    streams.addResends(
+        NOW_MILLIS, createTimes(0, NOW_MILLIS), createRuns(NOW_MILLIS + HOUR_MILLIS));
+    addBatch(NOW_MILLIS, NOW_MILLIS - 9, NOW_MILLIS);
 
-  assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 9);
-}
+    assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 9);
+  }
 
-/** Adds one run for each of {@code eventTimes}, whose index is its site, at expiry time 0. */
+  /** Adds one run for each of {@code eventTimes}, whose index is its site, at expiry time 0. */
   private void addBatch(long planTimeMillis, long... eventTimes) {
     addBatchAt(0, planTimeMillis, eventTimes);
   }

@@ -21,7 +21,7 @@ final class AddressSelector {
     int index =
         last == null
             ? 0
-            : addresses.indexOf(last.address) + (last.connection.isClosedUnanswered() ? 1 : 0);
+            : addresses.indexOf(last.address) + (last.connection.hasReceivedMessage() ? 0 : 1);
     InetAddress address = addresses.get(Math.max(index, 0) % addresses.size());
     lastAttempts.put(endpoint, new Attempt(address, connection));
     return address;

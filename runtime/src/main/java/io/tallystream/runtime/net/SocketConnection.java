@@ -95,8 +95,8 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     return closed;
   }
 
-  boolean isClosedUnanswered() {
-    return closed && !messageReceived;
+  boolean hasReceivedMessage() {
+    return messageReceived;
   }
 
   @Override
