@@ -93,7 +93,11 @@ public final class LedgerObserver {
       fetchManifest(sighting.batch())
           .ifPresentOrElse(
               manifest -> audit.addManifest(manifest, sighting.visibleMillis()),
-              () -> { violations.addViolation("the manifest of batch=%d is gone".formatted(sighting.batch())); audit.addUnavailableManifest(sighting.visibleMillis()); });
+              () -> {
+                violations.addViolation(
+                    "the manifest of batch=%d is gone".formatted(sighting.batch()));
+                audit.addUnavailableManifest(sighting.visibleMillis());
+              });
       auditedBatch = sighting.batch();
     }
   }
