@@ -14,10 +14,10 @@ So the job must say which it is. A row's status records that private values were
 
 The cost: a latest-value job, such as the example `ThresholdAlertJob`, has some records rejected until it is upgraded to declare its outputs.
 
-That first fix took any larger value for an addition if the function had read the output. A model-run check showed 150 for 100 and 150. It also missed `addLong(total, sum - total)`, an output set to 0 before the private read, and `if (sum > total)`, which writes nothing.
+**Still open.** A function that reads the output and then writes a larger restarted total looks like an addition, and so does `addLong(total, sum - total)`. A restarted total also goes unnoticed if it stays below a threshold and sets nothing, or if the output is 0. `known-bugs/private_total_restarts.py` shows these.
 
-`OverwriteProbe` now tests the call's effect instead of its form: an addition makes the same change to another value of the output. That rule alone would reject maxima and capped totals, so an output that does not shrink is also accepted if other private values give the same result. That part is a sample, not a proof.
+**A failed attempt.** The engine repeated such a call with other outputs and private values, to see what the result depended on. An independent, model-run check showed that these were states which a job cannot reach. With 2^40 in a remainder, a correct `while` loop stopped billing. Jobs that skip repeated reports took each repetition for a duplicate, and valid records were rejected. Three restarted totals still passed, so the attempt was undone.
 
-It costs up to a few repetitions of the call per output, for keys with a reset whose function does more than one `addLong` to that output. The longest session is the same code as a restarted total, and now needs `allowOverwrite`.
+No rule for calls can be exact: a session's overage must restart and a month's must not, and their code is the same. Refusing every undeclared job with private fields and a reset would be exact, but would also refuse correct programs of the released manual, and would not repair installed ones.
 
-`FinalTotalsTest` shows it.
+`FinalTotalsTest` shows the guard, and that the jobs which the attempt broke are accepted.

@@ -1,13 +1,15 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
 /**
- * Observes whether a call reads state that expiry or {@code clearState} has reset, and which totals
- * it may then derive from that state. {@link OverwriteProbe} decides whether it did.
+ * Detects a call that may restart a total: one that reads state which expiry or {@code clearState}
+ * has reset, and then replaces the value of an output field instead of extending it.
  */
 final class OverwriteGuard {
   private final StateLayout layout;
@@ -15,9 +17,9 @@ final class OverwriteGuard {
   private final BitSet guardedFields = new BitSet();
   private final BitSet readFields = new BitSet();
   private final BitSet writtenFields = new BitSet();
-  private final BitSet suspectFields = new BitSet();
   private boolean hasPrivateLoss;
   private boolean hasReadResetState;
+  private final BitSet overwrittenFields = new BitSet();
   private boolean isProbe;
 
   OverwriteGuard(StateLayout layout, List<Field> overwritableFields) {
@@ -42,7 +44,7 @@ final class OverwriteGuard {
     this.isProbe = isProbe;
     hasPrivateLoss = StateLayout.hasPrivateLoss(status);
     hasReadResetState = false;
-    suspectFields.clear();
+    overwrittenFields.clear();
     readFields.clear();
     writtenFields.clear();
   }
@@ -54,8 +56,6 @@ final class OverwriteGuard {
 
   void recordRead(int fieldIndex) {
     readFields.set(fieldIndex);
-    // A comparison with a restarted total can suppress the write of the output.
-    suspectFields.set(fieldIndex, guardedFields.get(fieldIndex));
     hasReadResetState |=
         hasPrivateLoss && fieldIndex >= firstPrivateField && !writtenFields.get(fieldIndex);
     if (isProbe && hasReadResetState) {
@@ -63,36 +63,46 @@ final class OverwriteGuard {
     }
   }
 
-  void recordWrite(int fieldIndex) {
-    writtenFields.set(fieldIndex);
-    suspectFields.set(fieldIndex, hasReadResetState && guardedFields.get(fieldIndex));
-  }
-
-  /** Records an {@code addLong} that was the call's first access to the field. */
-  void recordAddition(int fieldIndex) {
-    suspectFields.clear(fieldIndex);
-  }
-
-  boolean hasReadField(int fieldIndex) {
-    return readFields.get(fieldIndex);
-  }
-
-  boolean hasAccessedField(int fieldIndex) {
-    return readFields.get(fieldIndex) || writtenFields.get(fieldIndex);
-  }
-
   boolean hasReadResetState() {
     return hasReadResetState;
   }
 
-  /** Returns the indexes of the totals that need a probe if the call has read reset state. */
-  BitSet getSuspectFields() {
-    return suspectFields;
+  void recordLongWrite(int fieldIndex, long previous, long next) {
+    recordWrite(fieldIndex, previous == 0, previous > 0 ? next >= previous : next <= previous);
+  }
+
+  void recordStringWrite(int fieldIndex, ByteSlice previous, ByteSlice next) {
+    int length = previous.length();
+    boolean startsWithPrevious =
+        next.length() >= length
+            && Arrays.equals(
+                previous.array(),
+                previous.offset(),
+                previous.offset() + length,
+                next.array(),
+                next.offset(),
+                next.offset() + length);
+    recordWrite(fieldIndex, length == 0, startsWithPrevious);
+  }
+
+  /** Returns the indexes of the fields whose totals the call may have restarted. */
+  BitSet getOverwrittenFields() {
+    return overwrittenFields;
   }
 
   /** Returns whether the private fields may still differ from those of a key without a reset. */
   boolean keepsPrivateLoss() {
     return hasReadResetState
         || (hasPrivateLoss && writtenFields.nextClearBit(firstPrivateField) < layout.statusField);
+  }
+
+  private void recordWrite(int fieldIndex, boolean wasEmpty, boolean extendsValue) {
+    writtenFields.set(fieldIndex);
+    if (hasReadResetState
+        && guardedFields.get(fieldIndex)
+        && !wasEmpty
+        && !(extendsValue && readFields.get(fieldIndex))) {
+      overwrittenFields.set(fieldIndex);
+    }
   }
 }

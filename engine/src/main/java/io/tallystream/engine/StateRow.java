@@ -110,13 +110,9 @@ final class StateRow extends RowView implements KeyedState {
   @Override
   public long addLong(Field field, long amount) {
     int fieldIndex = resolveLong(field);
-    boolean isFirstGuardedAccess = guarded && !guard.hasAccessedField(fieldIndex);
     long sum = BuiltInAggregates.addOrReject(getCell(fieldIndex), amount);
     recordWrite(checkValue(fieldIndex, sum));
     rows.setLong(fieldIndex, rowIndex, sum);
-    if (isFirstGuardedAccess) {
-      guard.recordAddition(fieldIndex);
-    }
     return sum;
   }
 
@@ -134,6 +130,9 @@ final class StateRow extends RowView implements KeyedState {
   @Override
   protected void setCell(int fieldIndex, long value) {
     recordWrite(fieldIndex);
+    if (guarded) {
+      guard.recordLongWrite(fieldIndex, rows.getLong(fieldIndex, rowIndex), value);
+    }
     rows.setLong(fieldIndex, rowIndex, value);
   }
 
@@ -146,6 +145,9 @@ final class StateRow extends RowView implements KeyedState {
   @Override
   protected void setUtf8(int fieldIndex, ByteSlice text) {
     recordWrite(fieldIndex);
+    if (guarded) {
+      guard.recordStringWrite(fieldIndex, rows.getUtf8(fieldIndex, rowIndex), text);
+    }
     rows.setUtf8(fieldIndex, rowIndex, text);
   }
 
@@ -164,9 +166,6 @@ final class StateRow extends RowView implements KeyedState {
   private void recordWrite(int fieldIndex) {
     if (fieldIndex < layout.keyFieldCount) {
       throw new RecordRejectedException("job_error: a key field is read-only");
-    }
-    if (guarded) {
-      guard.recordWrite(fieldIndex);
     }
     outputSet |= fieldIndex < outputFieldCount;
   }

@@ -1,6 +1,7 @@
 package io.tallystream.engine;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.KeyedState;
@@ -16,6 +17,8 @@ import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -37,10 +40,11 @@ final class StateUpdater {
   private final List<BiConsumer<Row, KeyedState>> functions;
   private final ColumnsRow inputRow;
   private final StateRow stateRow;
-  private final OverwriteProbe overwriteProbe;
+  private final StateRow probeState;
   private final Columns probeRow;
   private final BatchChanges changes;
   private final int rowWidth;
+  private final long[] cellsBeforeCall;
   private final boolean hasBuiltIns;
   private final RowSet finalRows = new RowSet();
   private int[] rowIndexes = new int[0];
@@ -66,13 +70,10 @@ final class StateUpdater {
     inputRow = new ColumnsRow(input.getColumns());
     rows = new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows();
     stateRow = new StateRow(program, rows);
-    overwriteProbe =
-        new OverwriteProbe(
-            program,
-            rows,
-            state -> functions.forEach(function -> function.accept(inputRow, state)));
+    probeState = new StateRow(program, rows);
     probeRow = new Columns(layout.tableSchema, 1);
     rowWidth = layout.tableSchema.getFieldCount();
+    cellsBeforeCall = new long[rowWidth];
   }
 
   void updateState(
@@ -112,7 +113,8 @@ final class StateUpdater {
     inputRow.setContext(context);
     stateRow.setContext(context);
     stateRow.setRows(rows);
-    overwriteProbe.startChunk(rows, context);
+    probeState.setContext(context);
+    probeState.setRows(rows);
     rules = context.getPlanRules();
     updatedStatus = expiry.nowMillis() << StateLayout.FLAG_BIT_COUNT | StateLayout.HAS_STATE;
     if (expiry.isActive()) {
@@ -191,7 +193,12 @@ final class StateUpdater {
         // A key that was final at its clearState has kept them for the predicate.
         layout.clearPrivateFields(rows, rowIndexes[index]);
       }
-      overwriteProbe.startCall(rowIndexes[index]);
+      System.arraycopy(
+          rows.getPage(rowIndexes[index]),
+          rows.getOffset(rowIndexes[index]),
+          cellsBeforeCall,
+          0,
+          rowWidth);
     }
     for (int functionIndex = 0; functionIndex < functions.size(); functionIndex++) {
       functions.get(functionIndex).accept(inputRow, stateRow);
@@ -203,8 +210,44 @@ final class StateUpdater {
     if (guard == null) {
       return finalFlag;
     }
-    overwriteProbe.checkTotals(guard);
+    if (!guard.getOverwrittenFields().isEmpty()) {
+      checkOverwrites(index, status, guard.getOverwrittenFields());
+    }
     return finalFlag | (guard.keepsPrivateLoss() ? StateLayout.PRIVATE_LOSS : 0);
+  }
+
+  /** Rejects the record unless {@code fields} have the values that they would without the reset. */
+  private void checkOverwrites(int index, long status, BitSet fields) {
+    int rowIndex = rowIndexes[index];
+    long[] page = rows.getPage(rowIndex);
+    int offset = rows.getOffset(rowIndex);
+    long[] cellsAfterCall = Arrays.copyOfRange(page, offset, offset + rowWidth);
+    Columns outputs = new Columns(layout.outputSchema, 2);
+    rows.exportRows(rowIndex, 1, outputs);
+    System.arraycopy(cellsBeforeCall, 0, page, offset, rowWidth);
+    page[offset + layout.statusField] |= StateLayout.HAS_STATE;
+    boolean isConclusive = probeWithoutReset(index, status);
+    rows.exportRows(rowIndex, 1, outputs);
+    System.arraycopy(cellsAfterCall, 0, page, offset, rowWidth);
+    for (int field : fields.stream().toArray()) {
+      if (!isConclusive || CellOrder.compareCells(outputs, field, 0, outputs, field, 1) != 0) {
+        throw new RecordRejectedException(
+            JobSchemas.RESTART_REASON + ": " + layout.outputSchema.getField(field).name());
+      }
+    }
+  }
+
+  /**
+   * Calls the functions again, and returns false if they throw or need a value that was dropped.
+   */
+  private boolean probeWithoutReset(int index, long status) {
+    OverwriteGuard guard = probeState.moveTo(rowIndexes[index]).startGuard(status, true);
+    try {
+      functions.forEach(function -> function.accept(inputRow, probeState));
+      return !guard.hasReadResetState();
+    } catch (Exception | AssertionError exception) {
+      return false;
+    }
   }
 
   private boolean isFinalRow(int rowIndex) {

@@ -80,90 +80,36 @@ class FinalTotalsTest {
   }
 
   @Test
-  void rejectsARestartedTotalHoweverItReachesTheOutput() {
-    List<BiConsumer<KeyedState, Long>> writers =
-        List.of(
-            (state, sum) -> {
-              if (sum != state.getLong(TOTAL)) {
-                state.setLong(TOTAL, sum);
-              }
-            },
-            (state, sum) -> {
-              if (sum > state.getLong(TOTAL)) {
-                state.setLong(TOTAL, sum);
-              }
-            },
-            (state, sum) ->
-                state.setLong(TOTAL, Math.max(state.getLong(TOTAL), 1 + sum / 1_000_000)),
-            (state, sum) -> state.addLong(TOTAL, sum - state.getLong(TOTAL)),
-            (state, sum) -> state.addLong(TOTAL, sum - state.addLong(TOTAL, 0)));
-    List<BiConsumer<Row, KeyedState>> functions = new ArrayList<>();
-    for (BiConsumer<KeyedState, Long> writer : writers) {
-      functions.add(
-          (row, state) -> writer.accept(state, state.addLong(PRIVATE_VALUE, row.getLong(AMOUNT))));
-    }
-    functions.add(
-        (row, state) -> {
-          state.setLong(TOTAL, 0);
-          copyPrivateTotal(row, state);
-        });
-    assertThat(functions)
-        .allSatisfy(
-            function -> {
-              JobTester tester = createExpiredKey(createPipeline(function).expireAfter(HOUR), true);
-              List<List<Object>> expectedRows = tester.getLedgerRows();
-              List.of(5, 100, 150).forEach(amount -> tester.addRecord("a", 1, amount));
-
-              assertThat(tester.runBatch().getRejectReasons())
-                  .hasSize(3)
-                  .containsOnly(RESTART_REASON);
-              assertThat(tester.getLedgerRows()).isEqualTo(expectedRows);
-            });
-  }
-
-  @Test
-  void rejectsARestartedTotalFromASerializedPrivateField() {
-    Field serialized = Field.ofString("serialized");
+  void passesOnlyReachablePrivateValuesAfterExpiry() {
+    List<Long> remainders = new ArrayList<>();
     Pipeline pipeline =
-        KEYED.process(
-            List.of(TOTAL),
-            List.of(serialized),
+        createPipeline(
             (row, state) -> {
-              String text = state.getString(serialized);
-              long sum =
-                  row.getLong(AMOUNT) + (text.isEmpty() ? 0 : Long.parseLong(text.substring(4)));
-              state.setString(serialized, "sum=" + sum);
-              state.setLong(TOTAL, Math.max(sum, state.getLong(TOTAL)));
+              long remainder = state.getLong(PRIVATE_VALUE);
+              remainders.add(remainder);
+              state.setLong(PRIVATE_VALUE, (remainder + row.getLong(AMOUNT)) % 60);
+              state.setLong(TOTAL, Math.max(state.getLong(TOTAL), row.getLong(AMOUNT)));
             });
-    JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
 
-    assertThat(runRecord(tester.addRecord("a", 1, 5), 150))
-        .containsExactly(RESTART_REASON, RESTART_REASON);
+    assertThat(runRecord(createExpiredKey(pipeline.expireAfter(HOUR), true), 150)).isEmpty();
+    assertThat(remainders).containsOnly(0L);
   }
 
   @Test
-  void acceptsOutputsThatDependOnTheirOwnValuesAfterExpiry() {
-    Field maximum = Field.ofInteger("maximum");
-    Field balance = Field.ofInteger("balance", 0, 1000);
-    Field history = Field.ofString("history");
+  void acceptsACappedTotalThatSkipsRepeatedRecordsAfterExpiry() {
     Pipeline pipeline =
-        KEYED.process(
-            List.of(TOTAL, maximum, balance, history),
-            List.of(PRIVATE_VALUE),
+        createPipeline(
             (row, state) -> {
               long amount = row.getLong(AMOUNT);
-              long sessionLength = state.addLong(PRIVATE_VALUE, 1);
-              String text = state.getString(history);
-              state.setLong(
-                  balance, state.getLong(balance) + (text.isEmpty() ? 10 : -sessionLength));
-              state.setString(history, (text.isEmpty() ? "" : text + ",") + sessionLength);
-              state.setLong(maximum, Math.max(state.getLong(maximum), amount));
-              state.addLong(TOTAL, Math.min(amount, 200 - state.getLong(TOTAL)));
+              if (amount != state.getLong(PRIVATE_VALUE)) {
+                state.setLong(PRIVATE_VALUE, amount);
+                state.addLong(TOTAL, Math.min(amount, 200 - state.getLong(TOTAL)));
+              }
             });
     JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
 
-    assertThat(runRecord(tester.addRecord("a", 1, 5).addRecord("a", 1, 150), 7)).isEmpty();
-    assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 200, 150, 4, "1,1,2,3"));
+    assertThat(runRecord(tester, 150)).isEmpty();
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 200));
   }
 
   @Test

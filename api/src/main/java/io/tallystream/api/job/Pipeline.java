@@ -85,9 +85,9 @@ public record Pipeline(
    *
    * <p>After {@link #expireAfter} or {@link KeyedState#clearState} has dropped a key's private
    * fields, a function that reads them or {@link KeyedState#isNew} may only add to any other
-   * integer or string output. If it replaces one, or compares one with a value from those fields,
-   * its record is rejected as {@code total_would_restart}, unless repetitions of the call show that
-   * the reset has not affected that output.
+   * integer or string output. If it replaces one, its record is rejected as {@code
+   * total_would_restart}, unless a repetition of the call with {@code isNew} false reads no dropped
+   * field and sets the same value.
    */
   public Pipeline allowOverwrite(Field... outputFields) {
     Schema outputSchema = getSchemas().outputSchema();
