@@ -91,12 +91,7 @@ class StateMemoryTest extends ScenarioTestBase {
 
   @SeededTest
   void expiryTimeRunsWithFullMemoryUntilASenderIsDeferred(long seed) {
-    startWithGrowingState(seed);
-    run.getWorkload().setProducing(false);
-    simulator.runFor(15_000);
-    setHeaps(measureWorkerState() * 21 / 10);
-    waitForAlarm("Input is refused until there is room");
-    simulator.runFor(5_000);
+    fillMemoryWithoutSenders(seed);
 
     assertThat(measureExpiryMillis(30_000)).isGreaterThan(20_000);
 
@@ -106,6 +101,29 @@ class StateMemoryTest extends ScenarioTestBase {
 
     setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
     run.finishRun();
+  }
+
+  @SeededTest
+  void stopsExpiryTimeAfterAWorkerRestartsWithFullMemory(long seed) {
+    fillMemoryWithoutSenders(seed);
+
+    faults.killNodes(List.of(getWorker(0))).endFault();
+    simulator.runFor(15_000);
+
+    assertThat(measureExpiryMillis(30_000)).isZero();
+    setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
+    run.getWorkload().setProducing(true);
+    assertThat(measureExpiryMillis(30_000)).isPositive();
+    run.finishRun();
+  }
+
+  private void fillMemoryWithoutSenders(long seed) {
+    startWithGrowingState(seed);
+    run.getWorkload().setProducing(false);
+    simulator.runFor(15_000);
+    setHeaps(measureWorkerState() * 21 / 10);
+    waitForAlarm("Input is refused until there is room");
+    simulator.runFor(5_000);
   }
 
   private long measureExpiryMillis(long durationMillis) {

@@ -26,15 +26,27 @@ public final class AdmissionState {
   private boolean stateMemoryFull;
   private long openingsPerHour;
 
+  /** Initially true, because the previous process may have deferred input during the same alarm. */
+  private boolean mayHaveDeferredInput = true;
+
   public void handlePoll(WorkerPoll poll) {
     if (poll.hasStateMemoryFull()) {
       stateMemoryFull = poll.getStateMemoryFull();
+      mayHaveDeferredInput &= stateMemoryFull;
     }
     openingsPerHour = poll.getOpeningsPerHour();
   }
 
   public boolean isStateMemoryFull() {
     return stateMemoryFull;
+  }
+
+  public void recordStateMemoryDeferral() {
+    mayHaveDeferredInput = true;
+  }
+
+  public boolean mayHaveDeferredForStateMemory() {
+    return stateMemoryFull && mayHaveDeferredInput;
   }
 
   /** Returns the streams and gaps per hour that all sites may open here, or 0 for no limit. */

@@ -34,6 +34,11 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
     this(delayMillis, switchReceiver, false, reason);
   }
 
+  Deferral limitDelay(int maxDelayMillis) {
+    return new Deferral(
+        Math.min(delayMillis, maxDelayMillis), switchReceiver, limitsOneSite, reason);
+  }
+
   static Deferral createSiteLimit(int delayMillis, String reason) {
     return new Deferral(delayMillis, false, true, reason);
   }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits frames, and commits them to the block log in the groups that {@link CommitTimer} ends. */
 public final class Receiver {
+  /** Expiry time stops until a limited site's retry is due, so a site must renew a longer wait. */
+  private static final int MAX_SITE_DELAY_MILLIS = 10_000;
+
   private final WorkerContext context;
   private final BlockLog log;
   private final BlockBuilder builder;
@@ -34,7 +37,6 @@ public final class Receiver {
   private List<AppendListener> openListeners = new ArrayList<>();
   private long openBytes;
   private long pendingBytes;
-  private boolean hasDeferredForStateMemory;
 
   /** The time by which every site that a limit has deferred should have sent again. */
   private long siteRetryDeadlineMillis = Long.MIN_VALUE;
@@ -92,10 +94,10 @@ public final class Receiver {
   }
 
   private void reportRefusals(WorkerReport.Builder report) {
-    hasDeferredForStateMemory &= context.admission().isStateMemoryFull();
     report
         .setRefusesInput(refusesInput())
-        .setDeferredForStateMemory(hasDeferredForStateMemory)
+        .setStateMemoryFull(context.admission().isStateMemoryFull())
+        .setDeferredForStateMemory(context.admission().mayHaveDeferredForStateMemory())
         .setLimitsSite(context.getMonotonicMillis() < siteRetryDeadlineMillis);
   }
 
@@ -141,7 +143,7 @@ public final class Receiver {
     } else if (Deferral.OUT_OF_MEMORY.equals(deferral)) {
       memoryDeferralCount.increment();
     } else if (Deferral.STATE_MEMORY_FULL.equals(deferral)) {
-      hasDeferredForStateMemory = true;
+      context.admission().recordStateMemoryDeferral();
     }
     return deferral;
   }
@@ -215,10 +217,11 @@ public final class Receiver {
   }
 
   private @Nullable Deferral countDeferral(@Nullable Deferral openingDeferral) {
-    if (openingDeferral != null) {
-      openingDeferralCount.increment();
+    if (openingDeferral == null) {
+      return null;
     }
-    return openingDeferral;
+    openingDeferralCount.increment();
+    return openingDeferral.limitDelay(MAX_SITE_DELAY_MILLIS);
   }
 
   private void addFrame(ValidFrame frame, AppendListener listener) {

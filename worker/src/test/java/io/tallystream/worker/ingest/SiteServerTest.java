@@ -217,12 +217,14 @@ class SiteServerTest {
     for (long[] id : streamsAndSequences) {
       site.waitForAnswer(site.sendFrame(id[0], id[1], 1), 1_000);
     }
+    long firstRefillMillis = cluster.simulator.getNowMillis() + 3_600_000 / 3;
     assertThat(site.answers.subList(1, 11))
         .map(answer -> answer instanceof Acknowledgement)
         .containsExactly(true, true, true, false, false, false, true, true, true, true);
     cluster.connectSite(0).sendAcknowledgedFrames(1, 1);
 
-    cluster.simulator.runFor(((RetryLater) site.answers.get(4)).delayMillis());
+    assertThat(((RetryLater) site.answers.get(4)).delayMillis()).isEqualTo(10_000);
+    cluster.simulator.runFor(firstRefillMillis - cluster.simulator.getNowMillis());
     assertThat(site.waitForAnswer(site.sendFrame(3, 0, 1), 1_000))
         .isInstanceOf(Acknowledgement.class);
   }

@@ -14,6 +14,9 @@ final class WaitingSenders {
   /** When no worker last limited a site. */
   private long unlimitedMillis;
 
+  /** Initially true, because a worker that reported it to an earlier leader may have been removed. */
+  private boolean mayWaitForStateMemory = true;
+
   WaitingSenders(LeaderContext context) {
     this.context = context;
     unlimitedMillis = context.getMonotonicMillis();
@@ -27,7 +30,15 @@ final class WaitingSenders {
     if (!limitsSite) {
       unlimitedMillis = nowMillis;
     }
-    return reports.stream().anyMatch(WorkerReport::getDeferredForStateMemory)
+    if (reports.stream().anyMatch(WorkerReport::getStateMemoryFull)) {
+      // An unreachable worker cannot report its deferrals.
+      mayWaitForStateMemory |=
+          reports.size() < workers.size()
+              || reports.stream().anyMatch(WorkerReport::getDeferredForStateMemory);
+    } else if (!reports.isEmpty()) {
+      mayWaitForStateMemory = false;
+    }
+    return mayWaitForStateMemory
         || (limitsSite
             && nowMillis - unlimitedMillis
                 < context.metadata.getLastHeader().getTimes().getMaxLagMillis()
