@@ -11,7 +11,7 @@ STREAM_COUNT, IDLE_SECONDS = 60, 20
 
 def run_case(work_directory):
     configuration = format_job_configuration(work_directory, "SessionJob", restart_after="PT5S", watermark_max_lag="PT30S")
-    limit = "" if IS_CONTROL else f"max_site_openings_per_hour = {STREAM_COUNT}\n"
+    limit = "" if IS_CONTROL else f"settings.max_site_openings_per_hour = {STREAM_COUNT}\n"
     cluster = Cluster(work_directory, coordinator_count=1, worker_count=2, configuration=limit + configuration)
     cluster.start_cluster()
     cluster.post_records(f"{HEADER}1,1,0,1\n")
