@@ -11,4 +11,6 @@ Found by independent, model-run tests of users' jobs and of deployments. In each
 
 Another feature version could fail on valid records, so without such a JDK the alarm `screening_unavailable` asks for the worker's restart. `fork` copies the page tables, which pauses a node with a large heap briefly; that was not measured.
 
-`ChildJvmTest` shows the choice of the JDK; the launch mechanism was checked on a cluster whose JDK was unmounted. `ProcessSandboxTest` shows the second and third. The first needs Java 21 or later, and was checked on a cluster with Java 25.
+A model-run check then found `job upgrade` refused on Java 17 after such an update: the coordinator first read its JVM options then, through a native library that was gone. Nodes now read them at their start.
+
+`ChildJvmTest` shows that and the choice of the JDK; the launch mechanism was checked on a cluster whose JDK was unmounted. `ProcessSandboxTest` shows the second and third. The first needs Java 21 or later, and was checked on a cluster with Java 25.

@@ -14,6 +14,12 @@ import java.util.stream.Stream;
 
 /** The command of a JVM in which a node runs job code that may not return. */
 public final class ChildJvm {
+  /** Read when the node starts, because it needs a native library that a JDK update removes. */
+  private static final List<String> INHERITED_OPTIONS =
+      ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+          .filter(ChildJvm::isInheritedOption)
+          .toList();
+
   private ChildJvm() {}
 
   /**
@@ -31,9 +37,7 @@ public final class ChildJvm {
   public static ProcessBuilder createCommand(Class<?> mainClass, long heapBytes) {
     List<String> command = new ArrayList<>();
     command.add(findLauncher(Path.of(System.getProperty("java.home")), System.getenv()).toString());
-    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(ChildJvm::isInheritedOption)
-        .forEach(command::add);
+    command.addAll(INHERITED_OPTIONS);
     command.addAll(
         List.of(
             "-XX:+DisplayVMOutputToStderr",

@@ -3,6 +3,7 @@ package io.tallystream.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -10,6 +11,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChildJvmTest {
+  static final class StartingNode {
+    public static void main(String[] arguments) {
+      ChildJvm.selectLaunchMechanism();
+    }
+  }
+
+  @Test
+  void loadsTheManagementLibraryAtNodeStart() throws IOException {
+    ProcessBuilder builder = ChildJvm.createCommand(StartingNode.class, 64 << 20);
+    builder.command().add(builder.command().indexOf("-cp"), "-Xlog:class+load");
+
+    assertThat(builder.start().getInputStream())
+        .asString(StandardCharsets.UTF_8)
+        .contains("sun.management.RuntimeImpl");
+  }
+
   @Test
   void replacesARemovedJdkOnlyByOneOfTheSameFeatureVersion(@TempDir Path directory)
       throws IOException {

@@ -14,7 +14,9 @@ final class WaitingSenders {
   /** When no worker last limited a site. */
   private long unlimitedMillis;
 
-  /** Initially true, because a worker that reported it to an earlier leader may have been removed. */
+  /**
+   * Initially true, because a worker that reported it to an earlier leader may have been removed.
+   */
   private boolean mayWaitForStateMemory = true;
 
   WaitingSenders(LeaderContext context) {
