@@ -2,12 +2,15 @@
 
 A model-run reading of the manual suspected both, and a program with the Java client showed them.
 
-A batch that was sent again after a `flush` timeout, or after `close`, was billed twice, because each call assigned new ids. A `RecordBatch` now keeps
-the frames of its last send, and unchanged leading rows keep their ids if the application was told of a timeout or a failure since. Keeping them always
-would drop the records of a program that sends one constant batch for each event; such a program now loses one send after each timeout, as a duplicate.
-A batch holds its encoded frames until it is collected. Records that are put into a new batch cannot be told from new usage.
+A batch that was sent again after a `flush` timeout, or after `close`, was billed twice, because each call assigns new ids. That remains open
+(`known-bugs/repeated_call_bills_twice.py`). A fix kept the ids of an unchanged `RecordBatch` after a timeout. An independent, model-run check then
+refilled one batch with equal records, and 9 of 10 were dropped as duplicates. The client cannot tell a repetition from equal new usage, and refusing both would stop
+a program that sends one constant batch for each event. The fix was therefore reverted: the manual forbids the repetition, and explicit ids make it safe.
 
 Of three pipelined sends with the cursors 1, 2 and 3, the second failed, and the next start continued at 3. Sends with a cursor now fail after such a
 failure, until the application calls `findCursor`. That call throws while earlier sends are pending, because their records would be sent again.
 
-`TallyClientTest.keepsTheIdsOfABatchThatIsRepeatedAfterATimeout`, the test after it, and `SpoolAccidentTest.cursorDoesNotPassAFailedSend` show them.
+The same check found that this stopped an agent that halves an oversized send and retries from the same offset. The block now also ends when `join` or `get` throws
+the failure to the sending thread. An agent that catches it and skips the records still moves the cursor past them. One that learns of it in another way must call `findCursor`.
+
+See `TallyClientTest.assignsNewIdsToAnUnchangedBatchAfterATimeout`, `SpoolAccidentTest.cursorDoesNotPassAFailedSend` and the test after it.

@@ -16,6 +16,7 @@ import json
 import os
 import random
 import secrets
+import selectors
 import socket
 import ssl
 import struct
@@ -24,6 +25,7 @@ import threading
 import time
 import weakref
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager
 from datetime import date, datetime, timedelta, timezone
 from typing import Any, NamedTuple
 
@@ -39,6 +41,7 @@ MIN_TIMEOUT_SECONDS, INITIAL_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS = 1.0, 3.0, 30
 CERTIFICATE_TIME_CODES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and _HAS_EXPIRED.
 CERTIFICATE_NAME_CODES = (62, 64)  # X509_V_ERR_HOSTNAME_MISMATCH and _IP_ADDRESS_MISMATCH.
 EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+NO_LOCK = contextlib.nullcontext()
 
 
 class RefusedError(Exception):
@@ -67,12 +70,6 @@ class Status(NamedTuple):
     acknowledged_record_count: int
     refused_record_count: int
     last_problem: str
-
-
-class InterruptedSend(NamedTuple):
-    records: Sequence[Mapping[str, Any]]
-    values: list[dict[str, Any]]
-    first_sequence: int
 
 
 class Field(NamedTuple):
@@ -159,14 +156,39 @@ def encode_body(fields: Sequence[Field], records: Sequence[Mapping[str, Any]]) -
     return bytes(body)
 
 
+def connect_socket(address_entries: Sequence[Any], timeout_seconds: float) -> socket.socket:
+    """Connects to the first reachable entry of a `getaddrinfo` result."""
+    family, socket_type, protocol, _, address = address_entries[0]
+    try:
+        with contextlib.ExitStack() as cleanup:
+            connected = cleanup.enter_context(socket.socket(family, socket_type, protocol))
+            connected.settimeout(timeout_seconds)
+            connected.connect(address)
+            cleanup.pop_all()
+        return connected
+    except OSError:
+        if len(address_entries) == 1:
+            raise
+        return connect_socket(address_entries[1:], timeout_seconds)
+
+
 class Connection:
     """A connection to one worker."""
 
-    def __init__(self, receiver: str, connect_timeout_seconds: float) -> None:
+    def __init__(
+        self,
+        receiver: str,
+        connect_timeout_seconds: float,
+        fork_lock: AbstractContextManager[Any] = NO_LOCK,
+    ) -> None:
+        """Holds `fork_lock` in the resolver and in OpenSSL, but never to wait for the worker."""
+        self.fork_lock = fork_lock
         self.receiver = receiver
         host, port = receiver.rsplit(":", 1)
         self.host = host.strip("[]")
-        self.socket = socket.create_connection((self.host, int(port)), connect_timeout_seconds)
+        with fork_lock:
+            entries = socket.getaddrinfo(self.host, int(port), type=socket.SOCK_STREAM)
+        self.socket = connect_socket(entries, connect_timeout_seconds)
         self.reader: io.BufferedIOBase = io.BytesIO()
         self.fields: list[Field] = []
         self.commit_interval_seconds = 0.0
@@ -174,9 +196,31 @@ class Connection:
         self.cluster_id = ""  # Versions 1 and 2 name none.
         self.is_direct = False  # Whether `receiver` is the worker's own address, not a proxy's.
 
+    def start_tls(self, tls_context: ssl.SSLContext) -> None:
+        timeout_seconds = self.socket.gettimeout()
+        with self.fork_lock:
+            self.socket = tls_socket = tls_context.wrap_socket(
+                self.socket, server_hostname=self.host, do_handshake_on_connect=False
+            )
+        tls_socket.setblocking(False)
+        while True:
+            try:
+                with self.fork_lock:
+                    tls_socket.do_handshake()
+                break
+            except ssl.SSLWantReadError:
+                event = selectors.EVENT_READ
+            except ssl.SSLWantWriteError:
+                event = selectors.EVENT_WRITE
+            with selectors.DefaultSelector() as selector:
+                selector.register(tls_socket, event)
+                if not selector.select(timeout_seconds):
+                    raise TimeoutError("the TLS handshake timed out")
+        tls_socket.settimeout(timeout_seconds)
+
     def start_session(self, tls_context: ssl.SSLContext | None, version: int) -> None:
         if tls_context:
-            self.socket = tls_context.wrap_socket(self.socket, server_hostname=self.host)
+            self.start_tls(tls_context)
         self.reader = self.socket.makefile("rb")
         welcome = self.send_request(struct.pack("<B4sI", HELLO, b"TLLY", version), WELCOME)
         welcome_version, _, _, commit_interval_millis, field_count = read_values(welcome, "IIIII")
@@ -324,7 +368,6 @@ class TallyClient:
         self.acknowledged_record_count = self.refused_record_count = 0
         self.last_problem = ""
         self.process_id = os.getpid()
-        self.interrupted_send: InterruptedSend | None = None
         self.last_send_time = time.monotonic()
         self.refresh_thread: threading.Thread | None = None
 
@@ -342,7 +385,7 @@ class TallyClient:
     def send_records(self, records: Sequence[Mapping[str, Any]]) -> None:
         """Returns once the records are durable, however long the cluster is unavailable.
 
-        If a call raises, as at a signal, the next one keeps the ids of the same unchanged object.
+        Each call assigns new ids, so repeating an interrupted one can bill its records twice.
         """
         if self.process_id != os.getpid():  # A fork from C code runs no Python hook.
             self.start_stream()
@@ -361,17 +404,11 @@ class TallyClient:
             del self.pending_sends[threading.get_ident()]
 
     def number_and_send(self, records: Sequence[Mapping[str, Any]]) -> None:
-        previous, values = self.interrupted_send, [dict(record) for record in records]
-        if previous and previous.records is records and previous.values == values:
-            first_sequence = previous.first_sequence
-        else:
-            # Taken first, so that an interrupted call cannot leave its ids to other records.
-            first_sequence = self.next_sequence
-            self.next_sequence += len(records)
-        self.interrupted_send = InterruptedSend(records, values, first_sequence)
+        # Taken first, so that an interrupted call cannot leave its ids to other records.
+        first_sequence = self.next_sequence
+        self.next_sequence += len(records)
         self.send_frame(records, first_sequence)
         self.last_send_time = time.monotonic()
-        self.interrupted_send = None
 
     def refresh_workers(self) -> None:
         """Listens for changes of the workers, which may all be replaced between two sends."""
@@ -379,8 +416,7 @@ class TallyClient:
             return
         with contextlib.suppress(OSError, RefusedError):
             receiver = random.choice(sorted(self.rotation.get_known_receivers()))
-            with REFRESH_LOCK:
-                connection = self.idle_connection = self.open_connection(receiver, 0)
+            connection = self.open_connection(receiver, 0, is_refresh=True)
             with contextlib.closing(connection):
                 connection.socket.settimeout(MAX_TIMEOUT_SECONDS)
                 while connection.read_answer(awaits_workers=True)[0] == WORKER_LIST:
@@ -427,16 +463,27 @@ class TallyClient:
                     connection.close()
 
     def open_connection(
-        self, receiver: str, failure_count: int, version: int = PROTOCOL_VERSION
+        self,
+        receiver: str,
+        failure_count: int,
+        version: int = PROTOCOL_VERSION,
+        is_refresh: bool = False,
     ) -> Connection:
+        fork_lock: AbstractContextManager[Any] = REFRESH_LOCK if is_refresh else NO_LOCK
         if self.credential_file:
             # The previous credential stays while the file is missing or half written.
-            with contextlib.suppress(OSError):
+            with fork_lock, contextlib.suppress(OSError):
                 self.tls_context = create_tls_context(self.credential_file)
-        connection = Connection(receiver, min(10, MIN_TIMEOUT_SECONDS * (1 + failure_count // 3)))
+        connect_timeout_seconds = min(10, MIN_TIMEOUT_SECONDS * (1 + failure_count // 3))
+        connection = Connection(receiver, connect_timeout_seconds, fork_lock)
         try:
-            with self.apply_timeout(connection, INITIAL_TIMEOUT_SECONDS):
+            if is_refresh:
+                self.idle_connection = connection
+                connection.socket.settimeout(INITIAL_TIMEOUT_SECONDS)
                 connection.start_session(self.tls_context, version)
+            else:
+                with self.apply_timeout(connection, INITIAL_TIMEOUT_SECONDS):
+                    connection.start_session(self.tls_context, version)
             if receiver in self.rotation.configured:
                 self.cluster_id = connection.cluster_id
             elif self.cluster_id and connection.cluster_id not in ("", self.cluster_id):
@@ -447,7 +494,7 @@ class TallyClient:
         except BaseException as failure:
             connection.close()
             if isinstance(failure, UnsupportedVersionError) and version > 1:
-                return self.open_connection(receiver, failure_count, version - 1)
+                return self.open_connection(receiver, failure_count, version - 1, is_refresh)
             raise
 
     def await_acknowledgement(self, connection: Connection, content: bytes) -> None:

@@ -163,7 +163,7 @@ class PythonClientIT {
   }
 
   @Test
-  void keepsTheIdsOfACallThatIsRepeatedAfterAnInterrupt() throws Exception {
+  void assignsNewIdsToAnUnchangedListAfterAnInterrupt() throws Exception {
     String program =
         IDLE_PROGRAM
             + """
@@ -175,7 +175,30 @@ class PythonClientIT {
             print(sorted(set(sequences)))
             """;
     assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
-        .isEqualTo("[0, 1, 2]\n");
+        .isEqualTo("[0, 1, 2, 3]\n");
+  }
+
+  @Test
+  void refreshFromASilentWorkerBlocksNoForkAndKeepsTheSendTimeout() throws Exception {
+    String program =
+        """
+        import signal, socket, sys, threading
+        sys.path.insert(0, "../examples/python")
+        import tally_client as tally
+        signal.alarm(60)
+        tally.WORKER_REFRESH_SECONDS, tally.INITIAL_TIMEOUT_SECONDS = 0, 1
+        server = socket.create_server(("127.0.0.1", 0))
+        client = tally.TallyClient([f"127.0.0.1:{server.getsockname()[1]}"], 7)
+        thread = threading.Thread(target=client.refresh_workers)
+        thread.start()
+        peer = server.accept()[0]
+        peer.recv(1)
+        is_locked = tally.REFRESH_LOCK.locked()
+        thread.join()
+        print(is_locked, client.timeout_seconds)
+        """;
+    assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
+        .isEqualTo("False 1\n");
   }
 
   @Test

@@ -44,15 +44,6 @@ public record Frame(
     return (long) body.length() + OVERHEAD_BYTES;
   }
 
-  /** Returns whether the body encodes the rows of {@code records} from {@code firstRow}. */
-  boolean matchesRows(Columns records, int firstRow) {
-    return recordCount <= records.getRowCount() - firstRow
-        && encodeBody(records, firstRow, recordCount)
-            .asSlice()
-            .asByteBuffer()
-            .equals(body.asByteBuffer());
-  }
-
   /** Declares that {@code count} sequences have no records, so that they leave no gap. */
   public static Frame createEmptyRange(long siteId, long streamId, long firstSequence, int count) {
     return new Frame(siteId, streamId, firstSequence, count, new Placeholder("").encodeBody());

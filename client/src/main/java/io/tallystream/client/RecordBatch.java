@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** Collects records by field name, and checks each against the schema. Not thread-safe. */
 public final class RecordBatch {
   private final Columns columns;
-  private volatile @Nullable BatchSend lastSend;
 
   public RecordBatch(Schema schema) {
     columns = new Columns(schema, 16);
@@ -47,14 +46,6 @@ public final class RecordBatch {
 
   public Columns getColumns() {
     return columns;
-  }
-
-  @Nullable BatchSend getLastSend() {
-    return lastSend;
-  }
-
-  void setLastSend(BatchSend send) {
-    lastSend = send;
   }
 
   /** Describes a value of the rows that its field does not accept, if there is one. */

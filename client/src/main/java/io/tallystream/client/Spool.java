@@ -175,10 +175,17 @@ public final class Spool implements Closeable {
             : status.lastProblem());
   }
 
-  /** Fails the sends that have a cursor, until {@link #findCursor} is called. */
+  /** Fails the sends that have a cursor, until {@link #findCursor} or {@link #unblockCursor}. */
   void blockCursor(SendException failure) {
     if (cursorFailure == null) {
       cursorFailure = failure;
+    }
+  }
+
+  /** Ends the block that {@code failure} caused, once the application has received it. */
+  void unblockCursor(SendException failure) {
+    if (failure.equals(cursorFailure)) {
+      cursorFailure = null;
     }
   }
 

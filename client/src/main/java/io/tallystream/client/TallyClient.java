@@ -20,7 +20,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,6 @@ public final class TallyClient implements AutoCloseable {
   private final long ownStreamId = random.nextLong() & Long.MAX_VALUE;
   private final Map<Long, Long> nextSequencesBySite = new HashMap<>();
   private final Set<PendingSend> pendingSends = ConcurrentHashMap.newKeySet();
-  private final AtomicLong failedFlushCount = new AtomicLong();
   private final int maxPendingBytes;
   private final Semaphore freeBytes;
   private final SiteClient client;
@@ -131,7 +129,8 @@ public final class TallyClient implements AutoCloseable {
 
   /**
    * Returns the cursor of the last send that reached the spool, in this or an earlier process.
-   * After a send with a cursor has failed, later ones fail until this is called.
+   * After a send with a cursor has failed, later ones fail until this is called, or until {@code
+   * join} or {@code get} has thrown that failure to the sending thread.
    *
    * @throws SendException if the spool has lost its state, and with it any cursor
    * @throws IllegalStateException if the client has no spool
@@ -150,13 +149,12 @@ public final class TallyClient implements AutoCloseable {
   }
 
   /**
-   * Sends new records under the site's next sequences. The client resends them itself. If a flush
-   * or the future has timed out or failed since {@code records} were last sent, by any client, they
-   * keep their ids. Any other call assigns new ids.
+   * Sends new records under the site's next sequences. Each call assigns new ids, so do not repeat
+   * it for the same records: the client resends them itself.
    */
   public CompletableFuture<@Nullable Void> sendRecords(long siteId, RecordBatch records)
       throws InterruptedException {
-    return sendNewRecords(siteId, records, null);
+    return sendNewRecords(siteId, records.getColumns(), null);
   }
 
   /**
@@ -169,7 +167,7 @@ public final class TallyClient implements AutoCloseable {
   public CompletableFuture<@Nullable Void> sendRecords(
       long siteId, RecordBatch records, String cursor) throws InterruptedException {
     checkCursor(cursor);
-    return sendNewRecords(siteId, records, cursor);
+    return new CursorFuture(sendNewRecords(siteId, records.getColumns(), cursor), this::unblockCursor);
   }
 
   /** Sends records under explicit ids. Sending them again, even after a restart, is safe. */
@@ -209,7 +207,7 @@ public final class TallyClient implements AutoCloseable {
   public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames, String cursor)
       throws InterruptedException {
     checkCursor(cursor);
-    return scheduleSend(frames, cursor, send -> submitFrames(frames, cursor, send));
+    return new CursorFuture(scheduleSend(frames, cursor, send -> submitFrames(frames, cursor, send)), this::unblockCursor);
   }
 
   /**
@@ -219,15 +217,6 @@ public final class TallyClient implements AutoCloseable {
    *     holds refused frames
    */
   public void flush(Duration timeout) throws InterruptedException, TimeoutException {
-    try {
-      waitForSends(timeout);
-    } catch (InterruptedException | TimeoutException | RuntimeException failure) {
-      failedFlushCount.incrementAndGet();
-      throw failure;
-    }
-  }
-
-  private void waitForSends(Duration timeout) throws InterruptedException, TimeoutException {
     List<CompletableFuture<?>> outcomes = new ArrayList<>();
     pendingSends.forEach(send -> outcomes.add(send.outcome));
     PendingSend drain = new PendingSend(1, 0, false);
@@ -281,8 +270,7 @@ public final class TallyClient implements AutoCloseable {
   }
 
   private CompletableFuture<@Nullable Void> sendNewRecords(
-      long siteId, RecordBatch batch, @Nullable String cursor) throws InterruptedException {
-    Columns records = batch.getColumns();
+      long siteId, Columns records, @Nullable String cursor) throws InterruptedException {
     SendException invalid = checkRecords(records, 0, records.getRowCount());
     if (invalid != null) {
       if (cursor != null && terminalFailure == null) {
@@ -290,25 +278,23 @@ public final class TallyClient implements AutoCloseable {
       }
       return failSend(invalid);
     }
-    BatchSend batchSend = new BatchSend(siteId, records, batch.getLastSend(), failedFlushCount);
-    CompletableFuture<@Nullable Void> outcome =
-        scheduleSend(
-            batchSend.listFrames(),
-            cursor,
-            send -> submitNewFrames(siteId, batchSend, cursor, send));
-    batch.setLastSend(batchSend);
-    return batchSend.trackOutcome(outcome);
+    List<Frame> frames = Frame.encodeFrames(siteId, ownStreamId, 0, records);
+    return scheduleSend(frames, cursor, send -> submitNewFrames(siteId, frames, cursor, send));
   }
 
   /** Numbers the frames on the event loop, so that they are sent in order and leave no gap. */
   private void submitNewFrames(
-      long siteId, BatchSend batchSend, @Nullable String cursor, PendingSend send) {
-    nextSequencesBySite.put(
-        siteId,
-        batchSend.submitFrames(
-            ownStreamId,
-            nextSequencesBySite.getOrDefault(siteId, 0L),
-            frames -> submitFrames(frames, cursor, send)));
+      long siteId, List<Frame> frames, @Nullable String cursor, PendingSend send) {
+    long nextSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
+    List<Frame> numberedFrames = new ArrayList<>(frames.size());
+    for (Frame frame : frames) {
+      numberedFrames.add(
+          new Frame(siteId, ownStreamId, nextSequence, frame.recordCount(), frame.body()));
+      nextSequence += frame.recordCount();
+    }
+    if (submitFrames(numberedFrames, cursor, send)) {
+      nextSequencesBySite.put(siteId, nextSequence);
+    }
   }
 
   /** Reserves the memory of {@code frames}, and runs {@code submission} on the event loop. */
@@ -332,6 +318,12 @@ public final class TallyClient implements AutoCloseable {
     PendingSend send = new PendingSend(1, 0, true);
     send.handleFailure(failure);
     return send.outcome;
+  }
+
+  private void unblockCursor(SendException failure) {
+    if (terminalFailure == null) {
+      environment.getEventLoop().execute(() -> requireSpool().unblockCursor(failure));
+    }
   }
 
   private Spool requireSpool() {

@@ -1,5 +1,7 @@
 package io.tallystream.client;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -188,6 +190,22 @@ class SpoolAccidentTest {
 
       client.sendRecords(7, createBatch(), "2").join();
       assertThat(client.findCursor()).contains("2");
+    }
+  }
+
+  @Test
+  void acceptsARetryOnceTheSendingThreadHasReceivedTheFailure() throws Exception {
+    try (TallyClient client = openClient()) {
+      CompletableFuture<?> oversized = client.sendRecords(7, createBatch(), "3".repeat(65_536));
+      FutureTask<?> otherThreadWait = new FutureTask<>(oversized::join);
+      new Thread(otherThreadWait).start();
+      assertThatThrownBy(otherThreadWait::get).hasMessageContaining("maxBytes");
+      assertThatThrownBy(client.sendRecords(7, createBatch(), "4")::join)
+          .hasMessageContaining("continue from findCursor()");
+
+      assertThatThrownBy(oversized::join).hasMessageContaining("maxBytes");
+      client.sendRecords(7, createBatch(), "1").join();
+      assertThat(client.findCursor()).contains("1");
     }
   }
 

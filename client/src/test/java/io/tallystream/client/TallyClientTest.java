@@ -21,14 +21,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class TallyClientTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -96,45 +93,21 @@ class TallyClientTest {
         .containsOnly(tuple(firstStreamId, 0L, 3));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void keepsTheIdsOfABatchThatIsRepeatedAfterATimeout(boolean flushes) throws Exception {
+  @Test
+  void assignsNewIdsToAnUnchangedBatchAfterATimeout() throws Exception {
     receiver.responder = frame -> new RetryLater(frame.requestId(), 10, false, "", "disk is full");
     try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
       RecordBatch batch = createBatch(3);
       CompletableFuture<?> first = client.sendRecords(7, batch);
-      assertThatThrownBy(
-              flushes ? () -> client.flush(Duration.ZERO) : () -> first.get(0, TimeUnit.SECONDS))
-          .isInstanceOf(TimeoutException.class);
+      assertThatThrownBy(() -> client.flush(Duration.ZERO)).isInstanceOf(TimeoutException.class);
       receiver.responder = FakeReceiver::acknowledgeFrame;
       first.join();
 
-      client.sendRecords(7, batch.addRecord(Map.of("subscriber_id", "1", "volume", 1))).join();
+      client.sendRecords(7, batch).join();
       assertThat(receiver.frames)
           .extracting(DataFrame::firstSequence, DataFrame::recordCount)
-          .containsOnly(tuple(0L, 3), tuple(3L, 1));
-
-      // After a success, equal records are new ones.
-      client.sendRecords(7, batch).join();
-      assertThat(receiver.frames).last().returns(4L, DataFrame::firstSequence);
+          .containsOnly(tuple(0L, 3), tuple(3L, 3));
     }
-  }
-
-  @Test
-  void keepsTheIdsOfABatchThatIsRepeatedAfterClose() throws Exception {
-    receiver.responder = frame -> new RetryLater(frame.requestId(), 10, false, "", "disk is full");
-    RecordBatch batch = createBatch(3);
-    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
-      var unused = client.sendRecords(7, batch);
-      await().atMost(TIMEOUT).until(() -> !receiver.frames.isEmpty());
-    }
-    receiver.responder = FakeReceiver::acknowledgeFrame;
-    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
-      client.sendRecords(7, batch).join();
-    }
-    assertThat(receiver.frames)
-        .extracting(DataFrame::streamId, DataFrame::firstSequence)
-        .containsOnly(tuple(receiver.frames.get(0).streamId(), 0L));
   }
 
   @Test
