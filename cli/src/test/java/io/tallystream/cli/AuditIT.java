@@ -132,6 +132,10 @@ class AuditIT extends SharedClusterTestBase {
     assertThat(filtered.errors()).contains("pipes them to another command");
     assertThat(filtered.output()).isEmpty();
     assertThat(runFollowInShell("{ \"$@\" | cat; } | cat", batch).output()).contains("0611");
+
+    Files.delete(scratchDirectory.resolve("filter.cursor"));
+    String loggingScript = "exec > >(cat); \"$@\" | cat; exec >&-; wait $!";
+    assertThat(runFollowInShell(loggingScript, batch).output()).contains("0611");
   }
 
   @Test

@@ -17,9 +17,16 @@ final class ShellPipeline {
   static Optional<ProcessHandle> findFilter(ProcessHandle writer) {
     // The commands of one pipeline have one parent, unlike whatever collects the last one's output.
     return findReaders(writer)
+        .filter(reader -> !inheritsOutput(reader))
         .filter(
             reader -> findReaders(reader).anyMatch(next -> next.parent().equals(reader.parent())))
         .findFirst();
+  }
+
+  /** After {@code exec > >(tee log)}, a child of the shell reads the shell's own output. */
+  private static boolean inheritsOutput(ProcessHandle process) {
+    return findPipe(process, STANDARD_OUTPUT)
+        .equals(process.parent().flatMap(parent -> findPipe(parent, STANDARD_OUTPUT)));
   }
 
   private static Stream<ProcessHandle> findReaders(ProcessHandle writer) {
