@@ -12,3 +12,6 @@ The cost: `follow | store | logger` is refused as well, and needs a redirection.
 means, is not recognized. A pipe carries no acknowledgement, so such a program has to store `ledger_batch` and resume with `--from-batch`.
 
 `AuditIT.followRefusesACursorBehindAFilter` shows it.
+
+An independent, model-run check found that `follow --cursor | store` was refused in a script with `exec > >(tee log)`, because `tee` has the same parent. A reader whose
+output is its parent's now counts as the last command. `AuditIT.followRefusesACursorBehindAFilter` covers it.

@@ -65,6 +65,7 @@ public final class Spool implements Closeable {
   /** The failure of a send with a cursor, whose records a later cursor would pass. */
   private @Nullable SendException cursorFailure;
 
+  private boolean cursorFailureReceived;
   private long lastCursorVersion;
   private long inFlightBytes;
   private long writeCount;
@@ -177,15 +178,16 @@ public final class Spool implements Closeable {
 
   /** Fails the sends that have a cursor, until {@link #findCursor} or {@link #unblockCursor}. */
   void blockCursor(SendException failure) {
-    if (cursorFailure == null) {
+    if (cursorFailure == null || cursorFailureReceived) {
       cursorFailure = failure;
+      cursorFailureReceived = false;
     }
   }
 
   /** Ends the block that {@code failure} caused, once the application has received it. */
   void unblockCursor(SendException failure) {
     if (failure.equals(cursorFailure)) {
-      cursorFailure = null;
+      cursorFailureReceived = true;
     }
   }
 
@@ -247,6 +249,9 @@ public final class Spool implements Closeable {
       listener.handleFailure(failure);
       return false;
     }
+    if (cursor.findValue().isPresent()) {
+      cursorFailure = null;
+    }
     newWrites.add(write);
     writeListeners.add(listener);
     writeCount++;
@@ -255,7 +260,9 @@ public final class Spool implements Closeable {
   }
 
   private @Nullable String findProblem(Write write) {
-    if (cursorFailure != null && write.entry().cursor().findValue().isPresent()) {
+    if (cursorFailure != null
+        && !cursorFailureReceived
+        && write.entry().cursor().findValue().isPresent()) {
       return "the cursor would pass a send that failed; continue from findCursor() (failure: %s)"
           .formatted(cursorFailure.getMessage());
     }

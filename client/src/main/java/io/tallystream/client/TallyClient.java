@@ -167,7 +167,8 @@ public final class TallyClient implements AutoCloseable {
   public CompletableFuture<@Nullable Void> sendRecords(
       long siteId, RecordBatch records, String cursor) throws InterruptedException {
     checkCursor(cursor);
-    return new CursorFuture(sendNewRecords(siteId, records.getColumns(), cursor), this::unblockCursor);
+    return new CursorFuture(
+        sendNewRecords(siteId, records.getColumns(), cursor), this::unblockCursor);
   }
 
   /** Sends records under explicit ids. Sending them again, even after a restart, is safe. */
@@ -207,7 +208,9 @@ public final class TallyClient implements AutoCloseable {
   public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames, String cursor)
       throws InterruptedException {
     checkCursor(cursor);
-    return new CursorFuture(scheduleSend(frames, cursor, send -> submitFrames(frames, cursor, send)), this::unblockCursor);
+    return new CursorFuture(
+        scheduleSend(frames, cursor, send -> submitFrames(frames, cursor, send)),
+        this::unblockCursor);
   }
 
   /**
