@@ -20,3 +20,7 @@ late, because the leader had forgotten it. A source whose last report was of a b
 for the next leader. The end of a backlog takes a batch, even without input. Waiting that long for every silent source would delay windows by an hour whenever one is
 retired or gets another topic. A source that dies within 15 s of falling behind therefore still has only the short timeouts.
 See `SourceBacklogsTest.waitsForASilentSourceWithABacklogAlsoUnderTheNextLeader`.
+
+An independent, model-run check started a source whose group belonged to another cluster. It reported an unknown backlog before it refused, so the watermark waited for a
+group that could never be retired. The source now checks the owner of the offsets first. One that stops for another reason before it has caught up still holds the
+watermark, since its messages wait. See `KafkaIT.holdsNoWatermarkForAGroupOfAnotherCluster`.

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -300,6 +301,36 @@ class KafkaIT {
               () -> {
                 fresh.sendRecords("held", "3", 1);
                 return hasWatermark(fresh.cluster);
+              });
+    }
+  }
+
+  @Test
+  void holdsNoWatermarkForAGroupOfAnotherCluster(@TempDir Path directory) throws Exception {
+    kafka.broker.createTopic("foreign", 1, Map.of());
+    kafka.sendRecords("foreign", "901", 1);
+    kafka.runUntilCaughtUp("foreign", "--group", "foreign").requireSuccess();
+    try (ClusterFixture other = new ClusterFixture(directory.resolve("cluster"))) {
+      other.createCluster();
+      Tally.Result refused =
+          Tally.runTally(
+              "kafka",
+              "-d",
+              other.directory,
+              "--topic=foreign",
+              "--group=foreign",
+              "--until-caught-up",
+              "--bootstrap-server=" + kafka.broker.address);
+      assertThat(refused.errors()).contains("choose another --group");
+
+      AtomicLong sequence = new AtomicLong();
+      waitUpToTimeout()
+          .until(
+              () -> {
+                other.postCsvRows(
+                    "worker-0",
+                    "7,1,%s,2,1767225600000,1,1\n".formatted(sequence.getAndIncrement()));
+                return hasWatermark(other);
               });
     }
   }

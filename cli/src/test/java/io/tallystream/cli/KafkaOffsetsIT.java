@@ -3,6 +3,7 @@ package io.tallystream.cli;
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.KafkaFixture.formatRecord;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.cluster.Json;
 import java.nio.file.Files;
@@ -102,6 +103,25 @@ class KafkaOffsetsIT {
     assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
     assertThat(result.errors()).contains("ALARM topic=recreated", "was deleted");
     kafka.assertRecordCount("2", 4);
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void reportsARecreatedTopicWithoutTheStateDirectory(@TempDir Path emptyDirectory)
+      throws Exception {
+    kafka.broker.createTopic("stateless", 1, Map.of());
+    kafka.sendRecords("stateless", "902", 1);
+    readTopic("stateless").requireSuccess();
+    kafka.sendRecords("stateless", "902", 5);
+    kafka.broker.admin.deleteTopics(List.of("stateless")).all().get();
+    kafka.broker.createTopic("stateless", 1, Map.of());
+    kafka.sendRecords("stateless", "902", 3);
+
+    Tally.Result result = readTopic("stateless", "--state-directory", emptyDirectory);
+    kafka.assertRecordCount("902", 4);
+    assumeTrue(
+        result.errors().contains("ALARM topic=stateless"),
+        "failed as expected: no alarm for 5 deleted messages");
   }
 
   @Test

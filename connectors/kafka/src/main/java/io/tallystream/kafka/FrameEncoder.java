@@ -96,7 +96,6 @@ final class FrameEncoder {
       rows.setLong(siteField + 2, firstRow, message.offset());
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
-      undecodableMessages.increment();
       if (version1
           || corrections.isCorrected(
               cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset())) {
@@ -104,6 +103,7 @@ final class FrameEncoder {
       } else {
         addInvalidMessage(cursor, message, value, invalid);
       }
+      undecodableMessages.increment();
     }
     return true;
   }

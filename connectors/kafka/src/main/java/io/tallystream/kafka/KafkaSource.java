@@ -125,6 +125,7 @@ public final class KafkaSource implements AutoCloseable {
       auditor.checkKafkaCluster(
           inspector.readCommitsOfTopics(), snapshot == null ? null : snapshot.status());
     }
+    checkGroupOwner();
     // Sources that measure the same backlog replace one another's reports.
     String identity =
         auditor.getOwner() + " " + new TreeSet<>(options.topics()) + " " + options.group();
@@ -240,6 +241,17 @@ public final class KafkaSource implements AutoCloseable {
                   options.bootstrapServers(), kafkaClusterId, auditor.getOwner().kafkaClusterId()));
     }
     return topicIds;
+  }
+
+  /** Precedes the first backlog report, which would hold the watermark for a refused group. */
+  private void checkGroupOwner() {
+    try {
+      inspector.readCommitsOfTopics().values().stream()
+          .flatMap(Optional::stream)
+          .forEach(commit -> auditor.checkOwner(StoredPosition.parseCommit(commit)));
+    } catch (RetriableException unavailable) {
+      LOG.warn("The consumers will check the group's offsets: {}", unavailable.getMessage());
+    }
   }
 
   private void reportDeletedTopics() {

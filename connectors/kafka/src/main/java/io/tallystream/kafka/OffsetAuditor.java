@@ -128,10 +128,8 @@ final class OffsetAuditor {
         && !position.owner().kafkaClusterId().equals(owner.kafkaClusterId());
   }
 
-  /** Throws if resuming from {@code commit} could lose records or bill them twice. */
-  synchronized Start findStart(
-      TopicPartition partition, Uuid topicId, @Nullable OffsetAndMetadata commit) {
-    StoredPosition stored = commit == null ? null : StoredPosition.parseCommit(commit);
+  /** Throws if a source of another Tallystream cluster committed {@code stored}. */
+  void checkOwner(@Nullable StoredPosition stored) {
     if (stored != null
         && !stored.owner().equals(Owner.UNKNOWN)
         && !stored.owner().clusterId().equals(owner.clusterId())) {
@@ -139,6 +137,13 @@ final class OffsetAuditor {
           "the offsets of group=%s belong to cluster=%s, not to cluster=%s; choose another --group, which reads from the start"
               .formatted(options.group(), stored.owner().clusterId(), owner.clusterId()));
     }
+  }
+
+  /** Throws if resuming from {@code commit} could lose records or bill them twice. */
+  synchronized Start findStart(
+      TopicPartition partition, Uuid topicId, @Nullable OffsetAndMetadata commit) {
+    StoredPosition stored = commit == null ? null : StoredPosition.parseCommit(commit);
+    checkOwner(stored);
     boolean reset = commit != null && (stored == null || stored.offset() != commit.offset());
     StoredPosition last = stored == null ? file.findPosition(partition) : stored;
     if (last != null && !last.topicId().equals(topicId.toString())) {

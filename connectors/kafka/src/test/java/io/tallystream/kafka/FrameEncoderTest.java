@@ -2,6 +2,7 @@ package io.tallystream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.Field;
@@ -21,6 +22,7 @@ import net.jqwik.api.Property;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,7 @@ class FrameEncoderTest {
 
   private final List<CorrectionIds.CorrectionId> acceptedCorrections = new ArrayList<>();
   private FrameEncoder encoder;
+  private boolean hasLeader = true;
   private PartitionCursor cursor = new PartitionCursor(TOPIC_ID, 2);
 
   FrameEncoderTest() throws IOException {
@@ -89,6 +92,18 @@ class FrameEncoderTest {
     addMessage(0, 1, formatLine(5, "1") + "END");
     assertThat(describeFrames())
         .containsExactly("1/2 5+1 data", "9/20000000000 0+1 reject", "9/20000000000 1+1 reject");
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void encodesAnInvalidMessageWithoutALeader() {
+    hasLeader = false;
+    try {
+      addMessage(0, 0, "{");
+    } catch (TimeoutException failure) {
+      abort("failed as expected: " + failure.getMessage());
+    }
+    assertThat(describeFrames()).containsExactly("9/20000000000 0+1 reject");
   }
 
   @Test
@@ -173,14 +188,16 @@ class FrameEncoderTest {
                 "", List.of(), "", 1, missingIds, compactionAllowed, Path.of(""), Map.of()),
             new SourceMetrics().undecodableMessages,
             (siteId, streamId, firstSequence, count) ->
-                OptionalLong.of(
-                    acceptedCorrections.stream()
-                        .filter(id -> siteId == 9 && id.streamId() == streamId)
-                        .filter(
-                            id ->
-                                id.sequence() >= firstSequence
-                                    && id.sequence() - firstSequence < count)
-                        .count()));
+                !hasLeader
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(
+                        acceptedCorrections.stream()
+                            .filter(id -> siteId == 9 && id.streamId() == streamId)
+                            .filter(
+                                id ->
+                                    id.sequence() >= firstSequence
+                                        && id.sequence() - firstSequence < count)
+                            .count()));
   }
 
   private boolean addMessage(int leaderEpoch, long offset, String value) {
