@@ -13,3 +13,5 @@ The cost: up to eleven filtered ids per send, and `--allow-changed-rows` for a f
 An independent, model-run check found that `audit gaps` listed the markers' site as silent since 1970. It now skips a site that has only correction streams. See `AssignedIdsIT.auditReportsNoSilentSiteForMarkers`.
 
 An independent, model-run test of the clients sent two files and then their concatenation, which billed 300 records for 200: it passed as the first file with appended rows. The appended rows of an unnamed file are now compared with the marked ones too. See `IdAssignerTest.refusesAConcatenationOfSentFiles`.
+
+An independent, model-run check appended 100 sent rows to 2 million, and they were billed again: the sample of the whole file had none of them. The appended rows now get their own sample, from another pass over the temporary file. That file lacks partial ids, which the hash covers, so such rows have only the first sample. See `IdAssignerTest.refusesASmallSentFileAppendedToALargeOne`.

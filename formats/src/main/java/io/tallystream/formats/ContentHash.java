@@ -1,6 +1,7 @@
 package io.tallystream.formats;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * billed again.
  */
 public final class ContentHash {
-  private static final int MAX_SAMPLE_SIZE = 8192;
+  public static final int MAX_SAMPLE_SIZE = 8192;
 
   /**
    * The first two big-endian 64-bit words of the hash, without their sign bits. Unless release 0.1
@@ -38,6 +39,7 @@ public final class ContentHash {
   private final RowDigest rowDigest = new RowDigest();
   private final RowDigest paddedPrefixDigest = new RowDigest();
   private final NavigableMap<Long, Long> firstIndexesByRowHash = new TreeMap<>();
+  private final Columns omittedId = new Columns(RecordReader.appendIdFields(Schema.of()), 1);
   private final LongSet knownSiteIds;
   private final RowReader reader;
   private long rowCount;
@@ -49,6 +51,10 @@ public final class ContentHash {
     this.knownSiteIds = knownSiteIds;
     this.reader = reader;
     reader.startTrackingPadding();
+    omittedId.addRows(1);
+    for (int fieldIndex = 0; fieldIndex < omittedId.getSchema().getFieldCount(); fieldIndex++) {
+      omittedId.setLong(fieldIndex, 0, RecordReader.NO_ID);
+    }
   }
 
   /** Returns the identity of a source that the user has named. */
@@ -112,6 +118,16 @@ public final class ContentHash {
         .filter(row -> row.getValue() >= firstRowIndex)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /**
+   * Returns the hash that {@link #listLeastRowHashes} has for a record of the input schema that was
+   * read without any id field.
+   */
+  public long hashRecord(Columns records, int rowIndex) {
+    rowDigest.addRow(records, rowIndex);
+    rowDigest.addRow(omittedId, 0);
+    return parseIdentity(rowDigest.finishHash()).siteId();
   }
 
   private void sampleRow(long rowHash) {

@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.cli.send.IdStore.IdRange;
@@ -12,7 +13,10 @@ import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.formats.RowDigest;
 import java.io.IOException;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,10 +84,7 @@ final class IdAssigner {
     }
 
     long usedCount = Math.max(sentCount, countAccepted(stream, hash.getRowCount()));
-    if (usedCount > 0
-        && sourceName == null
-        && !allowsChangedRows
-        && markers.countRows(hash.listLeastRowHashes(usedCount)) > 0) {
+    if (usedCount > 0 && sourceName == null && !allowsChangedRows && appendsSentRows(usedCount)) {
       throw new MalformedDataException(
           "after its first %d rows, which were sent before, it has rows of another file that was sent, and would bill them again; remove those, or give --allow-changed-rows if they are new usage"
               .formatted(usedCount));
@@ -141,22 +142,53 @@ final class IdAssigner {
     return store.countIds(List.of(new IdRange(stream.siteId(), stream.streamId(), 0, rowCount)));
   }
 
+  /** Returns whether a row after the first {@code usedCount} is marked, and is none of those. */
+  private boolean appendsSentRows(long usedCount) throws IOException {
+    if (usedCount >= hash.getRowCount()) {
+      return false;
+    }
+    if (markers.countRows(hash.listLeastRowHashes(usedCount)) > 0) {
+      return true;
+    }
+    // That sample covers rows with a partial id, which the spool lacks, but can miss a short tail.
+    NavigableSet<Long> sample = new TreeSet<>();
+    visitRows(
+        usedCount,
+        hash.getRowCount(),
+        (rows, index) -> {
+          sample.add(hash.hashRecord(rows, index));
+          if (sample.size() > ContentHash.MAX_SAMPLE_SIZE) {
+            sample.pollLast();
+          }
+        });
+    if (markers.countRows(List.copyOf(sample)) == 0) {
+      return false;
+    }
+    visitRows(0, usedCount, (rows, index) -> sample.remove(hash.hashRecord(rows, index)));
+    return markers.countRows(List.copyOf(sample)) > 0;
+  }
+
   /** Hashes the first {@code rowCount} records without an id. */
   private long hashRows(long rowCount) throws IOException {
     RowDigest digest = new RowDigest();
+    visitRows(0, rowCount, digest::addRow);
+    return digest.computeHash().getLong();
+  }
+
+  /** Visits the records without an id from {@code startPosition} to before {@code endPosition}. */
+  private void visitRows(long startPosition, long endPosition, ObjIntConsumer<Columns> visitor)
+      throws IOException {
     spool.startReading(AssignedIds.NONE);
     while (spool.hasNextChunk()) {
       Chunk chunk = spool.readChunk();
       for (Run run : chunk.runs()) {
-        int count =
-            run.siteId() == RecordReader.NO_ID
-                ? (int) Math.max(0, Math.min(run.rowCount(), rowCount - run.firstSequence()))
-                : 0;
-        for (int index = 0; index < count; index++) {
-          digest.addRow(chunk.records(), run.firstRow() + index);
+        for (int index = 0; run.siteId() == RecordReader.NO_ID && index < run.rowCount(); index++) {
+          long position = run.firstSequence() + index;
+          if (position >= startPosition && position < endPosition) {
+            visitor.accept(chunk.records(), run.firstRow() + index);
+          }
         }
       }
     }
-    return digest.computeHash().getLong();
   }
 }

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +82,16 @@ class IdAssignerTest {
     sendFile("a/b/b/c", null, true);
     sendFile("a/b/b/c/e", null, false);
     assertThat(billedValues).containsExactly("a", "b", "c", "d", "b", "c", "e");
+  }
+
+  @Test
+  void refusesASmallSentFileAppendedToALargeOne() throws Exception {
+    String largeFile =
+        IntStream.range(0, 20_000).mapToObj(Integer::toString).collect(Collectors.joining("/"));
+    sendFile("e", null, false);
+    sendFile(largeFile, null, false);
+    assertThatThrownBy(() -> sendFile(largeFile + "/e", null, false))
+        .hasMessageContaining("rows of another file");
   }
 
   @Test
