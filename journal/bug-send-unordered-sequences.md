@@ -8,3 +8,6 @@ Rows were grouped by id only within a chunk, so the first chunk opened about 250
 file and two more passes. A job with windows still gets the rows by event time, so a file whose sequences are unrelated to its times can reach the limit.
 
 `IdSorterTest` covers the sort.
+
+An independent, model-run check sent a file with gaps in which the rows were repeated, which took 30.6 s instead of 3.4 s: sorting interleaved equal ids into frames of two rows.
+A bucket's repetitions now follow its first occurrences, in runs of their own. `IdSorterTest` covers it.

@@ -34,6 +34,23 @@ public final class RunGrouper {
     return grouper.createChunk(inputSchema, grouper.sortRowsById(), maxRunLength);
   }
 
+  /**
+   * As {@link #groupRows}, but the repetitions of ids follow all first occurrences, in own runs.
+   */
+  public static Chunk groupRowsByOccurrence(Columns rows, Schema inputSchema, int maxRunLength) {
+    RunGrouper grouper = new RunGrouper(rows, inputSchema.getFieldCount());
+    int[] order = grouper.sortRowsById();
+    int[] occurrenceIndexes = new int[order.length];
+    for (int index = 1; index < order.length; index++) {
+      if (grouper.compareIds(order[index - 1], order[index]) == 0) {
+        occurrenceIndexes[order[index]] = occurrenceIndexes[order[index - 1]] + 1;
+      }
+    }
+    IntArrays.mergeSort(
+        order, (left, right) -> Integer.compare(occurrenceIndexes[left], occurrenceIndexes[right]));
+    return grouper.createChunk(inputSchema, order, maxRunLength);
+  }
+
   /** As {@link #groupRows}, but refuses two rows with one id and different values. */
   public static Chunk groupLines(Lines lines, Schema inputSchema, int maxRunLength) {
     RunGrouper grouper = new RunGrouper(lines.rows(), inputSchema.getFieldCount());

@@ -77,7 +77,7 @@ final class IdSorter implements Closeable {
         rows.setLong(fieldCount + 2, rowIndex, run.firstSequence() + index);
       }
     }
-    return RunGrouper.groupRows(rows, source.getSchema(), SpoolWriter.MAX_RUN_LENGTH);
+    return RunGrouper.groupRowsByOccurrence(rows, source.getSchema(), SpoolWriter.MAX_RUN_LENGTH);
   }
 
   @Override
