@@ -11,3 +11,7 @@ The first fix never let a stream's sort key fall. An independent, model-run chec
 Of 3 million rows in random order, 1,717,628 were therefore late. `send` now reports its unsent rows to the leader, [as the Kafka source does](bug-kafka-backlog-late-records.md). The report dates from the first chunk that is ahead of an unsent row, so a sorted file still closes its windows as it goes, 2 s later. It costs two requests to each coordinator, and the open windows of an unordered file. Rows can still be late if the send takes longer than `watermark_max_lag` or reaches no leader. See `ExampleJobsIT.sendMakesNoRowOfAnUnorderedFileLate` and `WatermarkHoldTest`.
 
 With that alone, 54,949 of 2 million rows that an independent, model-run test had ordered by user were still late: the final report released the watermark for the very batch that held the last rows. A finished source now counts for one more allocation. See `SourceBacklogsTest.releasesAWatermarkOnceEverySourceHasDeliveredWhatWaitedAtItsTime`.
+
+An independent, model-run check sent 7 million rows, of which 1% were hours old, to workers with heaps of 384 MiB. The hold kept every window open, and all input was refused. Ending it at `state_memory_low` failed: memory was full 1.6 s later, and two workers ran out of heap. The leader now answers each report with the state's memory usage, and `send` ends the hold, with a warning, once the state has taken a quarter of what was free. Rows can then be late again, which remains open (`known-bugs/unordered_file_exceeds_hold.py`). A complete sort would open a sequence gap for each displaced row.
+
+Without the hold, 4,518,560 rows of that file were late, against 38,672 in the release that does not sort. No key exceeded the time of the same rank, so the first rows of each chunk got the times of its delayed rows, and were sent hours early. The keys now follow the longest ordered subsequence, and 50,590 rows were late. See `EventTimeSorterTest.frequentDelayedRowsDoNotReorderTheOthers`.

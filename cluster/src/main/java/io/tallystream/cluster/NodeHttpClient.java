@@ -192,7 +192,7 @@ public final class NodeHttpClient {
     }
   }
 
-  private static Optional<JsonNode> parseBody(String body) {
+  public static Optional<JsonNode> parseBody(String body) {
     try {
       return Optional.of(Json.parseJson(body));
     } catch (IOException notThisProduct) {

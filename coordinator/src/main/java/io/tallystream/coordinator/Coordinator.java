@@ -191,6 +191,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
         .orElse(false);
   }
 
+  /** Returns the leader's ratio of the job's state to the size at which input is refused, or 0. */
+  public double computeStateMemoryUsage() {
+    return getLeader().map(Leader::computeStateMemoryUsage).orElse(0.0);
+  }
+
   /** Returns the applied metadata, which the caller must not modify. */
   public Metadata getMetadata() {
     return metadata;

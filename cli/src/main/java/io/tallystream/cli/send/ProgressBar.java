@@ -44,6 +44,11 @@ final class ProgressBar implements AutoCloseable {
     drawn = true;
   }
 
+  void printLine(String message) {
+    close();
+    output.println(message);
+  }
+
   /** Erases the bar from a terminal. */
   @Override
   public void close() {

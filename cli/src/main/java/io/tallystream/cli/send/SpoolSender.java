@@ -64,6 +64,10 @@ final class SpoolSender implements AutoCloseable {
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))) {
       List<Run> lastRuns = sendChunks(true, hold);
       hold.reportFinished();
+      if (hold.mayHaveLateRows()) {
+        progress.printLine(
+            "warning: the watermark stopped waiting for this file to protect the workers' memory, so rows that are out of time order may be rejected as late; check the rejects, and sort later files by event time");
+      }
       return lastRuns;
     }
   }
@@ -142,7 +146,7 @@ final class SpoolSender implements AutoCloseable {
     client.close();
   }
 
-  private static void holdWholeFile(@Nullable WatermarkHold hold) {
+  private void holdWholeFile(@Nullable WatermarkHold hold) {
     if (hold != null) {
       hold.startChunk(Long.MIN_VALUE, Long.MAX_VALUE);
     }

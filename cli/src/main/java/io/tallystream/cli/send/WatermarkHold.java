@@ -1,7 +1,9 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.cluster.job.TimeRoutes.ReportResponse;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -13,25 +15,35 @@ import java.util.function.LongSupplier;
 /**
  * Reports a file's unsent rows to the leader as a source's backlog, so that the watermark passes
  * none of them. The backlog dates from the first chunk that has a later event time than such a row.
+ * The hold ends early if the state grows too much, because its open windows would stop all input.
  */
 final class WatermarkHold implements AutoCloseable {
   /** Added to each age, because the leader counts it from the report's arrival. */
   static final long MAX_LATENCY_MILLIS = 2_000;
 
+  /**
+   * The hold's share of the free state memory. The rest is for the rows sent until windows close.
+   */
+  private static final double FREE_MEMORY_SHARE = 0.25;
+
   private static final long REPORT_INTERVAL_MILLIS = 500;
 
   private record SentChunk(long startMillis, long maxEventTimeMillis) {}
 
-  private final Function<OptionalLong, CompletableFuture<?>> sender;
+  private final Function<OptionalLong, CompletableFuture<Optional<ReportResponse>>> sender;
   private final LongSupplier clockMillis;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final Deque<SentChunk> chunks = new ArrayDeque<>();
   private volatile long backlogStartMillis;
   private long previousStartMillis = Long.MAX_VALUE;
-  private boolean finished;
+  private volatile boolean finished;
+  private boolean mayHaveLateRows;
+  private double minMemoryUsage = 1;
 
   /** {@code sender} takes the age of the backlog, or nothing once the file is acknowledged. */
-  WatermarkHold(Function<OptionalLong, CompletableFuture<?>> sender, LongSupplier clockMillis) {
+  WatermarkHold(
+      Function<OptionalLong, CompletableFuture<Optional<ReportResponse>>> sender,
+      LongSupplier clockMillis) {
     this.sender = sender;
     this.clockMillis = clockMillis;
   }
@@ -46,6 +58,7 @@ final class WatermarkHold implements AutoCloseable {
     while (!chunks.isEmpty() && chunks.getFirst().maxEventTimeMillis() <= minUnsentMillis) {
       chunks.removeFirst();
     }
+    mayHaveLateRows |= finished && !chunks.isEmpty();
     chunks.add(new SentChunk(clockMillis.getAsLong(), maxEventTimeMillis));
     backlogStartMillis = chunks.getFirst().startMillis();
     if (first) {
@@ -64,9 +77,20 @@ final class WatermarkHold implements AutoCloseable {
       // One report's delay keeps the last acknowledgements from counting as concurrent with it.
       long startMillis = Math.min(previousStartMillis, backlogStartMillis);
       previousStartMillis = backlogStartMillis;
-      sender
-          .apply(OptionalLong.of(clockMillis.getAsLong() - startMillis + MAX_LATENCY_MILLIS))
-          .join();
+      long ageMillis = clockMillis.getAsLong() - startMillis + MAX_LATENCY_MILLIS;
+      sender.apply(OptionalLong.of(ageMillis)).join().ifPresent(this::checkMemoryUsage);
+    }
+  }
+
+  /** Returns whether a chunk was sent without the hold, and behind an earlier one in event time. */
+  boolean mayHaveLateRows() {
+    return mayHaveLateRows;
+  }
+
+  private void checkMemoryUsage(ReportResponse response) {
+    minMemoryUsage = Math.min(minMemoryUsage, response.stateMemoryUsage());
+    if (response.stateMemoryUsage() - minMemoryUsage >= FREE_MEMORY_SHARE * (1 - minMemoryUsage)) {
+      reportFinished();
     }
   }
 

@@ -66,6 +66,21 @@ class EventTimeSorterTest {
   }
 
   @Test
+  void frequentDelayedRowsDoNotReorderTheOthers() throws IOException {
+    List<Long> orderedTimes = new ArrayList<>();
+    for (Chunk chunk : sortRows(3_000, index -> index % 20 == 19 ? 0 : index / 2)) {
+      for (Run run : chunk.runs()) {
+        for (int row = run.firstRow(); row < run.firstRow() + run.rowCount(); row++) {
+          if (chunk.records().getLong(1, row) % 20 != 19) {
+            orderedTimes.add(chunk.records().getLong(0, row));
+          }
+        }
+      }
+    }
+    assertThat(orderedTimes).hasSize(2_850).isSorted();
+  }
+
+  @Test
   void limitsTheRunCountOfAnUnorderedStream() throws IOException {
     List<Chunk> chunks = sortRows(3_000, index -> index * 617 % 1_000);
     assertThat(chunks.stream().mapToInt(chunk -> chunk.runs().size()).sum()).isLessThan(150);

@@ -2,6 +2,8 @@ package io.tallystream.cli.send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.cluster.job.TimeRoutes.ReportResponse;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,14 +11,41 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class WatermarkHoldTest {
+  private final AtomicLong clockMillis = new AtomicLong();
+  private final AtomicReference<OptionalLong> lastReport = new AtomicReference<>();
+  private volatile double stateMemoryUsage = 0.5;
+
+  private WatermarkHold createHold() {
+    return new WatermarkHold(
+        age -> {
+          lastReport.set(age);
+          return CompletableFuture.completedFuture(
+              Optional.of(new ReportResponse(stateMemoryUsage)));
+        },
+        clockMillis::get);
+  }
+
+  @Test
+  void endsWhenTheStateHasTakenAQuarterOfTheFreeMemory() {
+    try (WatermarkHold hold = createHold()) {
+      hold.startChunk(0, 50);
+      stateMemoryUsage = 0.62;
+      hold.reportBacklog();
+      assertThat(lastReport.get()).isPresent();
+
+      stateMemoryUsage = 0.63;
+      hold.reportBacklog();
+      assertThat(lastReport.get()).isEmpty();
+      hold.startChunk(50, 70);
+      assertThat(hold.mayHaveLateRows()).isFalse();
+      hold.startChunk(60, 90);
+      assertThat(hold.mayHaveLateRows()).isTrue();
+    }
+  }
+
   @Test
   void datesTheBacklogFromTheFirstChunkThatIsAheadOfAnUnsentRow() {
-    AtomicLong clockMillis = new AtomicLong();
-    AtomicReference<OptionalLong> lastReport = new AtomicReference<>();
-    try (WatermarkHold hold =
-        new WatermarkHold(
-            age -> CompletableFuture.completedFuture(lastReport.getAndSet(age)),
-            clockMillis::get)) {
+    try (WatermarkHold hold = createHold()) {
       hold.startChunk(0, 50);
       assertThat(lastReport.get()).hasValue(WatermarkHold.MAX_LATENCY_MILLIS);
 

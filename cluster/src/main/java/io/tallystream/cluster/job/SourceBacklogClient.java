@@ -1,24 +1,35 @@
 package io.tallystream.cluster.job;
 
+import io.tallystream.cluster.Json;
 import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.job.TimeRoutes.ReportResponse;
 import io.tallystream.protocol.config.Role;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Reports the age of a source's backlog to the leader; see {@link TimeRoutes}. */
 public record SourceBacklogClient(ClusterConfig config, NodeHttpClient client) {
-  /** The result completes when every coordinator has answered or timed out. */
-  public CompletableFuture<?> sendReport(UUID sourceId, OptionalLong backlogAgeMillis) {
-    return CompletableFuture.allOf(
-        client
-            .startUploads(
-                config.spec().getNodes(Role.COORDINATOR),
-                TimeRoutes.SOURCES_PATH + sourceId,
-                backlogAgeMillis.isPresent()
-                    ? Long.toString(backlogAgeMillis.getAsLong())
-                    : TimeRoutes.FINISHED)
-            .toArray(CompletableFuture[]::new));
+  /** Completes with the leader's response, once every coordinator has answered or timed out. */
+  public CompletableFuture<Optional<ReportResponse>> sendReport(
+      UUID sourceId, OptionalLong backlogAgeMillis) {
+    var uploads =
+        client.startUploads(
+            config.spec().getNodes(Role.COORDINATOR),
+            TimeRoutes.SOURCES_PATH + sourceId,
+            backlogAgeMillis.isPresent()
+                ? Long.toString(backlogAgeMillis.getAsLong())
+                : TimeRoutes.FINISHED);
+    return CompletableFuture.allOf(uploads.toArray(CompletableFuture[]::new))
+        .thenApply(
+            none ->
+                uploads.stream()
+                    .flatMap(upload -> upload.join().stream())
+                    .filter(NodeHttpClient.Response::isOk)
+                    .flatMap(response -> NodeHttpClient.parseBody(response.body()).stream())
+                    .map(body -> Json.convertJson(body, ReportResponse.class))
+                    .findFirst());
   }
 }

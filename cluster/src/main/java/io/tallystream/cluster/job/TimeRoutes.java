@@ -24,6 +24,9 @@ import java.util.OptionalLong;
  * /v1/time/sources/ID} is the age of a source's backlog in milliseconds, or {@value #FINISHED}.
  */
 public final class TimeRoutes {
+  /** The leader's response to a source's report. Input is refused at a usage of 1. */
+  public record ReportResponse(double stateMemoryUsage) {}
+
   static final String TIME_PATH = "/v1/time";
   static final String ACCEPT_PATH = "/v1/time/accept";
   static final String SOURCES_PATH = "/v1/time/sources/";
@@ -80,7 +83,8 @@ public final class TimeRoutes {
             age.equals(FINISHED) ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(age)));
     responder.sendResponse(
         recorded
-            ? HttpResponse.createJson(200, "{}")
+            ? HttpResponse.createJson(
+                200, Json.formatJson(new ReportResponse(coordinator.computeStateMemoryUsage())))
             : HttpResponse.createUnavailable(UNAVAILABLE));
   }
 

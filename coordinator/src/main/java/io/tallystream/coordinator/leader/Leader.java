@@ -186,6 +186,10 @@ public final class Leader {
     return timePlanner.recordSourceBacklog(sourceId, backlogAgeMillis);
   }
 
+  public double computeStateMemoryUsage() {
+    return StateMemoryPolicy.computeUsage(state);
+  }
+
   public TimeStatus getTimeStatus() {
     return timePlanner.getStatus();
   }

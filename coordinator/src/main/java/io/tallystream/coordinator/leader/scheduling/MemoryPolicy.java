@@ -47,20 +47,7 @@ final class MemoryPolicy {
     if (reported.isEmpty()) {
       return shortages;
     }
-    // A worker that is down keeps counting: the reserve exists to cover its absence.
-    long meanHeapBytes = reported.stream().mapToLong(Worker::heapBytes).sum() / reported.size();
-    Map<String, Long> heapBytesByDomain = new TreeMap<>();
-    for (Worker worker : workers) {
-      heapBytesByDomain.merge(
-          worker.domain(), worker.heapBytes() > 0 ? worker.heapBytes() : meanHeapBytes, Long::sum);
-    }
-    long survivingHeapBytes =
-        heapBytesByDomain.values().stream()
-            .sorted()
-            .limit(heapBytesByDomain.size() - 1)
-            .mapToLong(Long::longValue)
-            .sum();
-    long recoverableBytes = (long) (STATE_SHARE * survivingHeapBytes);
+    long recoverableBytes = computeRecoverableBytes(workers, reported);
     if (recoverableBytes > 0 && totalStateBytes >= WARNING_USAGE * recoverableBytes) {
       Worker fullest =
           reported.stream()
@@ -91,5 +78,31 @@ final class MemoryPolicy {
       }
     }
     return shortages;
+  }
+
+  /** Returns the highest ratio of state to a limit of {@link #listShortages}. */
+  static double computeUsage(List<Worker> workers, long totalStateBytes) {
+    List<Worker> reported = workers.stream().filter(worker -> worker.heapBytes() > 0).toList();
+    long recoverableBytes = reported.isEmpty() ? 0 : computeRecoverableBytes(workers, reported);
+    return reported.stream()
+        .mapToDouble(worker -> worker.stateBytes() / (STATE_SHARE * worker.heapBytes()))
+        .reduce(recoverableBytes > 0 ? (double) totalStateBytes / recoverableBytes : 0, Math::max);
+  }
+
+  private static long computeRecoverableBytes(List<Worker> workers, List<Worker> reported) {
+    // A worker that is down keeps counting: the reserve exists to cover its absence.
+    long meanHeapBytes = reported.stream().mapToLong(Worker::heapBytes).sum() / reported.size();
+    Map<String, Long> heapBytesByDomain = new TreeMap<>();
+    for (Worker worker : workers) {
+      heapBytesByDomain.merge(
+          worker.domain(), worker.heapBytes() > 0 ? worker.heapBytes() : meanHeapBytes, Long::sum);
+    }
+    long survivingHeapBytes =
+        heapBytesByDomain.values().stream()
+            .sorted()
+            .limit(heapBytesByDomain.size() - 1)
+            .mapToLong(Long::longValue)
+            .sum();
+    return (long) (STATE_SHARE * survivingHeapBytes);
   }
 }

@@ -64,19 +64,26 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
         : List.of();
   }
 
+  /** Returns the ratio of the job's state to the size at which input is refused. */
+  public static double computeUsage(ClusterState state) {
+    return MemoryPolicy.computeUsage(listMembers(state), state.stateSizes.getTotalBytes());
+  }
+
   private static List<Shortage> listHeapShortages(ClusterState state) {
-    List<MemoryPolicy.Worker> members =
-        state.workers.getWorkers().stream()
-            .filter(worker -> !worker.isDraining())
-            .map(
-                worker ->
-                    new MemoryPolicy.Worker(
-                        worker.name,
-                        worker.domain,
-                        worker.getReport().getMaxHeapBytes(),
-                        worker.isLive() ? state.stateSizes.sumStateBytes(worker) : 0))
-            .toList();
-    return MemoryPolicy.listShortages(members, state.stateSizes.getTotalBytes());
+    return MemoryPolicy.listShortages(listMembers(state), state.stateSizes.getTotalBytes());
+  }
+
+  private static List<MemoryPolicy.Worker> listMembers(ClusterState state) {
+    return state.workers.getWorkers().stream()
+        .filter(worker -> !worker.isDraining())
+        .map(
+            worker ->
+                new MemoryPolicy.Worker(
+                    worker.name,
+                    worker.domain,
+                    worker.getReport().getMaxHeapBytes(),
+                    worker.isLive() ? state.stateSizes.sumStateBytes(worker) : 0))
+        .toList();
   }
 
   /** Requests copies onto the workers with the most room. Returns a shortage if none has enough. */

@@ -1,0 +1,25 @@
+"""The open windows of a file in random order end its hold on the watermark, and its remaining rows are late.
+
+--control sorts the file by event time."""
+from harness import IS_CONTROL, START_MILLIS, Cluster, format_job_configuration, report_result, run_isolated, write_file
+
+ROW_COUNT, SPAN_MILLIS, SUBSCRIBER_COUNT = 8_000_000, 3_000_000, 10_007
+
+
+def format_record(sequence):
+    offset_millis = sequence * SPAN_MILLIS // ROW_COUNT if IS_CONTROL else sequence * 611_953 % SPAN_MILLIS
+    return f"1,1,{sequence},{sequence % SUBSCRIBER_COUNT},{START_MILLIS - SPAN_MILLIS + offset_millis},100\n"
+
+
+def run_case(work_directory):
+    cluster = Cluster(work_directory, coordinator_count=1, partition_count=24, configuration=format_job_configuration(work_directory, "IntervalUsageJob"))
+    cluster.start_cluster()
+    path = f"{work_directory}/usage.csv"
+    write_file(path, "site_id,stream_id,sequence,subscriber,event_time,bytes\n" + "".join(map(format_record, range(ROW_COUNT))))
+    cluster.run_tally("send", path, timeout=600)
+    cluster.wait_for_outcomes(ROW_COUNT)
+    totals = cluster.read_audit_totals()
+    return report_result(f"billed={ROW_COUNT}", f"{totals} alarms={cluster.list_alarm_codes()}", totals.get("billed") == ROW_COUNT)
+
+
+run_isolated(run_case)
