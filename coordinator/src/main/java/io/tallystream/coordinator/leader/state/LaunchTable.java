@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -22,6 +23,11 @@ public final class LaunchTable {
     private final @Nullable WorkerView[] mappers;
 
     private long launchMillis;
+
+    /** The time and the targets of the launch from which the retry timeout runs. */
+    private long timeoutStartMillis;
+
+    private List<Attempt> timedTargets = List.of();
     private int timeoutCount;
     private boolean relayed;
 
@@ -55,7 +61,7 @@ public final class LaunchTable {
      * needs no retry, which would slow it further; see journal/overload.md.
      */
     public long getSilenceMillis(long nowMillis) {
-      return nowMillis - Math.max(launchMillis, progressMillis);
+      return nowMillis - Math.max(timeoutStartMillis, progressMillis);
     }
   }
 
@@ -95,11 +101,24 @@ public final class LaunchTable {
         .mappers()
         .forEach((rangeIndex, mapper) -> launch.mappers[rangeIndex] = mapper.orElse(null));
     launch.launchMillis = nowMillis;
+    // A launch for new attempts sends nothing to earlier targets, so it must not delay their retry.
+    if (command.reason() != LaunchReason.NEXT_BATCH
+        || launch.timedTargets.stream().noneMatch(target -> awaitsInput(target, command.batch()))) {
+      launch.timeoutStartMillis = nowMillis;
+      launch.timedTargets = command.targets();
+    }
     launch.relayed |= relayed;
     launch.timeoutCount += command.reason() == LaunchReason.TIMEOUT ? 1 : 0;
     for (Attempt target : command.targets()) {
       target.launchedBatch = Math.max(target.launchedBatch, command.batch());
     }
+  }
+
+  private static boolean awaitsInput(Attempt attempt, long batch) {
+    return attempt.worker.live
+        && attempt.worker.attempts.get(attempt.partition) == attempt
+        && attempt.getAppliedBatch() == batch - 1
+        && attempt.getProgress().getAwaitingInput();
   }
 
   /** Follows the latest reports of {@code workers}. */
@@ -123,7 +142,11 @@ public final class LaunchTable {
         }
       }
     }
-    if (receivedCount != launch.receivedCount) {
+    // Each attempt of a later launch raises and lowers the count, so only a new maximum counts.
+    boolean hasLaterLaunch = launch.launchMillis > launch.timeoutStartMillis;
+    if (hasLaterLaunch
+        ? receivedCount > launch.receivedCount
+        : receivedCount != launch.receivedCount) {
       launch.receivedCount = receivedCount;
       // A worker reports only its next batch, whose ranges may have arrived long before.
       launch.progressMillis = Math.max(launch.progressMillis, nowMillis - reportedSilenceMillis);

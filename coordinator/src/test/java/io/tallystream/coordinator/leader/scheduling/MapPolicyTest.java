@@ -58,6 +58,24 @@ class MapPolicyTest {
             cluster -> launchMaps(cluster, false).advanceTime(400),
             "map batch 3 on [w1] for [p0 on w3, p1 on w4]: TIMEOUT"),
         table.createRow(
+            "launch for a new attempt does not restart the timeout",
+            cluster ->
+                launchMaps(launchMaps(cluster, false).advanceTime(300).runAttempt(0, 1, 2), false)
+                    .advanceTime(100),
+            "map batch 3 on [w1] for [p0 on w1, p0 on w3, p1 on w4]: TIMEOUT"),
+        table.createRow(
+            "launch for a new attempt restarts the timeout if no earlier target waits",
+            cluster ->
+                launchMaps(
+                        launchMaps(cluster, false)
+                            .advanceTime(300)
+                            .reportProgress(3, progress -> progress.setAwaitingInput(false))
+                            .reportProgress(4, progress -> progress.setAwaitingInput(false))
+                            .runAttempt(0, 1, 2),
+                        false)
+                    .reportProgress(1, progress -> progress.setAwaitingInput(true))
+                    .advanceTime(399)),
+        table.createRow(
             "published since the last reports",
             cluster -> launchMaps(cluster, false).publishBatches(3).advanceTime(500)),
         table.createRow(
