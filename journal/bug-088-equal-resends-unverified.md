@@ -9,12 +9,14 @@ Whole blocks are distrusted only beyond 65,536 spans, since the metadata must st
 Scanning the blocks that the index has dropped was not built: a rewind beyond the retention would read them all for each page. `FrameIndexTest` shows it.
 
 **Replaced disks.** Nothing repaired retained blocks, so replacing three disks in turn lost them. Workers now report them, and the leader has a missing copy fetched by a worker with free capacity.
-A worker that deleted a block at its limit counts as a holder, and repaired blocks are deleted first, so repair neither undoes expiry nor displaces newer originals. If all workers are at their limits, a removed worker's copies are not replaced.
+A worker that deleted a block at its limit counts as a holder, so repair does not undo expiry.
 The cost is time: `fully_replicated` and a drain wait for up to 40 GiB. `ReusedIdsTest` replaces all disks, and all workers, in turn.
+
+**Drains at the limit.** A model-run check of that fix removed three of six workers that were all at `retained_block_bytes`. No worker had free capacity, so the drains copied nothing, and 1,000 of 6,000 recent resends became unverified.
+A draining worker's blocks now also go to workers at their limit. Each block carries the time since its release, in a fetch and in the `retained-blocks` file, and a worker deletes by that age. A copy ends at the first block that its target deletes, which then counts as a holder. A worker used to report the expiries of only 16 segments, too few for every drain to end; it now reports all of the last 10 minutes.
+Ages omit the time from the file's last write to a restart, so a worker's blocks can seem that much newer. The copies of a worker that is lost, not drained, are still replaced only into free capacity. `RepairPolicyTest` and `BlockStorageTest` show the fix.
 
 Two suspicions of the same test of the core were fixed with it. A dip of the free space below the reserve deleted all retained blocks, and now frees the shortfall and a quarter of the rest at each step.
 Repair copied one span per segment and round, and now queues them all; before that, a removal in `ReusedIdsTest` timed out.
 
 The simulator no longer adds up losses that were repaired in between, and the promise check no longer excuses emptied or old disks.
-
-An independent, model-run test of this fix showed that a drain finds no target once the other workers are at their retention limit, and then loses recent originals (`known-bugs/drain_at_retention_limit.py`). Letting it displace the target's oldest blocks has not been tried.

@@ -102,7 +102,11 @@ final class CommandExecutor {
           .outbox
           .getStorageCommands(copy.target().name)
           .addRetainedBlockCopies(
-              BlockCopyCommand.newBuilder().setBlocks(copy.blocks()).setSource(copy.source().name));
+              BlockCopyCommand.newBuilder()
+                  .setBlocks(copy.blocks())
+                  .setSource(copy.source().name)
+                  .setEvictsOlderBlocks(
+                      !copy.target().getReport().getStorage().getHasRetentionCapacity()));
     } else if (command instanceof CopyCheckpoint copy) {
       requestCheckpointCopy(copy);
     } else if (command instanceof FinishRepairRound round) {

@@ -17,6 +17,9 @@ public final class StoredBlob {
   /** Whether no guarantee depends on the record any more, so that it needs no scrub. */
   public boolean released;
 
+  /** The monotonic time of a block's release, which may precede this start of the worker. */
+  public long releaseMillis;
+
   /** Whether the last read failed with an I/O error. The record is kept and read again. */
   public boolean readFailed;
 

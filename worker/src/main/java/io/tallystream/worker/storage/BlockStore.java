@@ -8,6 +8,7 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.RetainedBlockList;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.worker.blob.BlobStore;
 import io.tallystream.worker.blob.StoredBlob;
@@ -16,7 +17,6 @@ import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.storage.WorkerStorage.Reader;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -67,7 +67,13 @@ final class BlockStore implements BlobStore.Owner {
     store = new BlobStore(context, "block", BlockKey.BYTES, syncDelayMillis, this);
     retainedBlocks = new RetainedBlocks(context, store);
     store.replayRecords();
-    releaseBlocks(retainedBlocks.readList(context.environment().getDisk()));
+    RetainedBlockList list = retainedBlocks.readList(context.environment().getDisk());
+    long nowMillis = context.getMonotonicMillis();
+    for (int index = 0; index < list.getBlocksCount(); index++) {
+      releaseBlocks(
+          list.getBlocks(index),
+          nowMillis - RetainedBlocks.getListedAgeMillis(list.getReleaseAgesMillisList(), index));
+    }
   }
 
   BlobStore getStore() {
@@ -145,19 +151,17 @@ final class BlockStore implements BlobStore.Owner {
 
   /** Moves blocks from the inventory to the {@link RetainedBlocks}. */
   void releaseBlocks(List<BlockInterval> intervals) {
-    releaseBlocks(intervals, /* repaired= */ false);
+    long nowMillis = context.getMonotonicMillis();
+    intervals.forEach(interval -> releaseBlocks(interval, nowMillis));
   }
 
-  /** {@code repaired} says that the blocks were fetched after their release. */
-  void releaseBlocks(List<BlockInterval> intervals, boolean repaired) {
-    Map<StoredBlob, BlockKey> released =
-        new TreeMap<>(Comparator.comparingLong(record -> record.ordinal));
-    for (BlockInterval interval : intervals) {
-      SegmentId segment = SegmentId.fromProto(interval.getSegment());
-      removeBlocks(segment, interval.getStart(), interval.getEnd())
-          .forEach((index, record) -> released.put(record, new BlockKey(segment, index)));
-    }
-    released.forEach((record, key) -> retainedBlocks.addBlock(key, record, repaired));
+  /** {@code releaseMillis} is the monotonic time at which the blocks were first released. */
+  void releaseBlocks(BlockInterval interval, long releaseMillis) {
+    SegmentId segment = SegmentId.fromProto(interval.getSegment());
+    removeBlocks(segment, interval.getStart(), interval.getEnd())
+        .forEach(
+            (index, record) ->
+                retainedBlocks.addBlock(new BlockKey(segment, index), record, releaseMillis));
   }
 
   /** Removes blocks from the inventory, and returns their records by block index. */

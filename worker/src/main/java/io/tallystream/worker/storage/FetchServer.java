@@ -48,6 +48,10 @@ final class FetchServer {
     if (request.hasBlocks()) {
       List<StoredBlob> page =
           StoredBlobReader.selectPage(blocks.getLeadingCopies(request.getBlocks()), pageBytes);
+      page.stream()
+          .filter(record -> record.released)
+          .map(blocks.getRetainedBlocks()::getAgeMillis)
+          .forEach(response::addReleaseAgesMillis);
       readAndRespond(responder, response, blocks.createReader(page));
       return;
     }

@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.BlockCopyCommand;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.FetchResponse;
+import io.tallystream.worker.context.WorkerContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * capacity does not suffice for all.
  */
 final class RetainedBlockTransfer implements Transfer {
+  private final WorkerContext context;
   private final BlockCopyCommand command;
   private final BlockStore blocks;
   private final RetainedBlocks retained;
@@ -22,7 +24,11 @@ final class RetainedBlockTransfer implements Transfer {
   /** The history that released the blocks. A later one may plan them again. */
   private final int historyNumber;
 
-  RetainedBlockTransfer(BlockCopyCommand command, BlockStore blocks) {
+  /** Precedes the source's measurement of the ages, so that copying makes no block younger. */
+  private long ageReferenceMillis;
+
+  RetainedBlockTransfer(WorkerContext context, BlockCopyCommand command, BlockStore blocks) {
+    this.context = context;
     this.command = command;
     this.blocks = blocks;
     retained = blocks.getRetainedBlocks();
@@ -48,11 +54,15 @@ final class RetainedBlockTransfer implements Transfer {
   public FetchRequest.@Nullable Builder createRequest() {
     List<Interval> missing = retained.listMissingBlocks(command.getBlocks());
     if (missing.isEmpty()
-        || !retained.hasCapacity()
+        || !(retained.hasCapacity() || command.getEvictsOlderBlocks())
         || historyNumber != retained.getHistoryNumber()) {
       return null;
     }
     Interval last = missing.get(missing.size() - 1);
+    if (last.end() <= retained.getExpiredEnd(getExclusionKey())) {
+      return null;
+    }
+    ageReferenceMillis = context.getMonotonicMillis() - 1;
     long start = Math.max(last.start(), last.end() - BlockTransfer.MAX_PAGE_BLOCK_COUNT);
     return FetchRequest.newBuilder()
         .setBlocks(new Interval(start, last.end()).toBlockInterval(getExclusionKey()));
@@ -67,16 +77,25 @@ final class RetainedBlockTransfer implements Transfer {
         return false;
       }
     }
-    BlockInterval stored = request.getBlocks().toBuilder().setEnd(index).build();
     blocks
         .getStore()
         .runAfterSync(
             () -> {
               if (historyNumber == retained.getHistoryNumber()) {
-                blocks.releaseBlocks(List.of(stored), /* repaired= */ true);
+                releasePage(request.getBlocks().getStart(), response);
               }
               onSynced.run();
             });
     return true;
+  }
+
+  private void releasePage(long start, FetchResponse response) {
+    for (int offset = 0; offset < response.getItemsCount(); offset++) {
+      blocks.releaseBlocks(
+          new Interval(start + offset, start + offset + 1).toBlockInterval(getExclusionKey()),
+          ageReferenceMillis
+              - RetainedBlocks.getListedAgeMillis(response.getReleaseAgesMillisList(), offset));
+    }
+    retained.expireOldestBlocks();
   }
 }

@@ -18,13 +18,14 @@ import io.tallystream.worker.context.HistoryWitness;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Released blocks that stay in the block log, as originals to compare resends with. The oldest are
- * deleted first. They are repaired into free capacity, but not scrubbed.
+ * deleted first. They are repaired, but not scrubbed.
  */
 final class RetainedBlocks {
   /**
@@ -49,11 +50,24 @@ final class RetainedBlocks {
   /** Forgetting a segment's expiry costs at most one needless copy of its blocks. */
   private static final int MAX_EXPIRED_SEGMENT_COUNT = 16;
 
+  /** A drain ends only once a report has the expiries of all its segments, however many. */
+  private static final long MIN_EXPIRY_REPORT_MILLIS = 600_000;
+
+  /** The list has the age of about this many blocks, which stand for their predecessors. */
+  private static final int LISTED_AGE_COUNT = 1_024;
+
+  private static final Comparator<StoredBlob> RELEASE_ORDER =
+      Comparator.<StoredBlob>comparingLong(record -> record.releaseMillis)
+          .thenComparingLong(record -> record.ordinal);
+
+  private record Expiry(long end, long updateMillis) {}
+
   private static final class RetainedSegment {
     final NavigableMap<Long, StoredBlob> recordsByIndex = new TreeMap<>();
     final IntervalSet readableIndexes = new IntervalSet();
   }
 
+  private final WorkerContext context;
   private final BlobStore store;
   private final HistoryWitness history;
   private final long maxBytes;
@@ -62,22 +76,19 @@ final class RetainedBlocks {
   private final Metric bytesGauge;
   private final Map<SegmentId, RetainedSegment> segments = new TreeMap<>();
 
-  /**
-   * Has one entry per block. An entry deletes the first, and so the oldest, block of its segment.
-   */
-  private final Deque<SegmentId> deletionOrder = new ArrayDeque<>();
-
   /** The end of the blocks that a limit has deleted. The least recently changed is first. */
-  private final Map<SegmentId, Long> expiredEnds = new LinkedHashMap<>();
+  private final Map<SegmentId, Expiry> expiries = new LinkedHashMap<>();
 
   /** The blocks that history {@link #historyNumber} released. A later one may plan them again. */
   private final Map<SegmentId, IntervalSet> indexesBySegment = new TreeMap<>();
 
   private int historyNumber;
+  private int blockCount;
   private long unlistedBytes;
   private long capacityBytes;
 
   RetainedBlocks(WorkerContext context, BlobStore store) {
+    this.context = context;
     this.store = store;
     history = context.history();
     maxBytes = context.getScaledSetting(StorageSettings.RETAINED_BLOCK_BYTES);
@@ -89,20 +100,30 @@ final class RetainedBlocks {
   }
 
   /** Returns the blocks that an earlier start listed in the current history. Blocks. */
-  List<BlockInterval> readList(Disk disk) {
+  RetainedBlockList readList(Disk disk) {
     try {
       ByteSlice encoded = AtomicFiles.readFile(disk, FILE_NAME).orElse(ByteSlice.EMPTY);
       RetainedBlockList list = ByteStrings.parseMessage(RetainedBlockList.parser(), encoded);
-      return list.getHistoryNumber() == getHistoryNumber() ? list.getBlocksList() : List.of();
+      return list.getHistoryNumber() == getHistoryNumber()
+          ? list
+          : RetainedBlockList.getDefaultInstance();
     } catch (IOException | MalformedDataException failure) {
       LOGGER.warn(
           "Ignoring {}, which the leader's releases replace: {}", FILE_NAME, failure.toString());
-      return List.of();
+      return RetainedBlockList.getDefaultInstance();
     }
   }
 
-  /** A {@code repaired} block may be of any age, so it is deleted before those released here. */
-  void addBlock(BlockKey key, StoredBlob record, boolean repaired) {
+  /** Returns 0 if {@code agesMillis} has no such {@code index}, as in a list of format 2. */
+  static long getListedAgeMillis(List<Long> agesMillis, int index) {
+    return index < agesMillis.size() ? agesMillis.get(index) : 0;
+  }
+
+  long getAgeMillis(StoredBlob record) {
+    return context.getMonotonicMillis() - record.releaseMillis;
+  }
+
+  void addBlock(BlockKey key, StoredBlob record, long releaseMillis) {
     discardAbandonedReleases();
     indexesBySegment
         .computeIfAbsent(key.segment(), id -> new IntervalSet())
@@ -114,11 +135,10 @@ final class RetainedBlocks {
     }
     if (earlierCopy != null) {
       store.deleteRecord(earlierCopy);
-    } else if (repaired) {
-      deletionOrder.addFirst(key.segment());
     } else {
-      deletionOrder.addLast(key.segment());
+      blockCount++;
     }
+    record.releaseMillis = releaseMillis;
     segments
         .computeIfAbsent(key.segment(), id -> new RetainedSegment())
         .recordsByIndex
@@ -141,6 +161,12 @@ final class RetainedBlocks {
         .listAbsent(blocks.getStart(), blocks.getEnd());
   }
 
+  /** Returns the end of the leading blocks of {@code segment} that a limit has deleted. */
+  long getExpiredEnd(SegmentId segment) {
+    Expiry expiry = expiries.get(segment);
+    return expiry == null ? 0 : expiry.end();
+  }
+
   void updateReadability(BlockKey key, StoredBlob record) {
     IntervalSet indexes = Objects.requireNonNull(segments.get(key.segment())).readableIndexes;
     if (record.readFailed) {
@@ -155,7 +181,7 @@ final class RetainedBlocks {
    */
   boolean hasCapacity() {
     return store.getReleasedBytes() < capacityBytes / 16 * 15
-        && deletionOrder.size() < maxBlockCount / 16 * 15;
+        && blockCount < maxBlockCount / 16 * 15;
   }
 
   int getHistoryNumber() {
@@ -169,8 +195,9 @@ final class RetainedBlocks {
                 .readableIndexes
                 .listIntervals()
                 .forEach(blocks -> inventory.addRetainedBlocks(blocks.toBlockInterval(id))));
-    expiredEnds.forEach(
-        (id, end) -> inventory.addExpiredBlocks(new Interval(0, end).toBlockInterval(id)));
+    expiries.forEach(
+        (id, expiry) ->
+            inventory.addExpiredBlocks(new Interval(0, expiry.end()).toBlockInterval(id)));
     inventory.setHasRetentionCapacity(hasCapacity());
   }
 
@@ -181,7 +208,7 @@ final class RetainedBlocks {
     if (retained.recordsByIndex.isEmpty()) {
       segments.remove(key.segment());
     }
-    deletionOrder.removeFirstOccurrence(key.segment());
+    blockCount--;
     indexesBySegment.computeIfPresent(
         key.segment(),
         (segment, indexes) -> {
@@ -193,23 +220,50 @@ final class RetainedBlocks {
   /** Deletes the oldest blocks until the rest fit the settings and {@code spareDiskBytes}. */
   void runMaintenance(long spareDiskBytes) {
     capacityBytes = Math.min(maxBytes, spareDiskBytes);
-    while (!deletionOrder.isEmpty()
-        && (store.getReleasedBytes() > capacityBytes || deletionOrder.size() > maxBlockCount)) {
-      expireFirstBlock(deletionOrder.getFirst());
-    }
+    expireOldestBlocks();
     bytesGauge.set(store.getReleasedBytes());
     if (Math.min(unlistedBytes, store.getReleasedBytes()) > maxUnlistedBytes) {
       writeList();
     }
   }
 
+  /** Deletes the oldest blocks until the rest fit the limits of the last maintenance. */
+  void expireOldestBlocks() {
+    if (!exceedsLimit()) {
+      return;
+    }
+    Queue<SegmentId> oldestFirst =
+        new PriorityQueue<>(
+            Comparator.comparing((SegmentId id) -> getFirstBlock(id).getValue(), RELEASE_ORDER));
+    oldestFirst.addAll(segments.keySet());
+    while (exceedsLimit() && !oldestFirst.isEmpty()) {
+      SegmentId segment = oldestFirst.remove();
+      expireFirstBlock(segment);
+      if (segments.containsKey(segment)) {
+        oldestFirst.add(segment);
+      }
+    }
+  }
+
+  private boolean exceedsLimit() {
+    return store.getReleasedBytes() > capacityBytes || blockCount > maxBlockCount;
+  }
+
+  private Map.Entry<Long, StoredBlob> getFirstBlock(SegmentId segment) {
+    return Objects.requireNonNull(segments.get(segment)).recordsByIndex.firstEntry();
+  }
+
   private void expireFirstBlock(SegmentId segment) {
-    long index = Objects.requireNonNull(segments.get(segment)).recordsByIndex.firstKey();
+    long index = getFirstBlock(segment).getKey();
     deleteBlock(new BlockKey(segment, index));
-    long previousEnd = Objects.requireNonNullElse(expiredEnds.remove(segment), 0L);
-    expiredEnds.put(segment, Math.max(previousEnd, index + 1));
-    if (expiredEnds.size() > MAX_EXPIRED_SEGMENT_COUNT) {
-      expiredEnds.remove(expiredEnds.keySet().iterator().next());
+    long end = Math.max(getExpiredEnd(segment), index + 1);
+    long nowMillis = context.getMonotonicMillis();
+    expiries.remove(segment);
+    expiries.put(segment, new Expiry(end, nowMillis));
+    while (expiries.size() > MAX_EXPIRED_SEGMENT_COUNT
+        && nowMillis - expiries.values().iterator().next().updateMillis()
+            > MIN_EXPIRY_REPORT_MILLIS) {
+      expiries.remove(expiries.keySet().iterator().next());
     }
   }
 
@@ -225,10 +279,18 @@ final class RetainedBlocks {
     RetainedBlockList.Builder list = RetainedBlockList.newBuilder().setHistoryNumber(historyNumber);
     indexesBySegment.forEach(
         (segment, indexes) ->
-            indexes
-                .listIntervals()
-                .forEach(blocks -> list.addBlocks(blocks.toBlockInterval(segment))));
+            indexes.listIntervals().forEach(blocks -> addToList(list, segment, blocks)));
     unlistedBytes = 0;
     store.writeFile(FILE_NAME, () -> ByteSlice.wrap(list.build().toByteArray()));
+  }
+
+  private void addToList(RetainedBlockList.Builder list, SegmentId segment, Interval blocks) {
+    int step = blockCount / LISTED_AGE_COUNT + 1;
+    for (long start = blocks.start(); start < blocks.end(); start += step) {
+      long end = Math.min(start + step, blocks.end());
+      StoredBlob last = Objects.requireNonNull(findRecord(new BlockKey(segment, end - 1)));
+      list.addBlocks(new Interval(start, end).toBlockInterval(segment))
+          .addReleaseAgesMillis(getAgeMillis(last));
+    }
   }
 }

@@ -141,7 +141,7 @@ public final class StorageService implements WorkerStorage {
             .toList());
     retainedBlockTransfers.setRepairs(
         commands.getRetainedBlockCopiesList().stream()
-            .map(command -> new RetainedBlockTransfer(command, blocks))
+            .map(command -> new RetainedBlockTransfer(context, command, blocks))
             .toList());
     checkpointTransfers.setRepairs(
         commands.getCheckpointCopiesList().stream()

@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockStorageTest {
@@ -325,6 +326,72 @@ class BlockStorageTest {
         .contains(own)
         .doesNotContain(repaired)
         .allMatch(blocks -> blocks.getEnd() == 80);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void keepsTheNewerBlocksWhenCopyingAtTheRetentionLimit(boolean copyIsNewer, boolean restarts) {
+    TestWorkers cluster =
+        new TestWorkers(
+            1,
+            "abcd",
+            Map.of(
+                StorageSettings.RETAINED_BLOCK_BYTES,
+                100_000,
+                StorageSettings.MAX_LOG_BYTES,
+                500_000));
+    TestWorker source = cluster.getWorker(2);
+    TestWorker target = cluster.getWorker(3);
+    // Of these two workers, only source stores the blocks of worker 0, and only target its own.
+    for (int writerIndex : copyIsNewer ? List.of(3, 0) : List.of(0, 3)) {
+      cluster.connectSite(writerIndex).sendAcknowledgedFrames(writerIndex == 3 ? 100 : 20, 200);
+      cluster.simulator.runFor(100);
+      cluster.workers.forEach(TestWorker::releaseAllBlocks);
+      cluster.simulator.runFor(10_000);
+    }
+    BlockInterval copied = source.getInventory().getRetainedBlocks(0);
+    if (restarts) {
+      cluster.connectSite(3).sendAcknowledgedFrames(20, 200);
+      target.releaseAllBlocks();
+      cluster.simulator.runFor(3_000);
+      target.host.cutPower();
+      target.restartProcess();
+      cluster.simulator.runFor(1_000);
+    }
+    assertThat(target.getInventory().getHasRetentionCapacity()).isFalse();
+
+    target.applyCommands(
+        StorageCommands.newBuilder()
+            .addRetainedBlockCopies(
+                BlockCopyCommand.newBuilder()
+                    .setBlocks(copied)
+                    .setSource("worker-2")
+                    .setEvictsOlderBlocks(true)));
+    cluster.simulator.runFor(3_000);
+
+    assertThat(
+            copyIsNewer
+                ? target.getInventory().getRetainedBlocksList()
+                : target.getInventory().getExpiredBlocksList())
+        .contains(copied);
+    assertThat(target.getMetric("retained_block_bytes")).isBetween(95_000L, 100_000L);
+  }
+
+  @Test
+  void reportsTheRecentExpiriesOfAllSegments() {
+    TestWorkers cluster = new TestWorkers(1, "a", Map.of(StorageSettings.RETAINED_BLOCK_BYTES, 0));
+    TestWorker worker = cluster.getWorker(0);
+    int segmentCount = 20;
+    for (int index = 0; index < segmentCount; index++) {
+      cluster.connectSite(0).sendAcknowledgedFrames(1, 10);
+      worker.host.cutPower();
+      worker.restartProcess();
+      cluster.simulator.runFor(1_000);
+    }
+    worker.releaseAllBlocks();
+    cluster.simulator.runFor(3_000);
+
+    assertThat(worker.getInventory().getExpiredBlocksList()).hasSize(segmentCount);
   }
 
   @Test
