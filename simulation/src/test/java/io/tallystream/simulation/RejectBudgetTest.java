@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.RejectFilters;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.simulation.workload.TrafficProfile;
 import java.util.List;
@@ -50,12 +51,34 @@ class RejectBudgetTest extends ScenarioTestBase {
     run.waitUntil("input to resume", () -> getAcknowledgedCount() > refusedCount);
   }
 
+  @SeededTest
+  void resumesExpiryTimeOnceRefusedSitesStopRetrying(long seed) {
+    traffic = new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0.3, false);
+    shape.putSetting(LedgerSettings.REJECT_BYTES, 40_000);
+    startCluster(seed);
+    waitForAlarm("sites is refused");
+    simulator.runFor(5_000);
+    long expiryTimeMillis = getLastHeader().getTimes().getExpiryTimeMillis();
+
+    separateSitesFrom(cluster.listNodes(Role.WORKER));
+    simulator.runFor(60_000);
+    dismissRejects(1); // The command's batch logs the expiry time.
+
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis() - expiryTimeMillis)
+        .isGreaterThan(40_000);
+  }
+
   private void dismissAllRejects() {
+    dismissRejects(Long.MAX_VALUE);
+  }
+
+  private void dismissRejects(long lastBatch) {
     AtomicReference<OptionalLong> batch = new AtomicReference<>(OptionalLong.empty());
-    RejectFilter all = RejectFilter.newBuilder().setLastBatch(Long.MAX_VALUE).build();
+    RejectFilter filter = RejectFilter.newBuilder().setLastBatch(lastBatch).build();
     getLeader()
         .runOnCoordinator(
-            leader -> leader.submitCommand(RejectFilters.createDismissal("id", all), batch::set));
+            leader ->
+                leader.submitCommand(RejectFilters.createDismissal("id", filter), batch::set));
     run.waitUntil("the dismissal's batch", () -> batch.get().isPresent());
   }
 }

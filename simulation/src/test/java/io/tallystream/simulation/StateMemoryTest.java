@@ -94,6 +94,8 @@ class StateMemoryTest extends ScenarioTestBase {
     fillMemoryWithoutSenders(seed);
 
     assertThat(measureExpiryMillis(30_000)).isGreaterThan(20_000);
+    assertThat(cluster.findLeader().orElseThrow().status().notes())
+        .contains("Every live worker refuses or limits input.");
 
     run.getWorkload().setProducing(true);
     simulator.runFor(5_000);

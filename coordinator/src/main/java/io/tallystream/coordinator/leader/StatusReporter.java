@@ -127,7 +127,9 @@ record StatusReporter(
       notes.add(
           "Input is refused unless workers of %d failure domains run, and the leader reaches those of %d."
               .formatted(state.cluster.getDurableDomainCount(), domainCount));
-    } else if (streamLiveWorkers().allMatch(worker -> worker.getReport().getRefusesInput())) {
+    } else if (streamLiveWorkers()
+        .map(WorkerView::getReport)
+        .allMatch(report -> report.getRefusesInput() || report.getStateMemoryFull())) {
       notes.add("Every live worker refuses or limits input.");
     }
     for (String name : context.getLogStatus().laggingMembers()) {
